@@ -1,0 +1,15 @@
+package io.wimbrel.codec;
+
+/** A code in which any dataPieces of totalPieces rebuild a chunk. */
+public record ErasureScheme(int dataPieces, int totalPieces) {
+  /** Piece sets are stored as 64-bit masks. */
+  public static final int MAX_TOTAL_PIECES = 62;
+
+  public ErasureScheme {
+    if (dataPieces < 1 || totalPieces <= dataPieces || totalPieces > MAX_TOTAL_PIECES) {
+      throw new IllegalArgumentException(
+          "1 <= data_pieces < total_pieces <= %d is required, but data_pieces was %d and total_pieces was %d"
+              .formatted(MAX_TOTAL_PIECES, dataPieces, totalPieces));
+    }
+  }
+}

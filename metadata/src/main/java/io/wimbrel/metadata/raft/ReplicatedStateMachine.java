@@ -1,0 +1,34 @@
+package io.wimbrel.metadata.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Deterministic state behind a {@link ReplicatedLog}. Calls never overlap. Any exception stops the
+ * replica.
+ *
+ * @param <R> the result of a command, delivered to its proposer
+ */
+public interface ReplicatedStateMachine<R> {
+  /** A committed command. */
+  record Entry(long logIndex, ByteBuffer command) {}
+
+  /** Returns the log index stored with the data. Entries up to it are not applied again. */
+  long getAppliedIndex();
+
+  /** Applies the entries in order, and returns one result for each. */
+  List<R> applyEntries(List<Entry> entries);
+
+  /** Writes the applied state as files directly in directory, which does not exist yet. */
+  void saveSnapshot(Path directory) throws IOException;
+
+  /** Replaces the state with a snapshot that is ahead of the applied index. */
+  void loadSnapshot(Path directory) throws IOException;
+
+  /** Called once this replica leads in term and has applied every entry of earlier terms. */
+  void startLeading(long term);
+
+  void stopLeading();
+}

@@ -1,0 +1,68 @@
+package io.wimbrel.protocol.config;
+
+import io.wimbrel.codec.ErasureScheme;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The configuration file that every trusted process shares. {@link ConfigFiles} supplies defaults;
+ * docs/configuration.md describes each key.
+ */
+public record ClusterConfig(
+    int formatVersion,
+    List<Endpoint> metadataNodes,
+    String credentialsDirectory,
+    int shardCount,
+    int dataPieces,
+    int totalPieces,
+    int minUploadPieces,
+    int pieceBytes,
+    int repairThreshold,
+    int maxPiecesPerProvider,
+    int workerMemoryMib,
+    int gatewayMemoryMib,
+    int gcIntervalS,
+    int trashRetentionS,
+    String backupDirectory,
+    int backupIntervalS,
+    int backupRetentionCount) {
+
+  public ClusterConfig {
+    metadataNodes = List.copyOf(metadataNodes);
+    requireRange("format_version", formatVersion, 1, 1);
+    if (metadataNodes.isEmpty() || Set.copyOf(metadataNodes).size() != metadataNodes.size()) {
+      throw new IllegalArgumentException(
+          "metadata_nodes must list distinct addresses, but was " + metadataNodes);
+    }
+    requireRange("shard_count", shardCount, 1, 1024);
+    requireRange("total_pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
+    requireRange("data_pieces", dataPieces, 1, totalPieces - 1);
+    requireRange("min_upload_pieces", minUploadPieces, dataPieces, totalPieces);
+    requireRange("piece_bytes", pieceBytes, 64, 8 << 20);
+    requireRange("repair_threshold", repairThreshold, dataPieces, totalPieces - 1);
+    requireRange(
+        "max_pieces_per_provider", maxPiecesPerProvider, 1, ErasureScheme.MAX_TOTAL_PIECES);
+    requireRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
+    requireRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
+    requireRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
+    requireRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
+    requireRange("backup_retention_count", backupRetentionCount, 1, 10_000);
+    // Trash must outlast the oldest backup, whose records may refer to collected pieces.
+    requireRange(
+        "trash_retention_s",
+        trashRetentionS,
+        (backupRetentionCount + 1L) * backupIntervalS,
+        Integer.MAX_VALUE);
+  }
+
+  public ErasureScheme toErasureScheme() {
+    return new ErasureScheme(dataPieces, totalPieces);
+  }
+
+  private static void requireRange(String key, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d, but was %d".formatted(key, minimum, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.wimbrel</groupId>
+    <artifactId>wimbrel-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wimbrel-testkit</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>io.wimbrel</groupId>
+      <artifactId>wimbrel-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java-util</artifactId>
+    </dependency>
+  </dependencies>
+</project>

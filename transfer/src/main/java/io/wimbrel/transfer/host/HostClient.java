@@ -1,0 +1,39 @@
+package io.wimbrel.transfer.host;
+
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Authenticated, multiplexed requests to hosts. Thread-safe and non-blocking. Futures complete on
+ * an I/O thread, fail with {@link HostException}, and withdraw the request when cancelled.
+ */
+public interface HostClient extends AutoCloseable {
+  /** Hosts serve CLIENT requests before BACKGROUND requests. */
+  enum Priority {
+    CLIENT,
+    BACKGROUND
+  }
+
+  /** A host's answer to a probe. */
+  record ProbeResult(long bootId, long freeBytes, boolean full) {}
+
+  CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout);
+
+  /** Reads up to length bytes of a sealed piece, from offset. */
+  CompletableFuture<byte[]> readPiece(
+      HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout);
+
+  /** Stores a sealed piece, and returns the host's boot id once the piece is synced. */
+  CompletableFuture<Long> writePiece(
+      HostRecord host,
+      PieceKey key,
+      long epoch,
+      byte[] sealedPiece,
+      Priority priority,
+      Duration timeout);
+
+  @Override
+  void close();
+}
