@@ -1,0 +1,42 @@
+package io.wimbrel.transfer;
+
+import io.wimbrel.protocol.v1.RepairCommit;
+
+/**
+ * The result of one repair attempt.
+ *
+ * @param commit confirmed replacements and piece reports; commit it, whatever the outcome, unless
+ *     both are empty
+ * @param transportErrorMask bit i is set when reading live piece i timed out or failed without
+ *     evidence about the piece; this needs confirmation from a second process
+ * @param succeededRequestCount host requests that succeeded
+ * @param failedRequestCount host requests that failed with a transport error
+ * @param queueDelayNanos the congestion signal: the estimated part of the attempt's duration spent
+ *     queued at hosts or for this process's CPU, which lower concurrency would remove
+ */
+public record RepairResult(
+    Outcome outcome,
+    RepairCommit commit,
+    long transportErrorMask,
+    long downloadedBytes,
+    long uploadedBytes,
+    int succeededRequestCount,
+    int failedRequestCount,
+    long queueDelayNanos) {
+
+  /** How the attempt ended. */
+  public enum Outcome {
+    /** Every piece that needed a replacement has one. */
+    COMPLETE,
+    /** Some pieces have a replacement. */
+    PARTIAL,
+    /** No host can accept a piece. This is checked before downloading. */
+    BLOCKED,
+    /** Fewer than data_pieces pieces could be read and verified. */
+    TOO_FEW_SOURCES,
+    /** A piece rebuilt from authentic sources differs from its upload-time checksum. */
+    CHECKSUM_MISMATCH,
+    /** Hosts were eligible, but no write was confirmed. */
+    UPLOAD_FAILED
+  }
+}
