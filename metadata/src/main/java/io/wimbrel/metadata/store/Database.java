@@ -1,0 +1,90 @@
+package io.wimbrel.metadata.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBufferManager;
+
+/**
+ * A reference-counted RocksDB instance. Its last user closes it, so no call sees a freed handle.
+ */
+final class Database {
+  /** The block cache of the whole process; write buffers are charged to it. */
+  private static final long CACHE_BYTES = 512L << 20;
+
+  private static final long TOTAL_WRITE_BUFFER_BYTES = 256L << 20;
+  private static final long WRITE_BUFFER_BYTES = 32L << 20;
+  private static final Options OPTIONS = createOptions();
+
+  private final Path directory;
+  private final RocksDB rocksDb;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private volatile boolean obsolete;
+
+  Database(Path directory) throws RocksDBException {
+    this.directory = directory;
+    rocksDb = RocksDB.open(OPTIONS, directory.toString());
+  }
+
+  private static Options createOptions() {
+    RocksDB.loadLibrary();
+    var cache = new LRUCache(CACHE_BYTES);
+    var tableConfig =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(new BloomFilter(10))
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tableConfig)
+        .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setAllowConcurrentMemtableWrite(false)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setMaxBackgroundJobs(4)
+        .setMaxOpenFiles(512)
+        .setAllowFAllocate(false)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0);
+  }
+
+  /** Valid only while the caller holds a reference. */
+  RocksDB getRocksDb() {
+    return rocksDb;
+  }
+
+  /** Takes a reference, unless the database is already closed. */
+  boolean tryRetain() {
+    return referenceCount.updateAndGet(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
+  /** Makes the last {@link #releaseReference} delete the files. */
+  void markObsolete() {
+    obsolete = true;
+  }
+
+  void releaseReference() {
+    if (referenceCount.decrementAndGet() != 0) {
+      return;
+    }
+    rocksDb.close();
+    if (obsolete) {
+      try {
+        DurableFiles.deleteTree(directory);
+      } catch (IOException e) {
+        throw new StoreException("deleting " + directory, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.wimbrel.metadata.store;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+
+/** File operations that survive power loss. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Returns the entries of directory, sorted by name. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (var entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  /** Creates directory and its missing ancestors, and syncs their directory entries. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectories(getParent(directory));
+      Files.createDirectories(directory);
+      syncPath(getParent(directory));
+    }
+  }
+
+  /** Syncs directory and the files directly in it. */
+  public static void syncDirectoryContents(Path directory) throws IOException {
+    for (Path file : listDirectory(directory)) {
+      syncPath(file);
+    }
+    syncPath(directory);
+  }
+
+  /** Renames source to target atomically, and syncs the new directory entry. */
+  public static void renamePath(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getParent(target));
+  }
+
+  /** Replaces the content of file atomically. */
+  public static void writeFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, content);
+    syncPath(temporaryFile);
+    renamePath(temporaryFile, file);
+  }
+
+  /** Deletes path and everything below it, if it exists. */
+  public static void deleteTree(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.wimbrel.metadata.store;
+
+import static io.wimbrel.metadata.store.ReadPurpose.CLIENT;
+import static io.wimbrel.metadata.store.ReadPurpose.REPAIR;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataStoreTest {
+  private static final HexFormat HEX = HexFormat.of();
+  private static final byte[] KEY = {1};
+
+  @TempDir Path directory;
+
+  @Test
+  void batchScansMatchSortedMap() {
+    var random = new Random(1);
+    var model = new TreeMap<String, String>();
+    try (var store = openStore()) {
+      StoreBatch batch = store.createBatch();
+      for (int step = 1; step <= 5_000; step++) {
+        String key = createHexKey(random, 1);
+        if (random.nextInt(3) == 0) {
+          model.remove(key);
+          batch.deleteKey(HEX.parseHex(key));
+        } else {
+          model.put(key, HEX.toHexDigits(step));
+          batch.putValue(HEX.parseHex(key), HEX.parseHex(model.get(key)));
+        }
+        if (random.nextInt(20) == 0) {
+          batch.commitBatch(step);
+        }
+        String prefix = createHexKey(random, 0);
+        String start = createHexKey(random, 0);
+        boolean forward = random.nextBoolean();
+        int limit = 1 + random.nextInt(20);
+        List<Map.Entry<String, String>> actual = new ArrayList<>();
+        StoreReader.RecordVisitor visitor =
+            (recordKey, value) -> {
+              actual.add(Map.entry(HEX.formatHex(recordKey), HEX.formatHex(value)));
+              return actual.size() < limit;
+            };
+        if (forward) {
+          batch.scanForward(CLIENT, HEX.parseHex(prefix), HEX.parseHex(start), visitor);
+        } else {
+          batch.scanBackward(CLIENT, HEX.parseHex(prefix), HEX.parseHex(start), visitor);
+        }
+        var range = (forward ? model : model.descendingMap()).tailMap(start, true);
+        var expected = range.entrySet().stream().filter(entry -> entry.getKey().startsWith(prefix));
+        assertThat(actual).isEqualTo(expected.limit(limit).toList());
+      }
+    }
+  }
+
+  @Test
+  void countsReadsByPurposeAndHidesUncommittedWrites() {
+    try (var store = openStore()) {
+      StoreBatch batch = store.createBatch();
+      batch.putValue(KEY, KEY);
+      assertThat(batch.getValues(REPAIR, List.of(KEY, new byte[] {2}))).containsExactly(KEY, null);
+      assertThat(store.getValue(CLIENT, KEY)).isNull();
+      assertThat(store.getReadCounts()).isEqualTo(Map.of("repair", 2L, "client", 1L));
+    }
+  }
+
+  @Test
+  void loadedSnapshotSurvivesRestartAndKeepsOpenViewsValid() throws IOException {
+    Path snapshot = saveSnapshot("new", 9);
+    try (var store = openStore()) {
+      writeValue(store, "old", 3);
+      try (StoreSnapshot view = store.openSnapshot()) {
+        store.loadSnapshot(snapshot);
+        assertThat(view.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("old");
+        assertThat(view.getAppliedIndex()).isEqualTo(3);
+      }
+    }
+    DurableFiles.deleteTree(snapshot);
+    try (var store = openStore()) {
+      assertThat(store.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("new");
+      assertThat(store.getAppliedIndex()).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void readsContinueWhileSnapshotsLoad() throws IOException {
+    Path snapshot = saveSnapshot("value", 9);
+    var finished = new AtomicBoolean();
+    try (var store = openStore()) {
+      writeValue(store, "value", 1);
+      var reader =
+          CompletableFuture.runAsync(() -> {
+            while (!finished.get()) {
+              assertThat(store.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("value");
+            }
+          });
+      for (int iteration = 0; iteration < 5; iteration++) {
+        store.loadSnapshot(snapshot);
+      }
+      finished.set(true);
+      reader.join();
+    }
+    assertThat(DurableFiles.listDirectory(directory.resolve("store"))).hasSize(1);
+  }
+
+  @Test
+  void keepsRecordsWhenSnapshotIsIncomplete() throws IOException {
+    Path snapshot = saveSnapshot("new", 9);
+    for (Path file : DurableFiles.listDirectory(snapshot)) {
+      if (file.toString().endsWith(".sst")) {
+        Files.delete(file);
+      }
+    }
+    try (var store = openStore()) {
+      writeValue(store, "old", 3);
+      assertThatThrownBy(() -> store.loadSnapshot(snapshot)).isInstanceOf(IOException.class);
+    }
+    try (var store = openStore()) {
+      assertThat(store.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void rejectsOtherFormatVersionAndUseAfterClose() {
+    var store = openStore();
+    writeValue(store, "value", 1);
+    store.close();
+    assertThatThrownBy(() -> store.getValue(CLIENT, KEY)).hasMessageContaining("UNAVAILABLE");
+    assertThatThrownBy(() -> MetadataStore.open(directory.resolve("store"), 2))
+        .hasMessageContaining("format version must be 2, but was 1");
+  }
+
+  private MetadataStore openStore() {
+    return MetadataStore.open(directory.resolve("store"), 1);
+  }
+
+  private Path saveSnapshot(String value, long appliedIndex) throws IOException {
+    Path snapshot = directory.resolve("snapshot");
+    try (var source = MetadataStore.open(directory.resolve("source"), 1)) {
+      writeValue(source, value, appliedIndex);
+      source.saveSnapshot(snapshot);
+    }
+    return snapshot;
+  }
+
+  private static void writeValue(MetadataStore store, String value, long appliedIndex) {
+    StoreBatch batch = store.createBatch();
+    batch.putValue(KEY, value.getBytes(UTF_8));
+    batch.commitBatch(appliedIndex);
+  }
+
+  private static String createHexKey(Random random, int minLength) {
+    var key = new StringBuilder();
+    for (int remaining = random.nextInt(minLength, 4); remaining > 0; remaining--) {
+      key.append(List.of("00", "7f", "80", "ff").get(random.nextInt(4)));
+    }
+    return key.toString();
+  }
+}
