@@ -1,0 +1,131 @@
+package io.wimbrel.protocol.cluster;
+
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster group's state at one version. Immutable. */
+public final class ClusterSnapshot {
+  public static final ClusterSnapshot EMPTY =
+      new ClusterSnapshot(
+          ClusterUpdate.getDefaultInstance(),
+          new Hosts(new Int2ObjectOpenHashMap<>(), List.of()),
+          new Subscribers(Map.of(), Map.of(), Map.of()));
+
+  private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted) {
+    Hosts applyChanges(List<HostRecord> changes) {
+      if (changes.isEmpty()) {
+        return this;
+      }
+      var merged = new Int2ObjectOpenHashMap<>(byId);
+      changes.forEach(host -> merged.put(host.getStatus().getHostId(), host));
+      return new Hosts(
+          merged,
+          merged.values().stream()
+              .sorted(Comparator.comparingInt(host -> host.getStatus().getHostId()))
+              .toList());
+    }
+  }
+
+  private record Subscribers(
+      Map<Integer, Subscriber> byId,
+      Map<String, Subscriber> byName,
+      Map<String, Subscriber> byAccessKey) {
+    Subscribers applyChanges(List<Subscriber> changes) {
+      if (changes.isEmpty()) {
+        return this;
+      }
+      var merged =
+          new Subscribers(new HashMap<>(byId), new HashMap<>(byName), new HashMap<>(byAccessKey));
+      for (Subscriber subscriber : changes) {
+        Subscriber previous = merged.byId.remove(subscriber.getSubscriberId());
+        if (previous != null) {
+          merged.byName.remove(previous.getName(), previous);
+          merged.byAccessKey.remove(previous.getAccessKeyId(), previous);
+        }
+        if (!subscriber.getDeleted()) {
+          merged.byId.put(subscriber.getSubscriberId(), subscriber);
+          merged.byName.put(subscriber.getName(), subscriber);
+          merged.byAccessKey.put(subscriber.getAccessKeyId(), subscriber);
+        }
+      }
+      return merged;
+    }
+  }
+
+  private final ClusterVersion version;
+  private final Settings settings;
+  private final SchedulerLease lease;
+  private final Hosts hosts;
+  private final Subscribers subscribers;
+
+  private ClusterSnapshot(ClusterUpdate update, Hosts hosts, Subscribers subscribers) {
+    this.version = update.getVersion();
+    this.settings = update.getSettings();
+    this.lease = update.getLease();
+    this.hosts = hosts;
+    this.subscribers = subscribers;
+  }
+
+  /** Returns this snapshot with the records of update replaced. */
+  public ClusterSnapshot applyUpdate(ClusterUpdate update) {
+    return new ClusterSnapshot(
+        update,
+        hosts.applyChanges(update.getHostsList()),
+        subscribers.applyChanges(update.getSubscribersList()));
+  }
+
+  public long getVersion() {
+    return version.getVersion();
+  }
+
+  public long getHostEventSequence() {
+    return version.getHostEventSequence();
+  }
+
+  /** Returns all hosts by ascending id, removed ones included. */
+  public List<HostRecord> getHosts() {
+    return hosts.sorted();
+  }
+
+  public @Nullable HostRecord findHost(int hostId) {
+    return hosts.byId().get(hostId);
+  }
+
+  /** Returns the subscribers that are not deleted. */
+  public Collection<Subscriber> getSubscribers() {
+    return Collections.unmodifiableCollection(subscribers.byId().values());
+  }
+
+  public @Nullable Subscriber findSubscriber(String name) {
+    return subscribers.byName().get(name);
+  }
+
+  public @Nullable Subscriber findSubscriberById(int subscriberId) {
+    return subscribers.byId().get(subscriberId);
+  }
+
+  public @Nullable Subscriber findSubscriberByAccessKey(String accessKeyId) {
+    return subscribers.byAccessKey().get(accessKeyId);
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public SchedulerLease getLease() {
+    return lease;
+  }
+}

@@ -1,0 +1,80 @@
+package io.wimbrel.protocol.cluster;
+
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.rpc.Rpcs;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/** Follows the cluster group by long polling. Versions only increase. */
+public final class ClusterView implements AutoCloseable {
+  private final MetadataClient metadata;
+  private final List<Consumer<ClusterSnapshot>> listeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<ClusterSnapshot> firstSnapshot = new CompletableFuture<>();
+  private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
+  private final PeriodicTask pollTask;
+
+  private ClusterView(MetadataClient metadata) {
+    this.metadata = metadata;
+    pollTask =
+        PeriodicTask.start(
+            "cluster-view",
+            Duration.ofMillis(20),
+            () -> Rpcs.await(pollCluster(!firstSnapshot.isDone())));
+  }
+
+  public static ClusterView start(MetadataClient metadata) {
+    return new ClusterView(metadata);
+  }
+
+  /** Returns the newest known snapshot, which is empty until the cluster group first answers. */
+  public ClusterSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Blocks until the cluster group has answered once. */
+  public ClusterSnapshot awaitSnapshot() {
+    Rpcs.await(firstSnapshot);
+    return snapshot;
+  }
+
+  /** Returns a snapshot that includes every change acknowledged before the call. */
+  public CompletableFuture<ClusterSnapshot> refreshSnapshot() {
+    return pollCluster(true);
+  }
+
+  /** Calls listener with each later snapshot, in order. The listener must not block. */
+  public void addListener(Consumer<ClusterSnapshot> listener) {
+    listeners.add(listener);
+  }
+
+  private CompletableFuture<ClusterSnapshot> pollCluster(boolean returnImmediately) {
+    var request =
+        PollClusterRequest.newBuilder()
+            .setKnownVersion(snapshot.getVersion())
+            .setReturnImmediately(returnImmediately);
+    return metadata
+        .callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build())
+        .thenApply(this::applyUpdate);
+  }
+
+  private synchronized ClusterSnapshot applyUpdate(ClusterUpdate update) {
+    if (update.getVersion().getVersion() > snapshot.getVersion()) {
+      snapshot = snapshot.applyUpdate(update);
+      listeners.forEach(listener -> listener.accept(snapshot));
+    }
+    firstSnapshot.complete(snapshot);
+    return snapshot;
+  }
+
+  @Override
+  public void close() {
+    pollTask.close();
+  }
+}

@@ -1,0 +1,75 @@
+package io.wimbrel.protocol.config;
+
+import io.wimbrel.protocol.security.SecretFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads and writes the configuration file, and supplies its defaults. */
+public final class ConfigFiles {
+  private static final String DEFAULTS =
+      """
+      {
+        "format_version": 1,
+        "metadata_nodes": [],
+        "credentials_directory": "credentials",
+        "shard_count": 3,
+        "data_pieces": 10,
+        "total_pieces": 30,
+        "min_upload_pieces": 20,
+        "piece_bytes": 786432,
+        "repair_threshold": 25,
+        "max_pieces_per_provider": 5,
+        "worker_memory_mib": 1024,
+        "gateway_memory_mib": 512,
+        "gc_interval_s": 3600,
+        "trash_retention_s": 604800,
+        "backup_directory": "backups",
+        "backup_interval_s": 21600,
+        "backup_retention_count": 8
+      }
+      """;
+
+  private ConfigFiles() {}
+
+  /** Reads file. Relative directories in it are resolved against the file's directory. */
+  public static ClusterConfig readConfig(Path file) {
+    ObjectNode values = mergeDefaults(Json.readFile(file, ObjectNode.class));
+    for (String key : List.of("credentials_directory", "backup_directory")) {
+      if (values.get(key).isString()) {
+        values.put(
+            key, file.toAbsolutePath().resolveSibling(values.get(key).asString()).toString());
+      }
+    }
+    return convertValues(values, file + ": ");
+  }
+
+  /** Returns the defaults with overrides, whose keys are those of the file. */
+  public static ClusterConfig createConfig(Map<String, ?> overrides) {
+    return convertValues(mergeDefaults(Json.MAPPER.valueToTree(overrides)), "");
+  }
+
+  public static void writeConfig(Path file, ClusterConfig config) {
+    SecretFiles.writeSecretFile(
+        file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(config));
+  }
+
+  private static ObjectNode mergeDefaults(ObjectNode overrides) {
+    return ((ObjectNode) Json.MAPPER.readTree(DEFAULTS)).setAll(overrides);
+  }
+
+  private static ClusterConfig convertValues(ObjectNode values, String errorPrefix) {
+    values.forEachEntry((key, value) -> {
+      if (value.isNull()) {
+        throw new IllegalArgumentException(errorPrefix + key + " must not be null");
+      }
+    });
+    try {
+      return Json.MAPPER.treeToValue(values, ClusterConfig.class);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(errorPrefix + Json.describeError(e), e);
+    }
+  }
+}

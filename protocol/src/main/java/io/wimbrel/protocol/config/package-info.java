@@ -1,0 +1,2 @@
+/** The configuration file and strict JSON input. All types are immutable. */
+package io.wimbrel.protocol.config;

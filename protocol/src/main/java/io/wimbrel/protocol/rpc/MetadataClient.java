@@ -1,0 +1,137 @@
+package io.wimbrel.protocol.rpc;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Calls the leader of a metadata group. A call is repeated on other nodes until it succeeds, is
+ * rejected or times out, so requests must be idempotent or carry a request id.
+ */
+public final class MetadataClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int CLUSTER_GROUP_INDEX = 0;
+  private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int RETRY_DELAY_MS = 50;
+
+  private final RpcTransport transport;
+  private final List<Endpoint> nodes;
+  private final Map<Integer, AtomicInteger> leaderIndexByGroup = new ConcurrentHashMap<>();
+
+  public MetadataClient(RpcTransport transport, List<Endpoint> nodes) {
+    this.transport = transport;
+    this.nodes = List.copyOf(nodes);
+  }
+
+  public <Q, R> CompletableFuture<R> callCluster(MethodDescriptor<Q, R> method, Q request) {
+    return callCluster(method, request, DEFAULT_TIMEOUT);
+  }
+
+  /** As {@link #callShard(int, MethodDescriptor, Object, Duration)}, for the cluster group. */
+  public <Q, R> CompletableFuture<R> callCluster(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return new LeaderCall<>(CLUSTER_GROUP_INDEX, method, request, timeout).startCall();
+  }
+
+  public <Q, R> CompletableFuture<R> callShard(
+      int shardId, MethodDescriptor<Q, R> method, Q request) {
+    return callShard(shardId, method, request, DEFAULT_TIMEOUT);
+  }
+
+  /** Calls the shard's leader. One attempt may take a sixth of timeout, and at least 3 s. */
+  public <Q, R> CompletableFuture<R> callShard(
+      int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return new LeaderCall<>(shardId + 1, method, request, timeout).startCall();
+  }
+
+  private final class LeaderCall<Q, R> {
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final AtomicInteger leaderIndex;
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final Duration timeout;
+    private final long deadlineNanos;
+
+    LeaderCall(int groupIndex, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+      this.method = method;
+      this.request = request;
+      this.timeout = timeout;
+      leaderIndex =
+          leaderIndexByGroup.computeIfAbsent(
+              groupIndex, index -> new AtomicInteger(index % nodes.size()));
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    CompletableFuture<R> startCall() {
+      startAttempt(1);
+      return result;
+    }
+
+    private void startAttempt(int attemptNumber) {
+      int nodeIndex = leaderIndex.get();
+      long attemptNanos =
+          Math.min(
+              deadlineNanos - System.nanoTime(),
+              Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6));
+      var _ =
+          CompletableFuture.completedFuture(nodes.get(nodeIndex))
+              .thenCompose(node ->
+                  Rpcs.callUnary(
+                      transport.getChannel(node, Role.METADATA),
+                      method,
+                      request,
+                      Duration.ofNanos(attemptNanos)))
+              .whenComplete((response, error) -> {
+                if (error == null) {
+                  leaderIndex.set(nodeIndex);
+                  result.complete(response);
+                } else {
+                  handleFailure(Rpcs.getStatus(error), nodeIndex, attemptNumber);
+                }
+              });
+    }
+
+    private void handleFailure(Status status, int nodeIndex, int attemptNumber) {
+      if (!isRetryable(status) || transport.isClosed() || result.isDone()) {
+        result.completeExceptionally(status.asRuntimeException());
+        return;
+      }
+      leaderIndex.compareAndSet(nodeIndex, (nodeIndex + 1) % nodes.size());
+      if (deadlineNanos - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(2L * RETRY_DELAY_MS)) {
+        String message =
+            "no metadata leader among %s answered %s within %d ms; last error: %s %s"
+                .formatted(
+                    nodes,
+                    method.getBareMethodName(),
+                    timeout.toMillis(),
+                    status.getCode(),
+                    status.getDescription());
+        result.completeExceptionally(
+            Status.UNAVAILABLE.withDescription(message).asRuntimeException());
+      } else if (attemptNumber % nodes.size() == 0) {
+        CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
+            .execute(() -> startAttempt(attemptNumber + 1));
+      } else {
+        startAttempt(attemptNumber + 1);
+      }
+    }
+  }
+
+  private static boolean isRetryable(Status status) {
+    return switch (status.getCode()) {
+      case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> true;
+      // A status with a cause was produced by the local transport, not by the server.
+      case UNKNOWN, INTERNAL -> status.getCause() != null;
+      default -> false;
+    };
+  }
+}

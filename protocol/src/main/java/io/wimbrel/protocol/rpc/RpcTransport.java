@@ -1,0 +1,159 @@
+package io.wimbrel.protocol.rpc;
+
+import io.grpc.BindableService;
+import io.grpc.Channel;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.security.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** The gRPC channels and servers of one process. Both sides must present a cluster certificate. */
+public final class RpcTransport implements AutoCloseable {
+  /** The request header that holds the caller's {@link Role}, in lower case. */
+  public static final Metadata.Key<String> CALLER_ROLE =
+      Metadata.Key.of("wimbrel-role", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final int MAX_MESSAGE_BYTES = 64 << 20;
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+  private static final int KEEPALIVE_SECONDS = 10;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+
+  private final Metadata headers = new Metadata();
+  private final Credentials credentials;
+  private final NetworkInterceptors interceptors;
+  private final Map<Endpoint, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final List<Server> servers = new CopyOnWriteArrayList<>();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("rpc", true));
+  // Separate groups keep heartbeats and leases from queueing behind piece transfers.
+  private final EventLoopGroup controlGroup = createEventLoopGroup("rpc-io", 8);
+  private final EventLoopGroup pieceGroup = createEventLoopGroup("piece-io", 4);
+  private final PeriodicTask reconnectTask;
+
+  public RpcTransport(Role role, Credentials credentials, NetworkInterceptors interceptors) {
+    this.credentials = credentials;
+    this.interceptors = interceptors;
+    headers.put(CALLER_ROLE, role.toString());
+    reconnectTask =
+        PeriodicTask.start("rpc-reconnect", Duration.ofMillis(500), this::reconnectChannels);
+  }
+
+  /** Returns the shared channel to endpoint. */
+  public Channel getChannel(Endpoint endpoint, Role targetRole) {
+    return channels.computeIfAbsent(endpoint, _ -> openChannel(endpoint, targetRole));
+  }
+
+  /**
+   * Starts a server whose handlers may block. It stops at the latest when this transport closes.
+   */
+  public Server startServer(Endpoint endpoint, List<? extends BindableService> services) {
+    var tls =
+        TlsServerCredentials.newBuilder()
+            .keyManager(credentials.getKeyManagers().getKeyManagers())
+            .trustManager(credentials.getTrustManagers().getTrustManagers())
+            .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(endpoint.toBindAddress(), tls.build())
+            .bossEventLoopGroup(controlGroup)
+            .workerEventLoopGroup(controlGroup)
+            .channelType(EpollServerSocketChannel.class)
+            .executor(executor)
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .keepAliveTime(3L * KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true);
+    services.forEach(builder::addService);
+    interceptors.getServerInterceptors().forEach(builder::intercept);
+    try {
+      Server server = builder.build().start();
+      servers.add(server);
+      return server;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot listen on " + endpoint + ": " + e.getCause(), e);
+    }
+  }
+
+  /** Returns the epoll event loops for connections to hosts. */
+  public EventLoopGroup getEventLoopGroup() {
+    return pieceGroup;
+  }
+
+  boolean isClosed() {
+    return pieceGroup.isShuttingDown();
+  }
+
+  private ManagedChannel openChannel(Endpoint endpoint, Role targetRole) {
+    var tls =
+        TlsChannelCredentials.newBuilder()
+            .keyManager(credentials.getKeyManagers().getKeyManagers())
+            .trustManager(credentials.getTrustManagers().getTrustManagers());
+    return NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), tls.build())
+        .overrideAuthority(Credentials.CLUSTER_HOST_NAME)
+        .eventLoopGroup(controlGroup)
+        .channelType(EpollSocketChannel.class)
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .executor(executor)
+        .disableRetry()
+        .disableServiceConfigLookUp()
+        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+        .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+        .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+        .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+        .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .intercept(interceptors.getClientInterceptors(targetRole))
+        .build();
+  }
+
+  /** gRPC's reconnect backoff grows to two minutes, which would delay a restarted peer's return. */
+  private void reconnectChannels() {
+    for (ManagedChannel channel : channels.values()) {
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        channel.resetConnectBackoff();
+      }
+    }
+  }
+
+  private static EventLoopGroup createEventLoopGroup(String name, int coresPerThread) {
+    int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / coresPerThread);
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  }
+
+  @Override
+  public void close() {
+    reconnectTask.close();
+    var pieceTermination = pieceGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    servers.forEach(Server::shutdownNow);
+    channels.values().forEach(ManagedChannel::shutdownNow);
+    // The executor stays open for late cancellation callbacks; its idle daemon threads expire.
+    controlGroup.shutdownGracefully(20, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly(2000);
+    pieceTermination.awaitUninterruptibly(2000);
+  }
+}

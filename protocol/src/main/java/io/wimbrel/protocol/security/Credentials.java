@@ -1,0 +1,170 @@
+package io.wimbrel.protocol.security;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The secrets of a trusted process: master key, admin token and TLS identity. */
+public final class Credentials {
+  /** The name in the node certificate that cluster processes verify when they call each other. */
+  public static final String CLUSTER_HOST_NAME = "node.wimbrel.internal";
+
+  public static final String MASTER_KEY_FILE = "master.key";
+  public static final String ADMIN_TOKEN_FILE = "admin.token";
+  public static final String AUTHORITY_CERTIFICATE_FILE = "ca.pem";
+  private static final String NODE_CERTIFICATE_FILE = "node.pem";
+  private static final String NODE_KEY_FILE = "node-key.pem";
+  private static final int SECRET_BYTES = 32;
+
+  private final byte[] masterKey;
+  private final String adminToken;
+  private final KeyManagerFactory keyManagers;
+  private final TrustManagerFactory trustManagers;
+
+  private Credentials(Path directory) throws IOException, GeneralSecurityException {
+    masterKey = HexFormat.of().parseHex(readHexSecret(directory.resolve(MASTER_KEY_FILE)));
+    adminToken = readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
+    String keyText =
+        Files.readString(directory.resolve(NODE_KEY_FILE)).replaceAll("-----.*-----", "");
+    PrivateKey key =
+        KeyFactory.getInstance("EC")
+            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(keyText)));
+    KeyStore keyStore = createKeyStore();
+    keyStore.setKeyEntry(
+        "node",
+        key,
+        new char[0],
+        new Certificate[] {readCertificate(directory.resolve(NODE_CERTIFICATE_FILE))});
+    keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keyManagers.init(keyStore, new char[0]);
+    KeyStore trustStore = createKeyStore();
+    trustStore.setCertificateEntry(
+        "ca", readCertificate(directory.resolve(AUTHORITY_CERTIFICATE_FILE)));
+    trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trustManagers.init(trustStore);
+  }
+
+  /**
+   * Generates all credentials. Never overwrites a master key.
+   *
+   * @param hostNames the names and IP addresses under which clients reach S3 and the admin API
+   */
+  public static Credentials createCredentials(Path directory, Collection<String> hostNames) {
+    Path masterKeyFile = directory.resolve(MASTER_KEY_FILE);
+    if (Files.exists(masterKeyFile)) {
+      throw new IllegalArgumentException(
+          masterKeyFile + " already exists; replacing it would make all stored data unreadable");
+    }
+    issueCertificates(directory, hostNames);
+    writeText(directory.resolve(ADMIN_TOKEN_FILE), Secrets.generateHex(SECRET_BYTES));
+    writeText(masterKeyFile, Secrets.generateHex(SECRET_BYTES));
+    return loadCredentials(directory);
+  }
+
+  /** Writes a new certificate authority and a node certificate for hostNames. */
+  public static void issueCertificates(Path directory, Collection<String> hostNames) {
+    Set<String> names = new TreeSet<>(hostNames);
+    names.addAll(List.of(CLUSTER_HOST_NAME, "localhost", "127.0.0.1"));
+    try {
+      var issuer = new CertificateIssuer();
+      KeyPair keys = CertificateIssuer.generateKeyPair();
+      writePem(
+          directory.resolve(NODE_CERTIFICATE_FILE),
+          "CERTIFICATE",
+          issuer.issueNodeCertificate(keys.getPublic(), names));
+      writePem(
+          directory.resolve(AUTHORITY_CERTIFICATE_FILE),
+          "CERTIFICATE",
+          issuer.issueAuthorityCertificate());
+      writePem(directory.resolve(NODE_KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException("cannot issue certificates for " + names, e);
+    }
+  }
+
+  public static Credentials loadCredentials(Path directory) {
+    try {
+      return new Credentials(directory);
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "cannot load credentials_directory " + directory + ": " + e, e);
+    }
+  }
+
+  public byte[] getMasterKey() {
+    return masterKey.clone();
+  }
+
+  public String getAdminToken() {
+    return adminToken;
+  }
+
+  public KeyManagerFactory getKeyManagers() {
+    return keyManagers;
+  }
+
+  public TrustManagerFactory getTrustManagers() {
+    return trustManagers;
+  }
+
+  /** Returns a context that presents the node certificate and trusts only the cluster's CA. */
+  public SSLContext createSslContext() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create the TLS context", e);
+    }
+  }
+
+  private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {
+    // The store is never written, so PKCS12's slow password-based encryption would protect nothing.
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+
+  private static Certificate readCertificate(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private static String readHexSecret(Path file) throws IOException {
+    String text = Files.readString(file).strip();
+    if (!text.matches("\\p{XDigit}{" + 2 * SECRET_BYTES + "}")) {
+      throw new IOException(file + " must contain " + 2 * SECRET_BYTES + " hexadecimal digits");
+    }
+    return text;
+  }
+
+  private static void writePem(Path file, String type, byte[] content) {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+    writeText(file, "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----");
+  }
+
+  private static void writeText(Path file, String text) {
+    SecretFiles.writeSecretFile(file, (text + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+}
