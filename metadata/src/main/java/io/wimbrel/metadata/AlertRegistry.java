@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** The active alerts of a metadata node, one per name and subject. Thread-safe. */
 public final class AlertRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(AlertRegistry.class);

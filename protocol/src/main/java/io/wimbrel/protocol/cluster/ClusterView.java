@@ -1,11 +1,11 @@
 package io.wimbrel.protocol.cluster;
 
-import io.wimbrel.protocol.v1.ClusterServiceGrpc;
-import io.wimbrel.protocol.v1.ClusterUpdate;
-import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,7 @@
 package io.wimbrel.protocol.cluster;
 
 import io.wimbrel.protocol.v1.HostStatus;
+
 /** Predicates over a host's status. */
 public final class HostStatuses {
   private HostStatuses() {}
