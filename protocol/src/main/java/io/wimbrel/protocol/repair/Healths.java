@@ -1,0 +1,9 @@
+package io.wimbrel.protocol.repair;
+
+/** Special health values of the repair protocol. */
+public final class Healths {
+  /** The minimum of no chunks, or a chunk that is not waiting. It exceeds every real health. */
+  public static final int NONE = 255;
+
+  private Healths() {}
+}
