@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.RpcTransport;
@@ -34,7 +35,11 @@ public record NodeContext(
       EventSink events,
       NetworkInterceptors interceptors) {
     Credentials credentials = Credentials.loadCredentials(Path.of(config.credentialsDirectory()));
-    var transport = new RpcTransport(role, credentials, interceptors);
+    var transport =
+        new RpcTransport(
+            role,
+            credentials,
+            new LayoutCheck(LayoutCheck.describeLayout(config, credentials), interceptors));
     return new NodeContext(
         role,
         name,

@@ -1,0 +1,211 @@
+package io.wimbrel.metadata.cluster;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.grpc.StatusOr;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.HostList;
+import io.wimbrel.protocol.v1.LeaseRequest;
+import io.wimbrel.protocol.v1.LeaseResponse;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SuspectHosts;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Serves the cluster group's RPCs on its leader. */
+public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ClusterStateMachine stateMachine;
+  private final ReplicatedLog<StatusOr<Message>> log;
+  private final Consumer<List<Integer>> suspectHandler;
+  private LeaseArbiter arbiter = new LeaseArbiter(System.nanoTime());
+  private long arbiterRaftTerm;
+
+  public ClusterRpcService(
+      ClusterStateMachine stateMachine,
+      ReplicatedLog<StatusOr<Message>> log,
+      Consumer<List<Integer>> suspectHandler) {
+    this.stateMachine = stateMachine;
+    this.log = log;
+    this.suspectHandler = suspectHandler;
+  }
+
+  @Override
+  public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+    long knownVersion = request.getReturnImmediately() ? -1 : request.getKnownVersion();
+    respondAsLeader(
+        observer,
+        () ->
+            stateMachine
+                .awaitChange(knownVersion, POLL_TIMEOUT)
+                .thenCompose(_ -> log.awaitReadIndex())
+                .thenApplyAsync(_ -> stateMachine.createUpdate(request)));
+  }
+
+  @Override
+  public void registerHosts(HostList request, StreamObserver<HostList> observer) {
+    respondAsLeader(
+        observer,
+        () -> {
+          request.getHostsList().forEach(host -> Endpoint.parse(host.getAddress()));
+          return proposeCommand(
+              ClusterCommand.newBuilder().setRegisterHosts(request), HostList.class);
+        });
+  }
+
+  @Override
+  public void updateHosts(UpdateHostsRequest request, StreamObserver<ClusterVersion> observer) {
+    respondAsLeader(observer, () -> proposeHostChanges(log, request));
+  }
+
+  /** Commits host changes through the local replica, which must be the leader. */
+  public static CompletableFuture<ClusterVersion> proposeHostChanges(
+      ReplicatedLog<StatusOr<Message>> log, UpdateHostsRequest request) {
+    return proposeCommand(
+        log, ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class);
+  }
+
+  @Override
+  public void reportSuspectHosts(SuspectHosts request, StreamObserver<Empty> observer) {
+    respondAsLeader(
+        observer,
+        () -> {
+          suspectHandler.accept(request.getHostIdsList());
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  @Override
+  public void createSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
+    respondAsLeader(
+        observer,
+        () ->
+            proposeCommand(
+                ClusterCommand.newBuilder().setCreateSubscriber(request), Subscriber.class));
+  }
+
+  @Override
+  public void rotateSubscriberKey(Subscriber request, StreamObserver<Subscriber> observer) {
+    respondAsLeader(
+        observer,
+        () ->
+            proposeCommand(
+                ClusterCommand.newBuilder().setRotateSubscriberKey(request), Subscriber.class));
+  }
+
+  @Override
+  public void deleteSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
+    respondAsLeader(
+        observer,
+        () ->
+            proposeCommand(
+                ClusterCommand.newBuilder().setDeleteSubscriber(request), Subscriber.class));
+  }
+
+  @Override
+  public void updateSettings(Settings request, StreamObserver<Settings> observer) {
+    respondAsLeader(
+        observer,
+        () ->
+            proposeCommand(ClusterCommand.newBuilder().setUpdateSettings(request), Settings.class));
+  }
+
+  @Override
+  public void acquireLease(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
+    respondAsLeader(observer, () -> handleLeaseRequest(request));
+  }
+
+  private synchronized CompletableFuture<LeaseResponse> handleLeaseRequest(LeaseRequest request) {
+    long holderId = request.getCandidate().getHolderId();
+    if (holderId == 0) {
+      throw new IllegalArgumentException("holder_id must not be 0");
+    }
+    ClusterStateMachine.Leadership leadership = stateMachine.getLeadership();
+    if (leadership.term() != arbiterRaftTerm) {
+      arbiterRaftTerm = leadership.term();
+      arbiter = new LeaseArbiter(leadership.startNanos());
+    }
+    long nowNanos = System.nanoTime();
+    SchedulerLease current = stateMachine.getLease();
+    SchedulerLease candidate =
+        request.getCandidate().toBuilder().setTerm(current.getTerm()).build();
+    LeaseArbiter.Decision decision = arbiter.decideRequest(current, request, nowNanos);
+    SchedulerLease next =
+        switch (decision) {
+          case RENEW ->
+              current.toBuilder()
+                  .putAllShardMinima(candidate.getShardMinimaMap())
+                  .setReachableShardCount(candidate.getReachableShardCount())
+                  .build();
+          case RELEASE ->
+              current.toBuilder()
+                  .putAllShardMinima(candidate.getShardMinimaMap())
+                  .clearHolderId()
+                  .clearHolderAddress()
+                  .build();
+          case TAKE_OVER ->
+              candidate.toBuilder()
+                  .clearShardMinima()
+                  .putAllShardMinima(current.getShardMinimaMap())
+                  .build();
+          case REFUSE -> current;
+        };
+    boolean accepted =
+        decision == LeaseArbiter.Decision.RENEW || decision == LeaseArbiter.Decision.TAKE_OVER;
+    var response =
+        LeaseResponse.newBuilder()
+            .setDurationMs((int) LeaseArbiter.LEASE_DURATION.toMillis())
+            .setStandbyReachableShardCount(arbiter.getStandbyReachableShardCount(nowNanos));
+    CompletableFuture<SchedulerLease> confirmed =
+        next.equals(current)
+            ? log.awaitReadIndex().thenApply(_ -> stateMachine.getLease())
+            : proposeCommand(
+                ClusterCommand.newBuilder().setReplaceLease(next), SchedulerLease.class);
+    return confirmed.thenApply(lease ->
+        response.setLease(lease).setGranted(accepted && lease.getHolderId() == holderId).build());
+  }
+
+  private <T> CompletableFuture<T> proposeCommand(
+      ClusterCommand.Builder command, Class<T> resultType) {
+    return proposeCommand(log, command, resultType);
+  }
+
+  private static <T> CompletableFuture<T> proposeCommand(
+      ReplicatedLog<StatusOr<Message>> log, ClusterCommand.Builder command, Class<T> resultType) {
+    return log.proposeCommand(command.build().toByteArray())
+        .thenApply(result -> {
+          if (!result.hasValue()) {
+            throw result.getStatus().asRuntimeException();
+          }
+          return resultType.cast(result.getValue());
+        });
+  }
+
+  private <T> void respondAsLeader(
+      StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
+    if (log.isLeader()) {
+      Rpcs.respond(observer, handler);
+    } else {
+      observer.onError(
+          Status.UNAVAILABLE
+              .withDescription("not the cluster group's leader")
+              .asRuntimeException());
+    }
+  }
+}

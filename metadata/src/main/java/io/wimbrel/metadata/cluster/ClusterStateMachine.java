@@ -1,0 +1,167 @@
+package io.wimbrel.metadata.cluster;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.grpc.StatusOr;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.store.MetadataStore;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Applies the cluster group's log. Versions, host event sequences and scheduler terms are log
+ * indexes, so they increase, with gaps.
+ */
+public final class ClusterStateMachine
+    implements ReplicatedStateMachine<StatusOr<Message>>, AutoCloseable {
+  public static final String GROUP_NAME = "cluster";
+  private static final int FORMAT_VERSION = 1;
+
+  private final MetadataStore store;
+  private final int shardCount;
+  private final Set<CompletableFuture<Boolean>> pollers = ConcurrentHashMap.newKeySet();
+  private ClusterTables tables;
+  private volatile Leadership leadership = new Leadership(0, 0);
+
+  /** The latest Raft term in which this replica led, and when that began. */
+  record Leadership(long term, long startNanos) {}
+
+  public ClusterStateMachine(Path directory, int shardCount) {
+    this.shardCount = shardCount;
+    store = MetadataStore.open(directory, FORMAT_VERSION);
+    tables = new ClusterTables(store);
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return store.getAppliedIndex();
+  }
+
+  @Override
+  public synchronized List<StatusOr<Message>> applyEntries(List<Entry> entries) {
+    ClusterVersion previousVersion = tables.getVersion();
+    List<StatusOr<Message>> results = new ArrayList<>();
+    for (Entry entry : entries) {
+      try {
+        results.add(
+            StatusOr.fromValue(
+                applyCommand(ClusterCommand.parseFrom(entry.command()), entry.logIndex())));
+      } catch (StatusRuntimeException rejection) {
+        results.add(StatusOr.fromStatus(rejection.getStatus()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(
+            "invalid cluster command at log index " + entry.logIndex(), e);
+      }
+    }
+    if (!entries.isEmpty()) {
+      tables.commitChanges(entries.getLast().logIndex());
+    }
+    if (!tables.getVersion().equals(previousVersion)) {
+      pollers.forEach(poller -> poller.complete(true));
+    }
+    return results;
+  }
+
+  /** A command that is rejected throws before it changes anything. */
+  private Message applyCommand(ClusterCommand command, long logIndex)
+      throws InvalidProtocolBufferException {
+    return switch (command.getCommandCase()) {
+      case REGISTER_HOSTS ->
+          HostCommands.registerHosts(tables, command.getRegisterHosts(), logIndex);
+      case UPDATE_HOSTS -> HostCommands.updateHosts(tables, command.getUpdateHosts(), logIndex);
+      case CREATE_SUBSCRIBER ->
+          SubscriberCommands.createSubscriber(
+              tables, command.getCreateSubscriber(), shardCount, logIndex);
+      case ROTATE_SUBSCRIBER_KEY ->
+          SubscriberCommands.rotateKey(tables, command.getRotateSubscriberKey(), logIndex);
+      case DELETE_SUBSCRIBER ->
+          SubscriberCommands.deleteSubscriber(tables, command.getDeleteSubscriber(), logIndex);
+      case UPDATE_SETTINGS -> updateSettings(command.getUpdateSettings(), logIndex);
+      case REPLACE_LEASE -> replaceLease(command.getReplaceLease(), logIndex);
+      case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
+    };
+  }
+
+  private Settings updateSettings(Settings changes, long logIndex) {
+    Settings.Builder merged = tables.getSettings().toBuilder().mergeFrom(changes);
+    if (changes.hasExcludedShards()) {
+      merged.setExcludedShards(changes.getExcludedShards());
+    }
+    tables.putSettings(merged.build(), logIndex);
+    return tables.getSettings();
+  }
+
+  private SchedulerLease replaceLease(SchedulerLease candidate, long logIndex) {
+    SchedulerLease current = tables.getLease();
+    if (candidate.getTerm() == current.getTerm()) {
+      boolean sameHolder = candidate.getHolderId() == current.getHolderId();
+      tables.putLease(
+          sameHolder ? candidate : candidate.toBuilder().setTerm(logIndex).build(), logIndex);
+    }
+    return tables.getLease();
+  }
+
+  synchronized SchedulerLease getLease() {
+    return tables.getLease();
+  }
+
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  synchronized ClusterUpdate createUpdate(PollClusterRequest request) {
+    return tables.createUpdate(request);
+  }
+
+  /** Completes with true once the version exceeds knownVersion, or with false after timeout. */
+  synchronized CompletableFuture<Boolean> awaitChange(long knownVersion, Duration timeout) {
+    if (tables.getVersion().getVersion() > knownVersion) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var poller = new CompletableFuture<Boolean>();
+    pollers.add(poller);
+    return poller
+        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .whenCompleteAsync((_, _) -> pollers.remove(poller));
+  }
+
+  @Override
+  public void saveSnapshot(Path directory) throws IOException {
+    store.saveSnapshot(directory);
+  }
+
+  @Override
+  public synchronized void loadSnapshot(Path directory) throws IOException {
+    store.loadSnapshot(directory);
+    tables = new ClusterTables(store);
+  }
+
+  @Override
+  public void startLeading(long term) {
+    leadership = new Leadership(term, System.nanoTime());
+  }
+
+  @Override
+  public void stopLeading() {
+    pollers.forEach(poller -> poller.complete(false));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

@@ -1,0 +1,171 @@
+package io.wimbrel.metadata.cluster;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.wimbrel.metadata.store.MetadataStore;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.metadata.store.StoreBatch;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster group's records, held in memory and written through to the store. */
+final class ClusterTables {
+  private static final byte VERSION_TABLE = 'v';
+  private static final byte HOST_TABLE = 'h';
+  private static final byte SUBSCRIBER_TABLE = 's';
+  private static final byte SETTINGS_TABLE = 'c';
+  private static final byte LEASE_TABLE = 'l';
+
+  private final StoreBatch batch;
+  private final NavigableMap<Integer, HostRecord> hosts = new TreeMap<>();
+  private final Map<ByteString, HostRecord> hostsByIdentity = new HashMap<>();
+  private final NavigableMap<Integer, Subscriber> subscribers = new TreeMap<>();
+  private final Map<String, Subscriber> subscribersByName = new HashMap<>();
+  private final ClusterVersion.Builder version = ClusterVersion.newBuilder();
+  private Settings settings = Settings.getDefaultInstance();
+  private SchedulerLease lease = SchedulerLease.getDefaultInstance();
+  private long hostTableVersion;
+  private long subscriberTableVersion;
+
+  ClusterTables(MetadataStore store) {
+    batch = store.createBatch();
+    store.scanPrefix(ReadPurpose.RECOVERY, new byte[0], this::loadRecord);
+  }
+
+  private boolean loadRecord(byte[] key, byte[] value) {
+    try {
+      switch (key[0]) {
+        case VERSION_TABLE -> version.mergeFrom(value);
+        case HOST_TABLE -> indexHost(HostRecord.parseFrom(value));
+        case SUBSCRIBER_TABLE -> indexSubscriber(Subscriber.parseFrom(value));
+        case SETTINGS_TABLE -> settings = Settings.parseFrom(value);
+        case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
+        default -> throw new InvalidProtocolBufferException("unknown table");
+      }
+      return true;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(
+          "invalid cluster record with key " + HexFormat.of().formatHex(key), e);
+    }
+  }
+
+  ClusterVersion getVersion() {
+    return version.build();
+  }
+
+  Settings getSettings() {
+    return settings;
+  }
+
+  SchedulerLease getLease() {
+    return lease;
+  }
+
+  @Nullable HostRecord findHost(int hostId) {
+    return hosts.get(hostId);
+  }
+
+  @Nullable HostRecord findHostByIdentity(ByteString identity) {
+    return hostsByIdentity.get(identity);
+  }
+
+  /** Returns the newest subscriber with this name, which may be deleted. */
+  @Nullable Subscriber findSubscriber(String name) {
+    return subscribersByName.get(name);
+  }
+
+  // Removed hosts and deleted subscribers keep their records, so ids are never reused.
+  int getNextHostId() {
+    return hosts.isEmpty() ? 1 : hosts.lastKey() + 1;
+  }
+
+  int getNextSubscriberId() {
+    return subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1;
+  }
+
+  /** Stores host. A status whose event sequence is logIndex is a new host event. */
+  HostRecord putHost(HostRecord.Builder builder, long logIndex) {
+    HostRecord host = builder.setVersion(logIndex).build();
+    indexHost(host);
+    writeRecord(HOST_TABLE, host.getStatus().getHostId(), host);
+    version.setVersion(logIndex);
+    version.setHostEventSequence(
+        Math.max(version.getHostEventSequence(), host.getStatus().getEventSequence()));
+    return host;
+  }
+
+  Subscriber putSubscriber(Subscriber.Builder builder, long logIndex) {
+    Subscriber subscriber = builder.setVersion(logIndex).build();
+    indexSubscriber(subscriber);
+    writeRecord(SUBSCRIBER_TABLE, subscriber.getSubscriberId(), subscriber);
+    version.setVersion(logIndex);
+    return subscriber;
+  }
+
+  void putSettings(Settings newSettings, long logIndex) {
+    settings = newSettings;
+    writeRecord(SETTINGS_TABLE, 0, settings);
+    version.setVersion(logIndex);
+  }
+
+  void putLease(SchedulerLease newLease, long logIndex) {
+    // Shard minima change often, and only a successor needs them, so they wake no poller.
+    if (newLease.getTerm() != lease.getTerm()) {
+      version.setVersion(logIndex);
+    }
+    lease = newLease;
+    writeRecord(LEASE_TABLE, 0, lease);
+  }
+
+  void commitChanges(long appliedIndex) {
+    writeRecord(VERSION_TABLE, 0, version.build());
+    batch.commitBatch(appliedIndex);
+  }
+
+  ClusterUpdate createUpdate(PollClusterRequest request) {
+    long knownVersion = request.getKnownVersion();
+    var update =
+        ClusterUpdate.newBuilder().setVersion(version).setSettings(settings).setLease(lease);
+    if (!request.getOmitHosts() && hostTableVersion > knownVersion) {
+      hosts.values().stream()
+          .filter(host -> host.getVersion() > knownVersion)
+          .forEach(update::addHosts);
+    }
+    if (!request.getOmitSubscribers() && subscriberTableVersion > knownVersion) {
+      subscribers.values().stream()
+          .filter(subscriber -> subscriber.getVersion() > knownVersion)
+          .forEach(update::addSubscribers);
+    }
+    return update.build();
+  }
+
+  private void indexHost(HostRecord host) {
+    hosts.put(host.getStatus().getHostId(), host);
+    hostsByIdentity.put(host.getIdentity(), host);
+    hostTableVersion = Math.max(hostTableVersion, host.getVersion());
+  }
+
+  private void indexSubscriber(Subscriber subscriber) {
+    subscribers.put(subscriber.getSubscriberId(), subscriber);
+    subscribersByName.put(subscriber.getName(), subscriber);
+    subscriberTableVersion = Math.max(subscriberTableVersion, subscriber.getVersion());
+  }
+
+  private void writeRecord(byte table, int id, Message value) {
+    batch.putValue(
+        ByteBuffer.allocate(1 + Integer.BYTES).put(table).putInt(id).array(), value.toByteArray());
+  }
+}

@@ -1,0 +1,120 @@
+package io.wimbrel.metadata.cluster;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostList;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and applies the commands that change hosts. */
+final class HostCommands {
+  private static final int IDENTITY_BYTES = 16;
+  private static final int SECRET_KEY_BYTES = 32;
+
+  private HostCommands() {}
+
+  static HostList registerHosts(ClusterTables tables, HostList request, long logIndex) {
+    Set<ByteString> identities = new HashSet<>();
+    for (HostRecord host : request.getHostsList()) {
+      validateRegistration(host, tables.findHostByIdentity(host.getIdentity()));
+      if (!identities.add(host.getIdentity())) {
+        throw createRejection(host, "has the same identity as another host in the request");
+      }
+    }
+    var registered = HostList.newBuilder();
+    for (HostRecord host : request.getHostsList()) {
+      HostRecord known = tables.findHostByIdentity(host.getIdentity());
+      HostRecord.Builder updated =
+          known != null
+              ? known.toBuilder()
+                  .setAddress(host.getAddress())
+                  .setProvider(host.getProvider())
+                  .setCapacityBytes(host.getCapacityBytes())
+              : host.toBuilder()
+                  .setFreeBytes(host.getCapacityBytes())
+                  .setStatus(
+                      HostStatus.newBuilder()
+                          .setHostId(tables.getNextHostId())
+                          .setEventSequence(logIndex));
+      registered.addHosts(
+          known != null && known.equals(updated.build())
+              ? known
+              : tables.putHost(updated, logIndex));
+    }
+    return registered.build();
+  }
+
+  private static void validateRegistration(HostRecord host, @Nullable HostRecord known) {
+    if (host.getIdentity().size() != IDENTITY_BYTES
+        || host.getSecretKey().size() != SECRET_KEY_BYTES) {
+      throw createRejection(
+          host,
+          "needs a %d-byte identity and a %d-byte key".formatted(IDENTITY_BYTES, SECRET_KEY_BYTES));
+    }
+    if (known != null && !known.getSecretKey().equals(host.getSecretKey())) {
+      throw createRejection(
+          host,
+          "has the identity of host " + known.getStatus().getHostId() + " but a different key");
+    }
+  }
+
+  private static StatusRuntimeException createRejection(HostRecord host, String problem) {
+    return Status.INVALID_ARGUMENT
+        .withDescription("the host at " + host.getAddress() + " " + problem)
+        .asRuntimeException();
+  }
+
+  static ClusterVersion updateHosts(
+      ClusterTables tables, UpdateHostsRequest request, long logIndex) {
+    request.getChangesList().forEach(change -> getHost(tables, change.getHostId()));
+    for (HostChange change : request.getChangesList()) {
+      HostRecord host = getHost(tables, change.getHostId());
+      HostRecord.Builder updated = host.toBuilder();
+      HostStatus status = applyChange(host.getStatus(), change);
+      if (!status.equals(host.getStatus())) {
+        updated.setStatus(status.toBuilder().setEventSequence(logIndex));
+      }
+      if (change.hasFreeBytes()) {
+        updated.setFreeBytes(change.getFreeBytes());
+      }
+      if (change.hasProbeLatencyMs()) {
+        updated.setProbeLatencyMs(change.getProbeLatencyMs());
+      }
+      if (change.hasFailedAuditCount()) {
+        updated.setFailedAuditCount(change.getFailedAuditCount());
+      }
+      if (!updated.build().equals(host)) {
+        tables.putHost(updated, logIndex);
+      }
+    }
+    return tables.getVersion();
+  }
+
+  private static HostStatus applyChange(HostStatus status, HostChange change) {
+    return status.toBuilder()
+        .setOnline(change.hasOnline() ? change.getOnline() : status.getOnline())
+        .setBootId(change.hasBootId() ? change.getBootId() : status.getBootId())
+        .setDraining(change.hasDraining() ? change.getDraining() : status.getDraining())
+        .setQuarantined(change.hasQuarantined() ? change.getQuarantined() : status.getQuarantined())
+        .setRemoved(change.hasRemoved() ? change.getRemoved() : status.getRemoved())
+        .setFull(change.hasFull() ? change.getFull() : status.getFull())
+        .build();
+  }
+
+  private static HostRecord getHost(ClusterTables tables, int hostId) {
+    HostRecord host = tables.findHost(hostId);
+    if (host == null) {
+      throw Status.NOT_FOUND
+          .withDescription("host " + hostId + " is not registered")
+          .asRuntimeException();
+    }
+    return host;
+  }
+}

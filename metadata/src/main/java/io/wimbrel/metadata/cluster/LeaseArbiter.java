@@ -1,0 +1,79 @@
+package io.wimbrel.metadata.cluster;
+
+import io.wimbrel.protocol.v1.LeaseRequest;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Decides lease requests on the cluster leader's monotonic clock. Renewals are not replicated, so a
+ * new leader assumes that the lease was renewed at the moment it began to lead. Not thread-safe.
+ */
+final class LeaseArbiter {
+  static final Duration LEASE_DURATION = Duration.ofSeconds(4);
+
+  /** Added before a takeover, for clocks that run at different rates. */
+  private static final Duration DRIFT_MARGIN = Duration.ofMillis(400);
+
+  private static final long TAKEOVER_NANOS = LEASE_DURATION.plus(DRIFT_MARGIN).toNanos();
+
+  enum Decision {
+    RENEW,
+    RELEASE,
+    TAKE_OVER,
+    REFUSE
+  }
+
+  private record Standby(int reachableShardCount, long seenNanos) {}
+
+  private final Map<Long, Standby> standbys = new HashMap<>();
+  private long renewedNanos;
+
+  /** The term whose replacement was proposed. It can no longer be renewed. */
+  private long endedTerm = -1;
+
+  LeaseArbiter(long leadershipStartNanos) {
+    renewedNanos = leadershipStartNanos;
+  }
+
+  Decision decideRequest(SchedulerLease current, LeaseRequest request, long nowNanos) {
+    SchedulerLease candidate = request.getCandidate();
+    boolean holder = candidate.getHolderId() == current.getHolderId();
+    if (holder || request.getRelease()) {
+      standbys.remove(candidate.getHolderId());
+    } else {
+      standbys.put(
+          candidate.getHolderId(), new Standby(candidate.getReachableShardCount(), nowNanos));
+    }
+    boolean expired = nowNanos - renewedNanos >= TAKEOVER_NANOS;
+    boolean ended = current.getTerm() == endedTerm;
+    if (holder && !ended && !request.getRelease()) {
+      renewedNanos = nowNanos;
+      return Decision.RENEW;
+    }
+    if (holder && (request.getRelease() || expired)) {
+      endedTerm = current.getTerm();
+      return Decision.RELEASE;
+    }
+    boolean vacant = expired || (current.getHolderId() == 0 && !ended);
+    if (!holder
+        && !request.getRelease()
+        && vacant
+        && candidate.getReachableShardCount() >= getStandbyReachableShardCount(nowNanos)) {
+      endedTerm = current.getTerm();
+      renewedNanos = nowNanos;
+      standbys.remove(candidate.getHolderId());
+      return Decision.TAKE_OVER;
+    }
+    return Decision.REFUSE;
+  }
+
+  /** Returns the most shards that any recently seen standby reaches. */
+  int getStandbyReachableShardCount(long nowNanos) {
+    standbys
+        .values()
+        .removeIf(standby -> nowNanos - standby.seenNanos() > LEASE_DURATION.toNanos() / 2);
+    return standbys.values().stream().mapToInt(Standby::reachableShardCount).max().orElse(0);
+  }
+}

@@ -1,0 +1,73 @@
+package io.wimbrel.metadata.cluster;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.protocol.v1.Subscriber;
+
+/** Validates and applies the commands that change subscribers. */
+final class SubscriberCommands {
+  private SubscriberCommands() {}
+
+  static Subscriber createSubscriber(
+      ClusterTables tables, Subscriber request, int shardCount, long logIndex) {
+    if (!request.getName().matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
+      throw createRejection(
+          Status.INVALID_ARGUMENT,
+          request,
+          "must be named with 3 to 63 lower-case letters, digits, dots and hyphens, starting and ending with a letter or digit");
+    }
+    requireKeyPair(request);
+    Subscriber existing = tables.findSubscriber(request.getName());
+    if (existing != null && !existing.getDeleted()) {
+      if (existing.getSecretAccessKey().equals(request.getSecretAccessKey())) {
+        return existing;
+      }
+      throw createRejection(Status.ALREADY_EXISTS, request, "already exists");
+    }
+    int subscriberId = tables.getNextSubscriberId();
+    return tables.putSubscriber(
+        request.toBuilder()
+            .setSubscriberId(subscriberId)
+            .setShardId((subscriberId - 1) % shardCount)
+            .clearDeleted(),
+        logIndex);
+  }
+
+  static Subscriber rotateKey(ClusterTables tables, Subscriber request, long logIndex) {
+    requireKeyPair(request);
+    Subscriber existing = tables.findSubscriber(request.getName());
+    if (existing == null || existing.getDeleted()) {
+      throw createRejection(Status.NOT_FOUND, request, "does not exist");
+    }
+    return tables.putSubscriber(
+        existing.toBuilder()
+            .setAccessKeyId(request.getAccessKeyId())
+            .setSecretAccessKey(request.getSecretAccessKey()),
+        logIndex);
+  }
+
+  /** Requires the subscriber id, so that a delayed retry cannot delete a successor of that name. */
+  static Subscriber deleteSubscriber(ClusterTables tables, Subscriber request, long logIndex) {
+    Subscriber existing = tables.findSubscriber(request.getName());
+    if (existing == null || existing.getSubscriberId() != request.getSubscriberId()) {
+      throw createRejection(
+          Status.NOT_FOUND, request, "with id " + request.getSubscriberId() + " does not exist");
+    }
+    return tables.putSubscriber(
+        existing.toBuilder().setDeleted(true).clearAccessKeyId().clearSecretAccessKey(), logIndex);
+  }
+
+  private static void requireKeyPair(Subscriber request) {
+    if (request.getAccessKeyId().isEmpty() || request.getSecretAccessKey().isEmpty()) {
+      throw createRejection(
+          Status.INVALID_ARGUMENT, request, "needs an access_key_id and a secret_access_key");
+    }
+  }
+
+  private static StatusRuntimeException createRejection(
+      Status status, Subscriber request, String problem) {
+    return status
+        .withDescription("subscriber '" + request.getName() + "' " + problem)
+        .asRuntimeException();
+  }
+}

@@ -1,0 +1,264 @@
+package io.wimbrel.metadata.detection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.transfer.host.HostClient.ProbeResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which hosts to probe, which to have confirmed by a second node, and which state changes
+ * to commit. It performs no I/O and reads no clock. Not thread-safe.
+ */
+final class ProbeTracker {
+  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+  private static final long LONG_SILENCE_NANOS = SECONDS.toNanos(600);
+  private static final long LONG_SILENCE_PROBE_INTERVAL_NANOS = SECONDS.toNanos(60);
+  private static final long MIN_SUSPICION_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(3);
+  private static final long PAUSE_NANOS = SECONDS.toNanos(1);
+  private static final long STATISTICS_INTERVAL_NANOS = SECONDS.toNanos(15);
+
+  /** This many suspects at once indicate a correlated outage, so every host is probed at once. */
+  private static final int SWEEP_SUSPECT_COUNT = 5;
+
+  /** An observer that reaches less than this fraction of the online hosts reports no failure. */
+  private static final double MIN_REACHABLE_FRACTION = 0.1;
+
+  /** The I/O that one tick requires. */
+  record Actions(List<HostRecord> probes, List<Integer> suspectHostIds, List<HostChange> changes) {}
+
+  private enum Phase {
+    ANSWERING,
+    UNANSWERED,
+    CONFIRMING,
+    CONFIRMED_SILENT
+  }
+
+  private static final class HostState {
+    Phase phase = Phase.ANSWERING;
+    boolean probeInFlight;
+    long nextProbeNanos;
+    long probeSentNanos;
+    long unansweredSinceNanos;
+    long confirmationSentNanos;
+    long latencyNanos;
+    @Nullable ProbeResult lastResult;
+
+    boolean isSuspect(long nowNanos) {
+      return phase != Phase.ANSWERING
+          && nowNanos - unansweredSinceNanos
+              >= Math.min(MAX_SUSPICION_NANOS, MIN_SUSPICION_NANOS + 2 * latencyNanos);
+    }
+  }
+
+  private final Map<Integer, HostState> states = new HashMap<>();
+  private long lastTickNanos;
+  private long lastSweepNanos;
+  private long lastStatisticsNanos;
+  private boolean isolated;
+
+  ProbeTracker(long nowNanos) {
+    lastTickNanos = nowNanos;
+    lastSweepNanos = nowNanos;
+    lastStatisticsNanos = nowNanos;
+  }
+
+  /** Returns the due actions. A change is returned by every tick until hosts reflects it. */
+  Actions handleTick(List<HostRecord> hosts, long nowNanos) {
+    boolean paused = nowNanos - lastTickNanos > PAUSE_NANOS;
+    lastTickNanos = nowNanos;
+    if (paused) {
+      discardSilence(nowNanos);
+    }
+    boolean sweep = assessSilence(hosts, nowNanos);
+    boolean statisticsDue = nowNanos - lastStatisticsNanos >= STATISTICS_INTERVAL_NANOS;
+    if (statisticsDue) {
+      lastStatisticsNanos = nowNanos;
+    }
+    var actions = new Actions(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (HostRecord host : hosts) {
+      HostStatus status = host.getStatus();
+      if (status.getRemoved()) {
+        states.remove(status.getHostId());
+        continue;
+      }
+      HostState state = getState(status.getHostId(), nowNanos);
+      if (state.phase == Phase.ANSWERING) {
+        addObservedChange(host, state, statisticsDue, actions.changes());
+      } else if (status.getOnline() && state.isSuspect(nowNanos)) {
+        advanceSuspect(status.getHostId(), state, nowNanos, actions);
+      }
+      if (!state.probeInFlight
+          && (nowNanos - state.nextProbeNanos >= 0 || (sweep && status.getOnline()))) {
+        startProbe(status.getHostId(), state, nowNanos);
+        actions.probes().add(host);
+      }
+    }
+    return actions;
+  }
+
+  /** Records the end of a probe; result is null when it failed. */
+  void handleProbeResult(int hostId, @Nullable ProbeResult result, long nowNanos) {
+    HostState state = getState(hostId, nowNanos);
+    state.probeInFlight = false;
+    if (result != null) {
+      // Rises at once and decays slowly, so that a host with variable latency is not suspected.
+      state.latencyNanos =
+          Math.max(
+              Math.min(nowNanos - state.probeSentNanos, MAX_SUSPICION_NANOS),
+              state.latencyNanos / 2);
+      state.lastResult = result;
+      state.phase = Phase.ANSWERING;
+    }
+  }
+
+  /** Records the second observer's answer about the suspects of the tick at sentNanos. */
+  void handleConfirmation(
+      List<Integer> suspectHostIds, Set<Integer> silentHostIds, long sentNanos) {
+    for (int hostId : suspectHostIds) {
+      HostState state = states.get(hostId);
+      if (state != null
+          && state.phase == Phase.CONFIRMING
+          && state.confirmationSentNanos == sentNanos) {
+        state.phase = silentHostIds.contains(hostId) ? Phase.CONFIRMED_SILENT : Phase.UNANSWERED;
+        if (state.phase == Phase.UNANSWERED) {
+          state.unansweredSinceNanos = lastTickNanos;
+        }
+      }
+    }
+  }
+
+  /** Probes the hosts at the next tick, because transfers to them failed. */
+  void expediteProbes(List<Integer> hostIds) {
+    for (int hostId : hostIds) {
+      HostState state = states.get(hostId);
+      if (state != null) {
+        state.nextProbeNanos = state.probeSentNanos + MIN_SUSPICION_NANOS;
+      }
+    }
+  }
+
+  /** Returns whether the last tick reached too few hosts to report failures. */
+  boolean isIsolated() {
+    return isolated;
+  }
+
+  /** Updates {@link #isolated}, and returns whether to probe every online host now. */
+  private boolean assessSilence(List<HostRecord> hosts, long nowNanos) {
+    int onlineCount = 0;
+    int suspectCount = 0;
+    int newSuspectCount = 0;
+    for (HostRecord host : hosts) {
+      if (host.getStatus().getOnline() && !host.getStatus().getRemoved()) {
+        HostState state = getState(host.getStatus().getHostId(), nowNanos);
+        onlineCount++;
+        if (state.isSuspect(nowNanos)) {
+          suspectCount++;
+          newSuspectCount += state.unansweredSinceNanos - lastSweepNanos > 0 ? 1 : 0;
+        }
+      }
+    }
+    boolean wasIsolated = isolated;
+    isolated = onlineCount - suspectCount < MIN_REACHABLE_FRACTION * onlineCount;
+    if (wasIsolated && !isolated) {
+      discardSilence(nowNanos);
+    }
+    boolean sweep =
+        newSuspectCount >= SWEEP_SUSPECT_COUNT && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
+    if (sweep) {
+      lastSweepNanos = nowNanos;
+    }
+    return sweep;
+  }
+
+  /** Silence observed while this node was paused or isolated is no evidence about the hosts. */
+  private void discardSilence(long nowNanos) {
+    for (HostState state : states.values()) {
+      if (state.phase != Phase.ANSWERING) {
+        state.phase = Phase.UNANSWERED;
+        state.unansweredSinceNanos = nowNanos;
+      }
+    }
+  }
+
+  private void advanceSuspect(int hostId, HostState state, long nowNanos, Actions actions) {
+    if (isolated) {
+      return;
+    }
+    if (state.phase == Phase.UNANSWERED) {
+      state.phase = Phase.CONFIRMING;
+      state.confirmationSentNanos = nowNanos;
+      actions.suspectHostIds().add(hostId);
+    } else if (state.phase == Phase.CONFIRMED_SILENT
+        // A refused connection is confirmed at once; the delay lets a sweep reveal isolation first.
+        && nowNanos - state.confirmationSentNanos >= 3 * MIN_SUSPICION_NANOS) {
+      actions.changes().add(HostChange.newBuilder().setHostId(hostId).setOnline(false).build());
+    }
+  }
+
+  private static void addObservedChange(
+      HostRecord host, HostState state, boolean statisticsDue, List<HostChange> changes) {
+    ProbeResult result = state.lastResult;
+    if (result == null) {
+      return;
+    }
+    HostStatus status = host.getStatus();
+    // An untrusted host must not attract pieces by reporting more than its registered capacity.
+    long freeBytes = Math.max(0, Math.min(result.freeBytes(), host.getCapacityBytes()));
+    int latencyMs = (int) NANOSECONDS.toMillis(state.latencyNanos);
+    boolean statusChanged =
+        !status.getOnline()
+            || status.getBootId() != result.bootId()
+            || status.getFull() != result.full();
+    boolean statisticsChanged =
+        Math.abs(freeBytes - host.getFreeBytes()) > host.getCapacityBytes() / 100
+            || Math.abs(latencyMs - host.getProbeLatencyMs()) > 50 + host.getProbeLatencyMs() / 2;
+    if (statusChanged || (statisticsDue && statisticsChanged)) {
+      changes.add(
+          HostChange.newBuilder()
+              .setHostId(status.getHostId())
+              .setOnline(true)
+              .setBootId(result.bootId())
+              .setFull(result.full())
+              .setFreeBytes(freeBytes)
+              .setProbeLatencyMs(latencyMs)
+              .build());
+    }
+  }
+
+  private static void startProbe(int hostId, HostState state, long nowNanos) {
+    if (state.phase == Phase.ANSWERING) {
+      state.phase = Phase.UNANSWERED;
+      state.unansweredSinceNanos = nowNanos;
+    }
+    state.probeInFlight = true;
+    state.probeSentNanos = nowNanos;
+    long intervalNanos =
+        nowNanos - state.unansweredSinceNanos > LONG_SILENCE_NANOS
+            ? LONG_SILENCE_PROBE_INTERVAL_NANOS
+            : PROBE_INTERVAL_NANOS;
+    // A fixed offset per host spreads probes evenly, so every tick samples the whole cluster.
+    state.nextProbeNanos =
+        nowNanos + intervalNanos - Math.floorMod(nowNanos + hostId * 0x9E3779B1L, intervalNanos);
+  }
+
+  private HostState getState(int hostId, long nowNanos) {
+    HostState state = states.get(hostId);
+    if (state == null) {
+      state = new HostState();
+      state.nextProbeNanos = nowNanos;
+      states.put(hostId, state);
+    }
+    return state;
+  }
+}

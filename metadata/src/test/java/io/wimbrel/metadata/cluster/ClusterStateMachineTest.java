@@ -1,0 +1,167 @@
+package io.wimbrel.metadata.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.grpc.StatusOr;
+import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostList;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterStateMachineTest {
+  @TempDir Path directory;
+  private ClusterStateMachine stateMachine;
+  private long logIndex;
+
+  @BeforeEach
+  void openStateMachine() {
+    stateMachine = new ClusterStateMachine(directory.resolve("first"), 3);
+  }
+
+  @AfterEach
+  void closeStateMachine() {
+    stateMachine.close();
+  }
+
+  @Test
+  void registersIdentityOnceUnderTwoAddresses() {
+    HostRecord host = createHost("127.0.0.1:2000");
+    registerHosts(host);
+    registerHosts(host.toBuilder().setAddress("localhost:2000").build());
+    assertThat(pollUpdate(stateMachine, 0).getHostsList())
+        .extracting(HostRecord::getAddress)
+        .containsExactly("localhost:2000");
+  }
+
+  @Test
+  void rejectsWholeRegistrationWhenKnownIdentityHasOtherKey() {
+    HostRecord host = createHost("127.0.0.1:2000");
+    registerHosts(host);
+    ClusterUpdate expected = pollUpdate(stateMachine, 0);
+    var result =
+        registerHosts(
+            createHost("127.0.0.1:2001"),
+            createHost("127.0.0.1:2002").toBuilder().setIdentity(host.getIdentity()).build());
+    assertThat(result.getStatus().getDescription()).contains("127.0.0.1:2002", "different key");
+    assertThat(pollUpdate(stateMachine, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void createsHostEventOnlyWhenStatusChanges() {
+    registerHosts(createHost("127.0.0.1:2000"), createHost("127.0.0.1:2001"));
+    assertThat(
+            changeHost(HostChange.newBuilder().setHostId(2).setOnline(true)).getHostEventSequence())
+        .isEqualTo(2);
+    assertThat(
+            changeHost(HostChange.newBuilder().setHostId(2).setOnline(true).setFreeBytes(9))
+                .getHostEventSequence())
+        .isEqualTo(2);
+    assertThat(pollUpdate(stateMachine, 2).getHostsList())
+        .extracting(HostRecord::getFreeBytes)
+        .containsExactly(9L);
+  }
+
+  @Test
+  void recreatedSubscriberGetsNewIdAndSurvivesRepeatedDeletion() {
+    var creation =
+        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    var first = (Subscriber) applyCommand(creation).getValue();
+    assertThat(applyCommand(creation).getValue()).isEqualTo(first);
+    var secondCreation =
+        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    assertThat(applyCommand(secondCreation).getStatus().getCode())
+        .isEqualTo(Status.Code.ALREADY_EXISTS);
+    ClusterSnapshot snapshot = ClusterSnapshot.EMPTY.applyUpdate(pollUpdate(stateMachine, 0));
+
+    applyCommand(ClusterCommand.newBuilder().setDeleteSubscriber(first));
+    var second = (Subscriber) applyCommand(secondCreation).getValue();
+    applyCommand(ClusterCommand.newBuilder().setDeleteSubscriber(first));
+
+    snapshot = snapshot.applyUpdate(pollUpdate(stateMachine, snapshot.getVersion()));
+    assertThat(second.getSubscriberId()).isGreaterThan(first.getSubscriberId());
+    assertThat(snapshot.findSubscriber("acme")).isEqualTo(second);
+    assertThat(snapshot.findSubscriberByAccessKey(first.getAccessKeyId())).isNull();
+  }
+
+  @Test
+  void ignoresLeaseChangeFromEarlierTerm() {
+    applyCommand(
+        ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(1)));
+    applyCommand(
+        ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(2)));
+    assertThat(stateMachine.getLease())
+        .isEqualTo(SchedulerLease.newBuilder().setHolderId(1).setTerm(1).build());
+  }
+
+  @Test
+  void snapshotCarriesAllTables() throws IOException {
+    registerHosts(createHost("127.0.0.1:2000"));
+    applyCommand(
+        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme")));
+    applyCommand(
+        ClusterCommand.newBuilder().setUpdateSettings(Settings.newBuilder().setRepairPaused(true)));
+    applyCommand(
+        ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(1)));
+    stateMachine.saveSnapshot(directory.resolve("snapshot"));
+    try (var replica = new ClusterStateMachine(directory.resolve("second"), 3)) {
+      replica.loadSnapshot(directory.resolve("snapshot"));
+      assertThat(replica.getAppliedIndex()).isEqualTo(4);
+      assertThat(pollUpdate(replica, 0)).isEqualTo(pollUpdate(stateMachine, 0));
+    }
+  }
+
+  private static HostRecord createHost(String address) {
+    return HostRecord.newBuilder()
+        .setAddress(address)
+        .setIdentity(ByteString.copyFrom(Secrets.generateBytes(16)))
+        .setSecretKey(ByteString.copyFrom(Secrets.generateBytes(32)))
+        .build();
+  }
+
+  private static ClusterUpdate pollUpdate(ClusterStateMachine source, long knownVersion) {
+    return source.createUpdate(
+        PollClusterRequest.newBuilder().setKnownVersion(knownVersion).build());
+  }
+
+  private ClusterVersion changeHost(HostChange.Builder change) {
+    return (ClusterVersion)
+        applyCommand(
+                ClusterCommand.newBuilder()
+                    .setUpdateHosts(UpdateHostsRequest.newBuilder().addChanges(change)))
+            .getValue();
+  }
+
+  private StatusOr<Message> registerHosts(HostRecord... hosts) {
+    return applyCommand(
+        ClusterCommand.newBuilder()
+            .setRegisterHosts(HostList.newBuilder().addAllHosts(List.of(hosts))));
+  }
+
+  private StatusOr<Message> applyCommand(ClusterCommand.Builder command) {
+    var entry =
+        new ReplicatedStateMachine.Entry(
+            ++logIndex, ByteBuffer.wrap(command.build().toByteArray()));
+    return stateMachine.applyEntries(List.of(entry)).getFirst();
+  }
+}
