@@ -25,7 +25,10 @@ public interface HostClient extends AutoCloseable {
   CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout);
 
-  /** Stores a sealed piece, and returns the host's boot id once the piece is synced. */
+  /**
+   * Stores a sealed piece, and returns the host's boot id once the piece is synced. The caller may
+   * reuse sealedPiece once the future is complete or cancelled.
+   */
   CompletableFuture<Long> writePiece(
       HostRecord host,
       PieceKey key,

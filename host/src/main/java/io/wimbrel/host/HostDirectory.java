@@ -1,0 +1,73 @@
+package io.wimbrel.host;
+
+import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.HostIdentities;
+import io.wimbrel.protocol.piece.HostListFile;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A host process's data directory: the piece log, and the host list that holds the identities. */
+public final class HostDirectory implements AutoCloseable {
+  private final Path hostListFile;
+  private final PieceStore store;
+  private final List<HostRecord> hosts = new ArrayList<>();
+
+  public HostDirectory(Path directory, EventSink events) {
+    hostListFile = directory.resolve("hosts.csv");
+    store = PieceStore.open(directory.resolve("pieces"), events);
+    try {
+      if (Files.exists(hostListFile)) {
+        hosts.addAll(HostListFile.readHosts(hostListFile));
+      } else if (store.hasPieces()) {
+        throw new IllegalArgumentException(
+            hostListFile
+                + " is missing, but "
+                + directory
+                + " holds pieces; put the file back, or empty the directory to start as a new host");
+      }
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  public Path getHostListFile() {
+    return hostListFile;
+  }
+
+  public PieceStore getStore() {
+    return store;
+  }
+
+  public List<HostRecord> getHosts() {
+    return List.copyOf(hosts);
+  }
+
+  /** Returns the saved host at this index, or a new identity that has yet to be saved. */
+  public HostRecord getOrCreateIdentity(int index) {
+    return index < hosts.size() ? hosts.get(index) : HostIdentities.createIdentity();
+  }
+
+  /** Replaces the host list durably. */
+  public void saveHosts(List<HostRecord> records) {
+    if (records.size() < hosts.size()) {
+      throw new IllegalArgumentException(
+          "host count must be at least the %d hosts in %s, but was %d"
+              .formatted(hosts.size(), hostListFile, records.size()));
+    }
+    if (!records.equals(hosts)) {
+      HostListFile.writeHosts(hostListFile, records);
+      hosts.clear();
+      hosts.addAll(records);
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

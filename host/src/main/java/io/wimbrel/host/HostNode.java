@@ -1,0 +1,70 @@
+package io.wimbrel.host;
+
+import io.wimbrel.host.server.PieceServer;
+import io.wimbrel.host.server.PieceService;
+import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Node;
+import io.wimbrel.protocol.piece.HostIdentities;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A running host process. */
+public final class HostNode implements Node {
+  private static final int EVENT_LOOP_COUNT = 4;
+
+  private final HostDirectory directory;
+  private final PieceServer server = new PieceServer(EVENT_LOOP_COUNT);
+
+  private HostNode(HostDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Recovers the log, starts listening, and writes the host list. */
+  public static HostNode start(HostOptions options) {
+    var node = new HostNode(new HostDirectory(options.dataDirectory(), EventSink.DISABLED));
+    try {
+      node.directory.saveHosts(
+          IntStream.range(0, options.hostCount())
+              .mapToObj(index -> node.startHost(options, index))
+              .toList());
+      return node;
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  public List<HostRecord> getHosts() {
+    return directory.getHosts();
+  }
+
+  public Path getHostListFile() {
+    return directory.getHostListFile();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    directory.close();
+  }
+
+  private HostRecord startHost(HostOptions options, int index) {
+    var address = new Endpoint(options.address().host(), options.address().port() + index);
+    HostRecord host =
+        directory.getOrCreateIdentity(index).toBuilder()
+            .setAddress(address.toString())
+            .setProvider(options.provider())
+            .setCapacityBytes(options.capacityBytes())
+            .build();
+    PieceStore store = directory.getStore();
+    var service =
+        new PieceService(
+            server, store, store.openHost(HostIdentities.getDiskId(host), host.getCapacityBytes()));
+    server.openListener(address.toBindAddress(), server.getEventLoops(), host, service);
+    return host;
+  }
+}

@@ -1,0 +1,222 @@
+package io.wimbrel.host.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.FileRegion;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.ReferenceCountUtil;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.FrameCodec;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One accepted connection. It stops reading while the process has no memory for the next payload,
+ * too many requests are open, or the client does not read its responses.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameCodec.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int MAX_OPEN_EXCHANGES = 4096;
+  private static final int EXCHANGE_OVERHEAD_BYTES = 256;
+  private static final int RETRY_MILLIS = 2;
+
+  private final Channel channel;
+  private final RequestHandler handler;
+  private final Semaphore memoryBytes;
+  private final Duration stallTimeout;
+  private final FrameCodec codec;
+  private final Map<Long, Exchange> exchanges = new HashMap<>();
+  private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+  private final Runnable flushTask = this::flushResponses;
+
+  /** Memory reserved for the frame that is being received. */
+  private int frameReservation;
+
+  private boolean authenticated;
+  private boolean receivedBytes;
+  private boolean decoding;
+  private boolean flushNeeded;
+  private @Nullable Future<?> stallCheck;
+
+  ClientConnection(
+      Channel channel,
+      HostRecord host,
+      RequestHandler handler,
+      Semaphore memoryBytes,
+      Duration stallTimeout) {
+    this.channel = channel;
+    this.handler = handler;
+    this.memoryBytes = memoryBytes;
+    this.stallTimeout = stallTimeout;
+    codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long periodMillis = stallTimeout.toMillis();
+    stallCheck =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::closeIfStalled, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    var _ = channel.writeAndFlush(codec.encodeHello(), channel.voidPromise());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    input.add((ByteBuf) message);
+    if (input.size() == 1) {
+      decodeInput();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (stallCheck != null) {
+      stallCheck.cancel(false);
+    }
+    input.forEach(ByteBuf::release);
+    input.clear();
+    memoryBytes.release(frameReservation);
+    frameReservation = 0;
+    List.copyOf(exchanges.values()).forEach(Exchange::cancelRequest);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterError(cause);
+  }
+
+  @Override
+  public FrameCodec.Admission admitFrame(Frame frame) {
+    if (frame.type() == Frame.Type.CANCEL) {
+      return FrameCodec.Admission.ACCEPT;
+    }
+    int reservation = getReservation(frame);
+    if (exchanges.size() >= MAX_OPEN_EXCHANGES
+        || !channel.isWritable()
+        || (reservation > 0 && !memoryBytes.tryAcquire(reservation))) {
+      return FrameCodec.Admission.DEFER;
+    }
+    frameReservation = reservation;
+    return FrameCodec.Admission.ACCEPT;
+  }
+
+  @Override
+  public void handleFrame(Frame frame, byte[] payload) {
+    authenticated = true;
+    frameReservation = 0;
+    if (frame.type() == Frame.Type.CANCEL) {
+      Exchange exchange = exchanges.get(frame.firstArgument());
+      if (exchange != null) {
+        exchange.cancelRequest();
+      }
+      return;
+    }
+    var exchange = new Exchange(this, frame, payload);
+    exchanges.put(frame.sequence(), exchange);
+    try {
+      handler.handleRequest(exchange);
+    } catch (RuntimeException e) {
+      exchange.abandonRequest();
+      throw e;
+    }
+  }
+
+  /** Frees the exchange and sends response, if there is one. Thread-safe. */
+  void finishExchange(
+      Exchange exchange, @Nullable Frame response, byte[] payload, @Nullable FileRegion region) {
+    if (!channel.eventLoop().inEventLoop()) {
+      try {
+        channel.eventLoop().execute(() -> finishExchange(exchange, response, payload, region));
+      } catch (RejectedExecutionException e) {
+        ReferenceCountUtil.release(region);
+      }
+      return;
+    }
+    boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
+    int reservation = getReservation(exchange.getRequest());
+    if (open && reservation > 0) {
+      memoryBytes.release(reservation);
+    }
+    if (!open || response == null || exchange.isCancelled()) {
+      ReferenceCountUtil.release(region);
+      return;
+    }
+    var _ =
+        channel.write(codec.encodeFrame(channel.alloc(), response, payload), channel.voidPromise());
+    if (region != null) {
+      var _ = channel.write(region, channel.voidPromise());
+    }
+    if (!flushNeeded && !decoding) {
+      channel.eventLoop().execute(flushTask);
+    }
+    flushNeeded = true;
+  }
+
+  /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
+  private static int getReservation(Frame frame) {
+    return frame.payloadLength() == 0 ? 0 : frame.payloadLength() + EXCHANGE_OVERHEAD_BYTES;
+  }
+
+  private void decodeInput() {
+    receivedBytes = true;
+    decoding = true;
+    try {
+      while (channel.isActive() && !input.isEmpty()) {
+        codec.decodeBytes(input.element());
+        if (codec.isDeferred()) {
+          var _ =
+              channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+          break;
+        }
+        input.remove().release();
+      }
+      if (channel.config().isAutoRead() != input.isEmpty()) {
+        channel.config().setAutoRead(input.isEmpty());
+      }
+    } catch (RuntimeException e) {
+      closeAfterError(e);
+    }
+    decoding = false;
+    flushResponses();
+  }
+
+  private void flushResponses() {
+    if (flushNeeded) {
+      flushNeeded = false;
+      channel.flush();
+    }
+  }
+
+  private void closeIfStalled() {
+    if (!authenticated || (frameReservation > 0 && !receivedBytes)) {
+      closeAfterError(new IOException("no progress for " + stallTimeout));
+    }
+    receivedBytes = false;
+  }
+
+  private void closeAfterError(Throwable cause) {
+    if (cause instanceof IOException || cause instanceof CorruptedFrameException) {
+      LOG.debug("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
+    } else {
+      LOG.error("Closing the connection from {}", channel.remoteAddress(), cause);
+    }
+    var _ = channel.close();
+  }
+}

@@ -1,0 +1,68 @@
+package io.wimbrel.host.server;
+
+import io.netty.channel.FileRegion;
+import io.wimbrel.protocol.piece.Frame;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated request that awaits its response. */
+public final class Exchange {
+  private final ClientConnection connection;
+  private final Frame request;
+  private final byte[] payload;
+  private volatile boolean cancelled;
+  private @Nullable Runnable cancelListener;
+
+  Exchange(ClientConnection connection, Frame request, byte[] payload) {
+    this.connection = connection;
+    this.request = request;
+    this.payload = payload;
+  }
+
+  public Frame getRequest() {
+    return request;
+  }
+
+  public byte[] getPayload() {
+    return payload;
+  }
+
+  /** Returns whether the client withdrew the request or closed the connection. */
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Call it on the connection's event loop, where the listener also runs. */
+  public void setCancelListener(Runnable listener) {
+    cancelListener = listener;
+  }
+
+  public void sendStatus(Frame.Type status) {
+    sendResponse(status, 0, 0, Frame.NO_PAYLOAD);
+  }
+
+  public void sendResponse(Frame.Type status, long bootId, long value, byte[] content) {
+    var response =
+        new Frame(status, false, request.sequence(), Frame.NO_KEY, bootId, value, content.length);
+    connection.finishExchange(this, response, content, null);
+  }
+
+  /** Sends the region as a DATA response without copying it, and releases it. */
+  public void sendRegion(FileRegion region) {
+    var response =
+        new Frame(
+            Frame.Type.DATA, false, request.sequence(), Frame.NO_KEY, 0, 0, (int) region.count());
+    connection.finishExchange(this, response, Frame.NO_PAYLOAD, region);
+  }
+
+  /** Frees the exchange without a response. */
+  public void abandonRequest() {
+    connection.finishExchange(this, null, Frame.NO_PAYLOAD, null);
+  }
+
+  void cancelRequest() {
+    cancelled = true;
+    if (cancelListener != null) {
+      cancelListener.run();
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.wimbrel.host.server;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The event loops, read threads and request memory that the hosts of one process share. */
+public final class PieceServer implements AutoCloseable {
+  private static final int READ_THREAD_COUNT = 4;
+  private static final int MAX_CONNECTIONS_PER_HOST = 4096;
+  private static final AdaptiveRecvByteBufAllocator RECEIVE_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10);
+
+  /** A listening host. Closing it also closes its connections. */
+  public record Listener(int port, ChannelGroup channels) implements AutoCloseable {
+    @Override
+    public void close() {
+      channels.close().awaitUninterruptibly();
+    }
+  }
+
+  private record ReadTask(boolean background, long sequence, Runnable action)
+      implements Runnable, Comparable<ReadTask> {
+    @Override
+    public void run() {
+      action.run();
+    }
+
+    @Override
+    public int compareTo(ReadTask other) {
+      return background == other.background
+          ? Long.compare(sequence, other.sequence)
+          : Boolean.compare(background, other.background);
+    }
+  }
+
+  private final EventLoopGroup eventLoops;
+  private final Semaphore memoryBytes;
+  private final Duration stallTimeout;
+  private final AtomicLong readSequence = new AtomicLong();
+  private final ExecutorService readThreads =
+      new ThreadPoolExecutor(
+          READ_THREAD_COUNT,
+          READ_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new PriorityBlockingQueue<>(),
+          new DefaultThreadFactory("piece-read"));
+
+  /** Gives unanswered requests a quarter of the heap, up to 128 MiB. */
+  public PieceServer(int eventLoopCount) {
+    this(
+        eventLoopCount,
+        Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16 << 20, 128 << 20),
+        Duration.ofSeconds(10));
+  }
+
+  /**
+   * A connection is closed if it is unauthenticated, or silent within a frame, for stallTimeout.
+   */
+  public PieceServer(int eventLoopCount, int requestMemoryBytes, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
+    memoryBytes = new Semaphore(requestMemoryBytes);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            eventLoopCount, new DefaultThreadFactory("piece-io"), EpollIoHandler.newFactory());
+  }
+
+  public EventLoopGroup getEventLoops() {
+    return eventLoops;
+  }
+
+  /** Serves one host on hostLoops, which is this server's group or one of its loops. */
+  public Listener openListener(
+      InetSocketAddress address,
+      EventLoopGroup hostLoops,
+      HostRecord host,
+      RequestHandler handler) {
+    ChannelGroup channels = new DefaultChannelGroup(hostLoops.next(), true);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(hostLoops)
+            .channel(EpollServerSocketChannel.class)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    if (channels.size() > MAX_CONNECTIONS_PER_HOST) {
+                      var _ = channel.close();
+                      return;
+                    }
+                    channels.add(channel);
+                    handler.configureConnection(channel.pipeline());
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new ClientConnection(
+                                channel, host, handler, memoryBytes, stallTimeout));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IllegalStateException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+    channels.add(binding.channel());
+    return new Listener(((InetSocketAddress) binding.channel().localAddress()).getPort(), channels);
+  }
+
+  /** Runs a blocking disk read; client reads start before background reads. */
+  void executeRead(boolean background, Runnable action) {
+    readThreads.execute(new ReadTask(background, readSequence.incrementAndGet(), action));
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    readThreads.close();
+  }
+}

@@ -1,0 +1,137 @@
+package io.wimbrel.host.server;
+
+import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.host.store.HostIndex;
+import io.wimbrel.host.store.PieceRange;
+import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.host.store.PieceWrite;
+import io.wimbrel.host.store.StateChange;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the requests of one host from the store. Each instance has a new boot id. */
+public final class PieceService implements RequestHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceService.class);
+
+  /** Up to this size a copy on the event loop costs less than two thread switches and sendfile. */
+  private static final int MAX_INLINE_READ_BYTES = 32 << 10;
+
+  private final PieceServer server;
+  private final PieceStore store;
+  private final HostIndex host;
+  private final long bootId = new SecureRandom().nextLong() | 1;
+
+  public PieceService(PieceServer server, PieceStore store, HostIndex host) {
+    this.server = server;
+    this.store = store;
+    this.host = host;
+  }
+
+  public long getBootId() {
+    return bootId;
+  }
+
+  @Override
+  public void handleRequest(Exchange exchange) {
+    Frame request = exchange.getRequest();
+    switch (request.type()) {
+      case PROBE ->
+          exchange.sendResponse(
+              store.isFull(host) ? Frame.Type.FULL : Frame.Type.OK,
+              bootId,
+              store.getFreeBytes(host),
+              Frame.NO_PAYLOAD);
+      case READ -> readPiece(exchange);
+      case WRITE ->
+          store.writePiece(
+              new PieceWrite(
+                  host,
+                  request.key(),
+                  request.firstArgument(),
+                  ByteBuffer.wrap(exchange.getPayload()),
+                  request.background(),
+                  status -> exchange.sendResponse(status, bootId, 0, Frame.NO_PAYLOAD)));
+      case LIST -> {
+        List<InventoryEntry> entries = new ArrayList<>();
+        long nextCursor =
+            host.listPieces(request.key().shardId(), request.firstArgument(), entries);
+        exchange.sendResponse(
+            Frame.Type.OK, bootId, nextCursor, InventoryEntry.encodeEntries(entries));
+      }
+      case TRASH ->
+          changePieces(
+              exchange,
+              new StateChange.Trash(request.firstArgument(), request.secondArgument() != 0));
+      case RESTORE -> changePieces(exchange, new StateChange.Restore());
+      case EXPIRE -> changePieces(exchange, new StateChange.Expire(request.firstArgument()));
+      default ->
+          throw new CorruptedFrameException(
+              "frame type " + request.type() + " is not an operation");
+    }
+  }
+
+  private void readPiece(Exchange exchange) {
+    Frame request = exchange.getRequest();
+    try {
+      PieceRange range =
+          store.openRange(host, request.key(), request.firstArgument(), request.secondArgument());
+      if (range == null) {
+        exchange.sendStatus(Frame.Type.NOT_FOUND);
+      } else if (range.count() > MAX_INLINE_READ_BYTES) {
+        server.executeRead(request.background(), () -> sendRange(exchange, range));
+      } else {
+        try {
+          exchange.sendResponse(Frame.Type.DATA, 0, 0, range.readBytes());
+        } finally {
+          range.release();
+        }
+      }
+    } catch (IOException e) {
+      failRead(exchange, e);
+    }
+  }
+
+  private static void sendRange(Exchange exchange, PieceRange range) {
+    try {
+      if (!exchange.isCancelled()) {
+        range.loadPages();
+      }
+      exchange.sendRegion(range);
+    } catch (IOException e) {
+      range.release();
+      failRead(exchange, e);
+    }
+  }
+
+  private static void failRead(Exchange exchange, IOException cause) {
+    LOG.error("Cannot read {}: {}", exchange.getRequest().key(), cause.toString());
+    exchange.sendStatus(Frame.Type.STORAGE_ERROR);
+  }
+
+  private void changePieces(Exchange exchange, StateChange change) {
+    int shardId = exchange.getRequest().key().shardId();
+    List<PieceKey> keys =
+        InventoryEntry.decodeEntries(exchange.getPayload()).stream()
+            .map(entry -> entry.toKey(shardId))
+            .toList();
+    var _ =
+        store
+            .changePieces(host, keys, change)
+            .whenComplete((entries, error) -> {
+              if (error == null) {
+                exchange.sendResponse(
+                    Frame.Type.OK, bootId, 0, InventoryEntry.encodeEntries(entries));
+              } else {
+                exchange.sendStatus(Frame.Type.STORAGE_ERROR);
+              }
+            });
+  }
+}

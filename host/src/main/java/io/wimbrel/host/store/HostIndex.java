@@ -1,0 +1,104 @@
+package io.wimbrel.host.store;
+
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The index and the space accounting of one host. Thread-safe. */
+public final class HostIndex {
+  /** Sealed bytes. pieceCount and pieceBytes exclude the trash. */
+  public record Usage(long pieceCount, long pieceBytes, long trashBytes) {}
+
+  private final long diskId;
+  private final Int2ObjectOpenHashMap<PieceTable> tablesByShard = new Int2ObjectOpenHashMap<>();
+  private long capacityBytes;
+  private long pieceCount;
+  private long pieceBytes;
+  private long trashBytes;
+  private long reservedBytes;
+  private int largestPieceBytes = 1;
+
+  HostIndex(long diskId) {
+    this.diskId = diskId;
+  }
+
+  public long getDiskId() {
+    return diskId;
+  }
+
+  public synchronized Usage getUsage() {
+    return new Usage(pieceCount, pieceBytes, trashBytes);
+  }
+
+  /** Adds one page of a shard's pieces to entries. Returns the next cursor, or 0 at the end. */
+  public synchronized long listPieces(int shardId, long cursor, List<InventoryEntry> entries) {
+    PieceTable table = tablesByShard.get(shardId);
+    return table == null ? 0 : table.listEntries(cursor, entries);
+  }
+
+  public synchronized int[] listShardIds() {
+    return tablesByShard.keySet().toIntArray();
+  }
+
+  /** Returns the sealed length of a readable piece, or -1. */
+  public int getPieceLength(PieceKey key) {
+    PieceTable.Entry entry = findEntry(key);
+    return entry == null || entry.trashed() ? -1 : entry.length();
+  }
+
+  synchronized void setCapacityBytes(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  synchronized long getFreeBytes() {
+    return Math.max(0, capacityBytes - pieceBytes - trashBytes - reservedBytes);
+  }
+
+  /** Returns the length of the largest piece that was stored or offered. */
+  synchronized int getLargestPieceBytes() {
+    return largestPieceBytes;
+  }
+
+  synchronized boolean tryReserveBytes(int length, long fileSystemFreeBytes) {
+    largestPieceBytes = Math.max(largestPieceBytes, length);
+    if (length > Math.min(getFreeBytes(), fileSystemFreeBytes)) {
+      return false;
+    }
+    reservedBytes += length;
+    return true;
+  }
+
+  synchronized void releaseBytes(int length) {
+    reservedBytes -= length;
+  }
+
+  synchronized PieceTable.@Nullable Entry findEntry(PieceKey key) {
+    PieceTable table = tablesByShard.get(key.shardId());
+    return table == null ? null : table.findEntry(key);
+  }
+
+  synchronized void putEntry(PieceKey key, PieceTable.Entry entry) {
+    largestPieceBytes = Math.max(largestPieceBytes, entry.length());
+    updateUsage(getTable(key.shardId()).putEntry(key, entry), -1);
+    updateUsage(entry, 1);
+  }
+
+  synchronized void removeEntry(PieceKey key) {
+    updateUsage(getTable(key.shardId()).removeEntry(key), -1);
+  }
+
+  private PieceTable getTable(int shardId) {
+    return tablesByShard.computeIfAbsent(shardId, _ -> new PieceTable());
+  }
+
+  private void updateUsage(PieceTable.@Nullable Entry entry, long sign) {
+    if (entry != null && entry.trashed()) {
+      trashBytes += sign * entry.length();
+    } else if (entry != null) {
+      pieceCount += sign;
+      pieceBytes += sign * entry.length();
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package io.wimbrel.host.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Durable piece storage for the hosts of one process, with group commit. Thread-safe. */
+public final class PieceStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceStore.class);
+  private static final int DEFAULT_SEGMENT_BYTES = 256 << 20;
+  private static final int MAX_BATCH_BYTES = 16 << 20;
+  private static final long HOUSEKEEPING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Background writes wait this long after a small batch, so that more of them share an fsync. */
+  private static final long BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  private static final int SMALL_BATCH_BYTES = 256 << 10;
+
+  private final FileChannel lockFile;
+  private final FileStore fileSystem;
+  private final int segmentBytes;
+  private final PieceLog log;
+  private final LogIndex index;
+  private final LogWriter writer;
+  private final LogCompactor compactor;
+  private final Queue<PieceWrite> clientWrites = new ConcurrentLinkedQueue<>();
+  private final Queue<PieceWrite> backgroundWrites = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> stateChanges = new ConcurrentLinkedQueue<>();
+  private final AtomicLong fileSystemFreeBytes = new AtomicLong();
+  private final Thread writerThread = new Thread(this::runWriter, "piece-log-writer");
+  private volatile boolean delayingWrites;
+  private volatile boolean closed;
+
+  private PieceStore(
+      Path directory, FileChannel lockFile, int segmentBytes, InstantSource clock, EventSink events)
+      throws IOException {
+    this.lockFile = lockFile;
+    this.segmentBytes = segmentBytes;
+    fileSystem = Files.getFileStore(directory);
+    log = new PieceLog(directory, segmentBytes);
+    index = new LogIndex(log);
+    writer = new LogWriter(log, index, clock, events);
+    compactor = new LogCompactor(log, index);
+    try {
+      index.recoverLog();
+    } catch (IOException e) {
+      log.close();
+      throw e;
+    }
+    measureFreeSpace();
+    writerThread.start();
+  }
+
+  public static PieceStore open(Path directory, EventSink events) {
+    return open(directory, DEFAULT_SEGMENT_BYTES, InstantSource.system(), events);
+  }
+
+  /** Opens or creates the log in directory. The clock times only the trash. */
+  public static PieceStore open(
+      Path directory, int segmentBytes, InstantSource clock, EventSink events) {
+    try {
+      Files.createDirectories(directory);
+      var lockFile =
+          FileChannel.open(
+              directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        if (lockFile.tryLock() == null) {
+          throw new OverlappingFileLockException();
+        }
+        return new PieceStore(directory, lockFile, segmentBytes, clock, events);
+      } catch (IOException | RuntimeException e) {
+        lockFile.close();
+        throw e;
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IllegalStateException(directory + " is in use by another host process", e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the piece log in " + directory + ": " + e, e);
+    }
+  }
+
+  /** Returns the index of the host with this disk id, which is empty for a new host. */
+  public HostIndex openHost(long diskId, long capacityBytes) {
+    HostIndex host = index.getHost(diskId);
+    host.setCapacityBytes(capacityBytes);
+    return host;
+  }
+
+  public boolean hasPieces() {
+    return index.hasPieces();
+  }
+
+  public long getFreeBytes(HostIndex host) {
+    return Math.clamp(fileSystemFreeBytes.get(), 0, host.getFreeBytes());
+  }
+
+  /** Returns whether the host would refuse the largest piece that it has been offered. */
+  public boolean isFull(HostIndex host) {
+    return closed || getFreeBytes(host) < host.getLargestPieceBytes();
+  }
+
+  /** Queues a write. The caller bounds the bytes in progress. */
+  public void writePiece(PieceWrite write) {
+    if (closed) {
+      write.callback().accept(Frame.Type.STORAGE_ERROR);
+    } else if (!write
+        .host()
+        .tryReserveBytes(write.payload().remaining(), fileSystemFreeBytes.get())) {
+      write.callback().accept(Frame.Type.FULL);
+    } else {
+      (write.background() ? backgroundWrites : clientWrites).add(write);
+      if (!write.background() || !delayingWrites) {
+        LockSupport.unpark(writerThread);
+      }
+    }
+  }
+
+  /**
+   * Returns up to length bytes from offset, to be released; null if the piece is absent or trashed.
+   */
+  public @Nullable PieceRange openRange(HostIndex host, PieceKey key, long offset, long length)
+      throws IOException {
+    while (!closed) {
+      PieceTable.Entry entry = host.findEntry(key);
+      if (entry == null || entry.trashed()) {
+        return null;
+      }
+      // The segment is gone only if compaction has moved the piece since the look-up.
+      Segment segment = log.findSegment(entry.location());
+      if (segment != null && segment.tryRetain()) {
+        long start = Math.min(offset, entry.length());
+        return new PieceRange(
+            segment,
+            start + Segment.getOffset(entry.location()) + RecordHeader.BYTES,
+            Math.min(length, entry.length() - start));
+      }
+    }
+    throw new IOException("the piece store is closed");
+  }
+
+  /** Applies change durably, and returns the pieces that met its condition, as they were before. */
+  public CompletableFuture<List<InventoryEntry>> changePieces(
+      HostIndex host, List<PieceKey> keys, StateChange change) {
+    var result = new CompletableFuture<List<InventoryEntry>>();
+    stateChanges.add(() -> {
+      try {
+        result.complete(writer.changePieces(host, keys, change));
+      } catch (IOException e) {
+        LOG.error("Cannot apply {} to {} pieces", change, keys.size(), e);
+        result.completeExceptionally(e);
+      }
+    });
+    LockSupport.unpark(writerThread);
+    if (closed) {
+      result.completeExceptionally(new IOException("the piece store is closed"));
+    }
+    return result;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(writerThread);
+    Uninterruptibles.joinUninterruptibly(writerThread);
+    log.close();
+    try {
+      lockFile.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void runWriter() {
+    long housekeepingTimeNanos = System.nanoTime();
+    try {
+      while (!closed || !stateChanges.isEmpty()) {
+        if (System.nanoTime() - housekeepingTimeNanos >= 0) {
+          housekeepingTimeNanos = System.nanoTime() + HOUSEKEEPING_NANOS;
+          measureFreeSpace();
+          compactor.selectSegment();
+        }
+        int batchBytes = writeBatch();
+        Runnable stateChange = stateChanges.poll();
+        if (stateChange != null) {
+          stateChange.run();
+        }
+        if (!compactor.runStep() && stateChange == null && batchBytes < SMALL_BATCH_BYTES) {
+          awaitWork(batchBytes > 0);
+        }
+      }
+    } finally {
+      closed = true;
+    }
+  }
+
+  private void awaitWork(boolean afterBatch) {
+    delayingWrites = afterBatch;
+    long deadlineNanos =
+        System.nanoTime() + (afterBatch ? BACKGROUND_DELAY_NANOS : HOUSEKEEPING_NANOS);
+    while (!closed
+        && clientWrites.isEmpty()
+        && stateChanges.isEmpty()
+        && (afterBatch || backgroundWrites.isEmpty())
+        && deadlineNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+    }
+    delayingWrites = false;
+  }
+
+  private int writeBatch() {
+    List<PieceWrite> batch = new ArrayList<>();
+    int batchBytes = 0;
+    for (Queue<PieceWrite> queue : List.of(clientWrites, backgroundWrites)) {
+      // Every batch takes at least one background write, so uploads cannot starve repair.
+      for (PieceWrite write = queue.poll();
+          write != null;
+          write = batchBytes < MAX_BATCH_BYTES ? queue.poll() : null) {
+        batch.add(write);
+        batchBytes += RecordHeader.getRecordBytes(write.payload().remaining());
+      }
+    }
+    if (!batch.isEmpty()) {
+      fileSystemFreeBytes.addAndGet(-batchBytes);
+      writer.writeBatch(batch);
+    }
+    return batchBytes;
+  }
+
+  /** Keeps two segments of space free, so that compaction can run on a full disk. */
+  private void measureFreeSpace() {
+    try {
+      fileSystemFreeBytes.set(fileSystem.getUsableSpace() - 2L * segmentBytes);
+    } catch (IOException e) {
+      LOG.warn("Cannot measure the free space of {}: {}", fileSystem, e.toString());
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.wimbrel.host.store;
+
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.PieceKey;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * A request to store a piece. The callback runs on the writer thread, with OK once the piece is
+ * synced, or with FULL, STALE_EPOCH or STORAGE_ERROR.
+ */
+public record PieceWrite(
+    HostIndex host,
+    PieceKey key,
+    long epoch,
+    ByteBuffer payload,
+    boolean background,
+    Consumer<Frame.Type> callback) {}

@@ -1,0 +1,232 @@
+package io.wimbrel.testkit.hosts;
+
+import io.netty.channel.EventLoop;
+import io.wimbrel.host.HostDirectory;
+import io.wimbrel.host.server.PieceServer;
+import io.wimbrel.host.store.HostIndex;
+import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.HostIdentities;
+import io.wimbrel.protocol.piece.HostListFile;
+import io.wimbrel.protocol.security.SecretFiles;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostWiped;
+import io.wimbrel.testkit.hosts.v1.HostFault;
+import io.wimbrel.testkit.hosts.v1.HostProcessState;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.testkit.hosts.v1.HostStates;
+import io.wimbrel.testkit.hosts.v1.Shaping;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The hosts of one process and their faults, which it saves so that they survive a restart. */
+final class HostFleet implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
+  private record RunningHost(
+      HostSpec spec, HostRecord record, FaultyHost handler, PieceServer.Listener listener) {}
+
+  private final Path stateFile;
+  private final EventSink events;
+  private final HostDirectory directory;
+  private final PieceServer server;
+
+  /** In the order of the host list. */
+  private final Map<Integer, RunningHost> hostsByPort = new LinkedHashMap<>();
+
+  private final List<HostFault> faults = new ArrayList<>();
+  private Shaping shaping = Shaping.getDefaultInstance();
+
+  HostFleet(Path dataDirectory, Path stateFile, EventSink events) {
+    this.stateFile = stateFile;
+    this.events = events;
+    directory = new HostDirectory(dataDirectory, events);
+    server = new PieceServer(2);
+  }
+
+  /** Starts the hosts of the state file, if there is one. */
+  synchronized void restoreState() throws IOException {
+    if (Files.exists(stateFile)) {
+      var state = HostProcessState.parseFrom(Files.readAllBytes(stateFile));
+      if (state.getFormatVersion() != FORMAT_VERSION) {
+        throw new IOException(
+            stateFile + ": format_version must be 1, but was " + state.getFormatVersion());
+      }
+      shaping = state.getShaping();
+      faults.addAll(state.getFaultsList());
+      addHosts(state.getHostsList());
+    }
+  }
+
+  synchronized List<HostRecord> addHosts(List<HostSpec> specs) {
+    List<HostRecord> records = new ArrayList<>();
+    for (HostSpec spec : specs) {
+      RunningHost host = hostsByPort.get(spec.getPort());
+      records.add(
+          host != null
+              ? host.record
+              : startHost(spec, directory.getOrCreateIdentity(hostsByPort.size())));
+    }
+    saveState();
+    return records;
+  }
+
+  synchronized HostStates listHosts() {
+    var states = HostStates.newBuilder();
+    hostsByPort.forEach((port, host) -> {
+      HostIndex.Usage usage = host.handler.getIndex().getUsage();
+      states
+          .addHostsBuilder()
+          .setPort(port)
+          .setRecord(host.record)
+          .setOffline(host.handler.getConditions().offline())
+          .setPieceCount(usage.pieceCount())
+          .setPieceBytes(usage.pieceBytes())
+          .setTrashBytes(usage.trashBytes());
+    });
+    return states.build();
+  }
+
+  synchronized void setShaping(Shaping newShaping) {
+    shaping = newShaping;
+    hostsByPort.forEach((port, host) -> applyFaults(port, host.handler));
+    saveState();
+  }
+
+  synchronized List<HostRecord> injectFault(HostFault fault) {
+    checkFault(fault);
+    List<RunningHost> targets =
+        fault.getPortsList().stream().distinct().map(this::getHost).toList();
+    long nowMs = System.currentTimeMillis();
+    switch (fault.getAction()) {
+      case OFFLINE, SLOW, FLAP, CORRUPT, FULL ->
+          faults.add(fault.toBuilder().setStartedAtMs(nowMs).build());
+      case DROP_PIECES ->
+          targets.forEach(
+              host -> host.handler.dropPieces(key -> HostConditions.selectsPiece(fault, key)));
+      case CLEAR -> clearFaults(fault.getPortsList());
+      case WIPE -> {
+        clearFaults(fault.getPortsList());
+        targets.forEach(this::wipeHost);
+      }
+      default ->
+          throw new IllegalArgumentException("action must be set, but was " + fault.getAction());
+    }
+    faults.removeIf(
+        existing -> existing.getPortsCount() == 0 || HostConditions.getEndMs(existing) <= nowMs);
+    fault.getPortsList().forEach(port -> applyFaults(port, getHost(port).handler));
+    saveState();
+    return fault.getPortsList().stream().map(port -> getHost(port).record).toList();
+  }
+
+  @Override
+  public synchronized void close() {
+    server.close();
+    directory.close();
+  }
+
+  private static void checkFault(HostFault fault) {
+    if (fault.getAction() == HostFault.Action.FLAP && fault.getPeriodMs() < 1) {
+      throw new IllegalArgumentException(
+          "period_ms must be positive, but was " + fault.getPeriodMs());
+    }
+    if (!(fault.getFraction() >= 0 && fault.getFraction() <= 1)) {
+      throw new IllegalArgumentException(
+          "fraction must be from 0 to 1, but was " + fault.getFraction());
+    }
+    if (!(fault.getDurationMs() >= 0
+        && fault.getLatencyMs() >= 0
+        && fault.getBandwidthMbit() >= 0)) {
+      throw new IllegalArgumentException(
+          "duration_ms, latency_ms and bandwidth_mbit must not be negative, but were %d, %s and %s"
+              .formatted(fault.getDurationMs(), fault.getLatencyMs(), fault.getBandwidthMbit()));
+    }
+  }
+
+  private RunningHost getHost(int port) {
+    RunningHost host = hostsByPort.get(port);
+    if (host == null) {
+      throw new IllegalArgumentException("this process has no host on port " + port);
+    }
+    return host;
+  }
+
+  private HostRecord startHost(HostSpec spec, HostRecord identity) {
+    HostListFile.checkProvider(spec.getProvider());
+    long capacityBytes =
+        spec.getCapacityBytes() > 0 ? spec.getCapacityBytes() : DEFAULT_CAPACITY_BYTES;
+    EventLoop eventLoop = server.getEventLoops().next();
+    PieceStore store = directory.getStore();
+    var handler =
+        new FaultyHost(
+            server,
+            eventLoop,
+            store,
+            store.openHost(HostIdentities.getDiskId(identity), capacityBytes),
+            spec,
+            events);
+    applyFaults(spec.getPort(), handler);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    PieceServer.Listener listener =
+        server.openListener(
+            new InetSocketAddress(loopback, spec.getPort()), eventLoop, identity, handler);
+    HostRecord record =
+        identity.toBuilder()
+            .setAddress(loopback.getHostAddress() + ":" + listener.port())
+            .setProvider(spec.getProvider())
+            .setCapacityBytes(capacityBytes)
+            .build();
+    hostsByPort.put(
+        listener.port(),
+        new RunningHost(
+            spec.toBuilder().setPort(listener.port()).build(), record, handler, listener));
+    return record;
+  }
+
+  private void wipeHost(RunningHost host) {
+    host.listener.close();
+    HostRecord identity = HostIdentities.createIdentity();
+    events.recordEvent(() ->
+        HostWiped.newBuilder()
+            .setOldDiskId(HostIdentities.getDiskId(host.record))
+            .setNewDiskId(HostIdentities.getDiskId(identity))
+            .build());
+    host.handler.dropPieces(_ -> true);
+    startHost(host.spec, identity);
+  }
+
+  private void clearFaults(List<Integer> ports) {
+    Set<Integer> cleared = Set.copyOf(ports);
+    faults.replaceAll(fault ->
+        fault.toBuilder()
+            .clearPorts()
+            .addAllPorts(
+                fault.getPortsList().stream().filter(port -> !cleared.contains(port)).toList())
+            .build());
+  }
+
+  private void applyFaults(int port, FaultyHost handler) {
+    handler.setFaults(
+        shaping, faults.stream().filter(fault -> fault.getPortsList().contains(port)).toList());
+  }
+
+  private void saveState() {
+    var state =
+        HostProcessState.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setShaping(shaping)
+            .addAllFaults(faults);
+    hostsByPort.values().forEach(host -> state.addHosts(host.spec));
+    SecretFiles.writeSecretFile(stateFile, state.build().toByteArray());
+    directory.saveHosts(hostsByPort.values().stream().map(RunningHost::record).toList());
+  }
+}

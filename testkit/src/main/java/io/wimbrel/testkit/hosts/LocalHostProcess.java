@@ -1,0 +1,45 @@
+package io.wimbrel.testkit.hosts;
+
+import io.grpc.Server;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A host process whose hosts and faults are set through a {@link HostControlClient}. */
+public final class LocalHostProcess implements Node {
+  private final HostFleet fleet;
+  private final Server controlServer;
+
+  private LocalHostProcess(HostFleet fleet, Server controlServer) {
+    this.fleet = fleet;
+    this.controlServer = controlServer;
+  }
+
+  /**
+   * Starts the hosts and faults saved in controlDirectory, which must lie outside dataDirectory if
+   * they are to survive the loss of the disk.
+   */
+  public static LocalHostProcess start(
+      Path dataDirectory, Path controlDirectory, EventSink events) {
+    var fleet = new HostFleet(dataDirectory, controlDirectory.resolve("state"), events);
+    try {
+      Path endpointFile =
+          Files.createDirectories(controlDirectory).resolve(HostControlClient.ENDPOINT_FILE);
+      Files.deleteIfExists(endpointFile);
+      fleet.restoreState();
+      return new LocalHostProcess(fleet, HostControlServer.start(fleet, endpointFile));
+    } catch (IOException | RuntimeException e) {
+      fleet.close();
+      throw new IllegalStateException(
+          "cannot start the hosts of " + controlDirectory + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    controlServer.shutdownNow();
+    fleet.close();
+  }
+}

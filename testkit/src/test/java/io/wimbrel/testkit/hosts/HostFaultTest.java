@@ -1,0 +1,164 @@
+package io.wimbrel.testkit.hosts;
+
+import static io.wimbrel.testkit.hosts.HostFixture.TIMEOUT;
+import static io.wimbrel.testkit.hosts.HostFixture.assertFails;
+import static io.wimbrel.testkit.hosts.HostFixture.createPiece;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.HostPiecesChanged;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.testkit.hosts.v1.HostFault;
+import io.wimbrel.testkit.hosts.v1.HostFault.Action;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException.Code;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostFaultTest {
+  private HostFixture fixture;
+  private HostRecord host;
+
+  @BeforeEach
+  void startHost(@TempDir Path directory) {
+    fixture = new HostFixture(directory);
+    host = fixture.addHost(HostSpec.newBuilder().setLatencyMs(50).setBandwidthMbit(0.008));
+    IntStream.range(0, 100)
+        .mapToObj(id -> fixture.writePiece(host, id, 1, createPiece(id, 100)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @AfterEach
+  void stopHost() {
+    fixture.close();
+  }
+
+  @Test
+  void staysSilentAcrossARestartUntilCleared() {
+    fixture.injectFault(host, Action.OFFLINE, HostFault.newBuilder());
+    assertFails(probeHost(), Code.TIMEOUT);
+    fixture.restartProcess();
+    assertThat(fixture.control.listHosts().getFirst().getOffline()).isTrue();
+    await().untilAsserted(() -> assertFails(probeHost(), Code.TIMEOUT));
+    fixture.injectFault(host, Action.CLEAR, HostFault.newBuilder());
+    assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+  }
+
+  @Test
+  void endsAFaultAfterItsDuration() {
+    fixture.injectFault(host, Action.OFFLINE, HostFault.newBuilder().setDurationMs(300));
+    await().ignoreExceptions().until(() -> !probeHost().join().full());
+  }
+
+  @Test
+  void alternatesWhileFlapping() {
+    var flap =
+        HostFault.newBuilder()
+            .setAction(Action.FLAP)
+            .setStartedAtMs(1000)
+            .setPeriodMs(10)
+            .setDurationMs(25)
+            .build();
+    assertThat(
+            LongStream.of(1000, 1009, 1010, 1020, 1025)
+                .mapToObj(now ->
+                    HostConditions.computeConditions(
+                            HostSpec.getDefaultInstance(), true, List.of(flap), now)
+                        .offline()))
+        .containsExactly(true, true, false, true, false);
+  }
+
+  @Test
+  void refusesWritesButServesReadsWhileFull() {
+    fixture.injectFault(host, Action.FULL, HostFault.newBuilder());
+    assertFails(fixture.writePiece(host, 500, 1, createPiece(1, 1)), Code.FULL);
+    assertThat(fixture.client.probeHost(host, TIMEOUT).join().full()).isTrue();
+    assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+  }
+
+  @Test
+  void recordsExactlyThePiecesThatItDropsOrCorrupts() {
+    fixture.injectFault(
+        host, Action.DROP_PIECES, HostFault.newBuilder().setFraction(0.3).setSeed(1));
+    fixture.injectFault(host, Action.CORRUPT, HostFault.newBuilder().setFraction(0.5).setSeed(2));
+    List<Long> dropped = listChangedChunks(HostPiecesChanged.Change.DROPPED);
+    List<Long> corrupted = listChangedChunks(HostPiecesChanged.Change.CORRUPTED);
+    assertThat(dropped).hasSizeBetween(15, 45);
+    assertThat(corrupted).hasSizeBetween(20, 50);
+    assertThat(listChangedChunks(HostPiecesChanged.Change.STORED)).hasSize(100);
+    for (long id = 0; id < 100; id++) {
+      if (dropped.contains(id)) {
+        assertFails(fixture.readPiece(host, id), Code.NOT_FOUND);
+      } else {
+        assertThat(Arrays.equals(fixture.readPiece(host, id).join(), createPiece(id, 100)))
+            .isNotEqualTo(corrupted.contains(id));
+      }
+    }
+  }
+
+  @Test
+  void takesANewIdentityWhenWiped() {
+    HostRecord successor = fixture.injectFault(host, Action.WIPE, HostFault.newBuilder());
+    await().untilAsserted(() -> assertFails(fixture.readPiece(host, 1), Code.UNAUTHENTICATED));
+    assertFails(fixture.readPiece(successor, 1), Code.NOT_FOUND);
+    fixture.restartProcess();
+    assertThat(fixture.control.listHosts().getFirst().getRecord()).isEqualTo(successor);
+  }
+
+  @Test
+  void givesBandwidthToClientsFirstAndNoneToCancelledRequests() {
+    fixture.control.setShaping(true, 0);
+    // At 1,000 bytes/s this write occupies the inbound link for 1,000 s.
+    var backgroundWrite = fixture.writePiece(host, 500, 1, createPiece(1, 1_000_000));
+    long startNanos = System.nanoTime();
+    fixture.readPiece(host, 1).join();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(150));
+    fixture
+        .client
+        .writePiece(
+            host,
+            new PieceKey(1, 501, 2),
+            1,
+            createPiece(1, 100),
+            HostClient.Priority.CLIENT,
+            TIMEOUT)
+        .join();
+    assertThat(backgroundWrite.cancel(false)).isTrue();
+    fixture.writePiece(host, 502, 1, createPiece(1, 100)).join();
+    assertFails(fixture.readPiece(host, 500), Code.NOT_FOUND);
+  }
+
+  @Test
+  void namesAnInvalidFaultParameter() {
+    assertThatThrownBy(
+            () -> fixture.injectFault(host, Action.CORRUPT, HostFault.newBuilder().setFraction(2)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("fraction must be from 0 to 1, but was 2");
+  }
+
+  private CompletableFuture<HostClient.ProbeResult> probeHost() {
+    return fixture.client.probeHost(host, Duration.ofMillis(200));
+  }
+
+  private List<Long> listChangedChunks(HostPiecesChanged.Change change) {
+    return List.copyOf(fixture.events).stream()
+        .map(HostPiecesChanged.class::cast)
+        .filter(event -> event.getChange() == change)
+        .flatMap(event -> event.getChunkIdsList().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,144 @@
+package io.wimbrel.testkit.hosts;
+
+import static io.wimbrel.testkit.hosts.HostFixture.TIMEOUT;
+import static io.wimbrel.testkit.hosts.HostFixture.assertFails;
+import static io.wimbrel.testkit.hosts.HostFixture.createPiece;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException.Code;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PieceProtocolTest {
+  private HostFixture fixture;
+  private HostRecord host;
+
+  @BeforeEach
+  void startHost(@TempDir Path directory) {
+    fixture = new HostFixture(directory);
+    host = fixture.addHost(HostSpec.newBuilder());
+  }
+
+  @AfterEach
+  void stopHost() {
+    fixture.close();
+  }
+
+  @Test
+  void readsPiecesAndRangesOfEverySize() {
+    for (int length : new int[] {Frame.MAX_PIECE_BYTES, 0, 1, 281, 12_288, 32_769, 1 << 20}) {
+      byte[] piece = createPiece(length, length);
+      fixture.writePiece(host, length, 1, piece).join();
+      assertThat(fixture.readPiece(host, length).join()).isEqualTo(piece);
+      byte[] range =
+          fixture
+              .client
+              .readPiece(
+                  host,
+                  new PieceKey(1, length, 2),
+                  length / 4,
+                  length / 2,
+                  HostClient.Priority.CLIENT,
+                  TIMEOUT)
+              .join();
+      assertThat(range).isEqualTo(Arrays.copyOfRange(piece, length / 4, length / 4 + length / 2));
+    }
+    assertFails(fixture.readPiece(host, 77), Code.NOT_FOUND);
+  }
+
+  @Test
+  void appliesBackpressureToBurstsAboveTheMemoryAndRequestLimits() {
+    byte[] largePiece = createPiece(0, 1 << 20);
+    IntStream.range(0, 20_000)
+        .mapToObj(
+            id -> fixture.writePiece(host, id, 1, id < 150 ? largePiece : createPiece(id, 100)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    var reads = IntStream.range(149, 20_000).mapToObj(id -> fixture.readPiece(host, id)).toList();
+    for (int id = 149; id < 20_000; id++) {
+      assertThat(reads.get(id - 149).join())
+          .isEqualTo(id < 150 ? largePiece : createPiece(id, 100));
+    }
+  }
+
+  @Test
+  void keepsIdentityAndPiecesButChangesBootIdOnRestart() {
+    long bootId = fixture.writePiece(host, 1, 1, createPiece(1, 100)).join();
+    assertThat(fixture.client.probeHost(host, TIMEOUT).join().bootId()).isEqualTo(bootId);
+    fixture.restartProcess();
+    await()
+        .ignoreExceptions()
+        .until(() -> fixture.client.probeHost(host, TIMEOUT).join().bootId() != bootId);
+    assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+  }
+
+  @Test
+  void rejectsAClientWithAnotherHostsKey() {
+    HostRecord wrongKey =
+        host.toBuilder()
+            .setSecretKey(fixture.addHost(HostSpec.newBuilder()).getSecretKey())
+            .build();
+    assertFails(fixture.writePiece(wrongKey, 1, 1, createPiece(1, 100)), Code.UNREACHABLE);
+    assertThat(fixture.control.listHosts()).allMatch(state -> state.getPieceCount() == 0);
+  }
+
+  @Test
+  void trashesOnlyBelowTheFenceAndRestores() {
+    fixture.writePiece(host, 1, 4, createPiece(1, 100)).join();
+    fixture.writePiece(host, 2, 5, createPiece(2, 100)).join();
+    assertFails(fixture.writePiece(host, 2, 4, createPiece(3, 100)), Code.STALE_EPOCH);
+    List<InventoryEntry> all = fixture.client.listPieces(host, 1, 0, TIMEOUT).join().entries();
+    assertThat(fixture.client.trashPieces(host, 1, all, 5, true, TIMEOUT).join()).hasSize(1);
+    assertThat(fixture.client.trashPieces(host, 1, all, 5, false, TIMEOUT).join())
+        .containsExactly(new InventoryEntry(1, 2, 100, false));
+    assertFails(fixture.readPiece(host, 1), Code.NOT_FOUND);
+    assertThat(fixture.client.expirePieces(host, 1, all, Duration.ofHours(1), TIMEOUT).join())
+        .isEmpty();
+    assertThat(fixture.client.restorePieces(host, 1, all, TIMEOUT).join()).hasSize(1);
+    assertThat(fixture.client.expirePieces(host, 1, all, Duration.ZERO, TIMEOUT).join()).isEmpty();
+    assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+    assertThat(fixture.readPiece(host, 2).join()).isEqualTo(createPiece(2, 100));
+  }
+
+  @Test
+  void refusesPiecesBeyondTheCapacity() {
+    HostRecord small = fixture.addHost(HostSpec.newBuilder().setCapacityBytes(150));
+    fixture.writePiece(small, 1, 1, createPiece(1, 100)).join();
+    assertFails(fixture.writePiece(small, 2, 1, createPiece(2, 100)), Code.FULL);
+    assertThat(fixture.client.probeHost(small, TIMEOUT).join())
+        .matches(probe -> probe.full() && probe.freeBytes() == 50);
+  }
+
+  @Test
+  void failsOnAPeerThatSendsGarbageOrRefusesTheConnection() throws IOException {
+    HostRecord peer;
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      peer = host.toBuilder().setAddress("127.0.0.1:" + listener.getLocalPort()).build();
+      var read = fixture.readPiece(peer, 1);
+      try (Socket socket = listener.accept()) {
+        socket.getOutputStream().write(createPiece(1, 200));
+        assertFails(read, Code.UNAUTHENTICATED);
+      }
+    }
+    assertFails(fixture.readPiece(peer, 1), Code.UNREACHABLE);
+  }
+}

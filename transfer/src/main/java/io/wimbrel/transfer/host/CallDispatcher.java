@@ -1,0 +1,139 @@
+package io.wimbrel.transfer.host;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.EventLoop;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The connections and timeouts of one event loop. It takes all submitted calls before it flushes,
+ * so calls to the same host share a system call, and batches grow with load.
+ */
+final class CallDispatcher {
+  private static final int MAX_BATCH_CALLS = 8192;
+
+  private final EventLoop eventLoop;
+  private final NetworkInterceptors interceptors;
+  private final Queue<HostCall<?>> submittedCalls = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
+  private final Map<ByteString, HostConnection> connections = new HashMap<>();
+  private final List<HostConnection> unflushedConnections = new ArrayList<>();
+  private final TimeoutWheel timeouts = new TimeoutWheel();
+  private boolean tickScheduled;
+  private volatile boolean closed;
+
+  CallDispatcher(EventLoop eventLoop, NetworkInterceptors interceptors) {
+    this.eventLoop = eventLoop;
+    this.interceptors = interceptors;
+  }
+
+  /** Starts a new call, or withdraws a cancelled one. Thread-safe. */
+  void submitCall(HostCall<?> call) {
+    submittedCalls.add(call);
+    if (!dispatchScheduled.get() && dispatchScheduled.compareAndSet(false, true)) {
+      executeTask(this::dispatchCalls);
+    }
+    if (closed) {
+      failSubmittedCalls();
+    }
+  }
+
+  /** Fails all calls and closes all connections. Thread-safe. */
+  void close() {
+    closed = true;
+    executeTask(() ->
+        List.copyOf(connections.values())
+            .forEach(connection ->
+                connection.close(HostException.Code.UNREACHABLE, "the client is closed")));
+  }
+
+  private void executeTask(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException e) {
+      closed = true;
+    }
+  }
+
+  private void failSubmittedCalls() {
+    for (HostCall<?> call = submittedCalls.poll(); call != null; call = submittedCalls.poll()) {
+      call.failCall(HostException.Code.UNREACHABLE, "the client is closed");
+    }
+  }
+
+  private void dispatchCalls() {
+    if (closed) {
+      failSubmittedCalls();
+      return;
+    }
+    for (int count = 0; count < MAX_BATCH_CALLS; count++) {
+      HostCall<?> call = submittedCalls.poll();
+      if (call == null) {
+        break;
+      }
+      if (call.isDone()) {
+        withdrawCall(call);
+      } else {
+        HostConnection connection = getConnection(call.host);
+        timeouts.addCall(call);
+        connection.enqueueCall(call);
+        unflushedConnections.add(connection);
+      }
+    }
+    flushConnections();
+    dispatchScheduled.set(false);
+    if (!submittedCalls.isEmpty() && dispatchScheduled.compareAndSet(false, true)) {
+      // A scheduled task, unlike an executed one, lets the loop read responses first.
+      var _ = eventLoop.schedule(this::dispatchCalls, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private HostConnection getConnection(HostRecord host) {
+    HostConnection connection = connections.get(host.getIdentity());
+    if (connection != null && !connection.hasAddress(host.getAddress())) {
+      connection.close(HostException.Code.UNREACHABLE, "the host's address changed");
+      connection = null;
+    }
+    if (connection == null) {
+      connection = new HostConnection(host, timeouts, () -> connections.remove(host.getIdentity()));
+      connections.put(host.getIdentity(), connection);
+      connection.openChannel(eventLoop, interceptors);
+    }
+    return connection;
+  }
+
+  private void withdrawCall(HostCall<?> call) {
+    HostConnection connection = call.connection;
+    if (connection != null) {
+      connection.withdrawCall(call);
+      unflushedConnections.add(connection);
+    }
+  }
+
+  private void expireCalls() {
+    tickScheduled = false;
+    for (HostCall<?> call : timeouts.removeExpiredCalls(System.nanoTime())) {
+      call.failCall(HostException.Code.TIMEOUT, "no response before the timeout");
+      withdrawCall(call);
+    }
+    flushConnections();
+  }
+
+  private void flushConnections() {
+    unflushedConnections.forEach(HostConnection::sendQueuedCalls);
+    unflushedConnections.clear();
+    if (!tickScheduled && !timeouts.isEmpty()) {
+      tickScheduled = true;
+      var _ = eventLoop.schedule(this::expireCalls, TimeoutWheel.TICK_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.wimbrel.transfer.host;
+
+import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its future. Mutable fields belong to the dispatcher's event loop. */
+final class HostCall<T> extends CompletableFuture<T> {
+  /** Converts a successful response to the call's result. */
+  interface ResponseDecoder<T> {
+    T decodeResponse(Frame response, byte[] payload);
+  }
+
+  final HostRecord host;
+  final Frame request;
+  final long deadlineNanos;
+  private final CallDispatcher dispatcher;
+  private final ResponseDecoder<T> decoder;
+
+  byte[] payload;
+
+  /** 0 until the request is sent. */
+  long sequence;
+
+  /** Set while a connection holds the call. */
+  @Nullable HostConnection connection;
+
+  /** The call's position in the timeout wheel; wheelSlot is -1 outside it. */
+  int wheelSlot = -1;
+
+  int wheelIndex;
+
+  HostCall(
+      CallDispatcher dispatcher,
+      HostRecord host,
+      Frame request,
+      byte[] payload,
+      Duration timeout,
+      ResponseDecoder<T> decoder) {
+    this.dispatcher = dispatcher;
+    this.host = host;
+    this.request = request;
+    this.payload = payload;
+    this.decoder = decoder;
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    if (!isDone() && completeExceptionally(new CallCancelledException())) {
+      dispatcher.submitCall(this);
+    }
+    return isCancelled();
+  }
+
+  /** Returns whether a response of this type and size can answer the request. */
+  boolean acceptsResponse(Frame response) {
+    return switch (request.type()) {
+      case READ ->
+          response.type() != Frame.Type.OK && response.payloadLength() <= request.secondArgument();
+      case PROBE, WRITE -> response.type() != Frame.Type.DATA && response.payloadLength() == 0;
+      default -> response.type() != Frame.Type.DATA;
+    };
+  }
+
+  void completeCall(Frame response, byte[] content) {
+    Frame.Type status = response.type();
+    if (status == Frame.Type.OK
+        || status == Frame.Type.DATA
+        || (status == Frame.Type.FULL && request.type() == Frame.Type.PROBE)) {
+      try {
+        complete(decoder.decodeResponse(response, content));
+      } catch (CorruptedFrameException e) {
+        failCall(HostException.Code.UNAUTHENTICATED, e.toString());
+      }
+    } else {
+      failCall(HostException.Code.valueOf(status.name()), "the host rejected the request");
+    }
+  }
+
+  void failCall(HostException.Code code, String cause) {
+    completeExceptionally(
+        new HostException(
+            code,
+            request.type()
+                + " on host "
+                + host.getStatus().getHostId()
+                + " at "
+                + host.getAddress()
+                + ": "
+                + cause));
+  }
+
+  /** Has no stack trace, because hedged requests are cancelled routinely. */
+  private static final class CallCancelledException extends CancellationException {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.wimbrel.transfer.host;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The piece protocol over one connection per host. Open one per process. */
+public final class NettyHostClient implements InventoryClient {
+  private final List<CallDispatcher> dispatchers = new ArrayList<>();
+
+  /** Uses eventLoops, which must be epoll loops and stay open until this client is closed. */
+  public NettyHostClient(EventLoopGroup eventLoops, NetworkInterceptors interceptors) {
+    for (EventExecutor eventLoop : eventLoops) {
+      dispatchers.add(new CallDispatcher((EventLoop) eventLoop, interceptors));
+    }
+  }
+
+  public static NettyHostClient open(NodeContext context) {
+    return new NettyHostClient(context.transport().getEventLoopGroup(), context.interceptors());
+  }
+
+  @Override
+  public CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout) {
+    var request = new Frame(Frame.Type.PROBE, false, 0, Frame.NO_KEY, 0, 0, 0);
+    return startCall(
+        host,
+        request,
+        Frame.NO_PAYLOAD,
+        timeout,
+        (response, _) ->
+            new ProbeResult(
+                response.firstArgument(),
+                Math.max(0, response.secondArgument()),
+                response.type() == Frame.Type.FULL));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readPiece(
+      HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
+    var request =
+        new Frame(Frame.Type.READ, priority == Priority.BACKGROUND, 0, key, offset, length, 0);
+    return startCall(host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+  }
+
+  @Override
+  public CompletableFuture<Long> writePiece(
+      HostRecord host,
+      PieceKey key,
+      long epoch,
+      byte[] sealedPiece,
+      Priority priority,
+      Duration timeout) {
+    var request =
+        new Frame(
+            Frame.Type.WRITE,
+            priority == Priority.BACKGROUND,
+            0,
+            key,
+            epoch,
+            0,
+            sealedPiece.length);
+    return startCall(
+        host, request, sealedPiece, timeout, (response, _) -> response.firstArgument());
+  }
+
+  @Override
+  public CompletableFuture<InventoryPage> listPieces(
+      HostRecord host, int shardId, long cursor, Duration timeout) {
+    var request = new Frame(Frame.Type.LIST, true, 0, new PieceKey(shardId, 0, 0), cursor, 0, 0);
+    return startCall(
+        host,
+        request,
+        Frame.NO_PAYLOAD,
+        timeout,
+        (response, payload) ->
+            new InventoryPage(
+                response.firstArgument(),
+                InventoryEntry.decodeEntries(payload),
+                response.secondArgument()));
+  }
+
+  @Override
+  public CompletableFuture<List<InventoryEntry>> trashPieces(
+      HostRecord host,
+      int shardId,
+      List<InventoryEntry> pieces,
+      long fenceEpoch,
+      boolean dryRun,
+      Duration timeout) {
+    return changePieces(Frame.Type.TRASH, host, shardId, pieces, fenceEpoch, dryRun, timeout);
+  }
+
+  @Override
+  public CompletableFuture<List<InventoryEntry>> restorePieces(
+      HostRecord host, int shardId, List<InventoryEntry> pieces, Duration timeout) {
+    return changePieces(Frame.Type.RESTORE, host, shardId, pieces, 0, false, timeout);
+  }
+
+  @Override
+  public CompletableFuture<List<InventoryEntry>> expirePieces(
+      HostRecord host,
+      int shardId,
+      List<InventoryEntry> pieces,
+      Duration retention,
+      Duration timeout) {
+    return changePieces(
+        Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), false, timeout);
+  }
+
+  @Override
+  public void close() {
+    dispatchers.forEach(CallDispatcher::close);
+  }
+
+  private CompletableFuture<List<InventoryEntry>> changePieces(
+      Frame.Type type,
+      HostRecord host,
+      int shardId,
+      List<InventoryEntry> pieces,
+      long condition,
+      boolean dryRun,
+      Duration timeout) {
+    byte[] entries = InventoryEntry.encodeEntries(pieces);
+    var request =
+        new Frame(
+            type, true, 0, new PieceKey(shardId, 0, 0), condition, dryRun ? 1 : 0, entries.length);
+    return startCall(
+        host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
+  }
+
+  private <T> CompletableFuture<T> startCall(
+      HostRecord host,
+      Frame request,
+      byte[] payload,
+      Duration timeout,
+      HostCall.ResponseDecoder<T> decoder) {
+    CallDispatcher dispatcher =
+        dispatchers.get(Math.floorMod(host.getIdentity().hashCode(), dispatchers.size()));
+    var call = new HostCall<>(dispatcher, host, request, payload, timeout, decoder);
+    dispatcher.submitCall(call);
+    return call;
+  }
+}

@@ -1,0 +1,65 @@
+package io.wimbrel.transfer.host;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A hashed timing wheel that allocates nothing per call. Not thread-safe. */
+final class TimeoutWheel {
+  private static final int TICK_SHIFT = 24;
+  static final long TICK_NANOS = 1L << TICK_SHIFT;
+  private static final int SLOT_COUNT = 1024;
+
+  private final List<List<HostCall<?>>> slots =
+      Stream.<List<HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
+  private final long originNanos = System.nanoTime();
+  private long nextTick;
+  private int callCount;
+
+  boolean isEmpty() {
+    return callCount == 0;
+  }
+
+  void addCall(HostCall<?> call) {
+    call.wheelSlot = (int) (Math.max(toTick(call.deadlineNanos), nextTick) % SLOT_COUNT);
+    List<HostCall<?>> slot = slots.get(call.wheelSlot);
+    call.wheelIndex = slot.size();
+    slot.add(call);
+    callCount++;
+  }
+
+  void removeCall(HostCall<?> call) {
+    if (call.wheelSlot < 0) {
+      return;
+    }
+    List<HostCall<?>> slot = slots.get(call.wheelSlot);
+    HostCall<?> last = slot.removeLast();
+    if (last.wheelIndex != call.wheelIndex) {
+      last.wheelIndex = call.wheelIndex;
+      slot.set(call.wheelIndex, last);
+    }
+    call.wheelSlot = -1;
+    callCount--;
+  }
+
+  /** Removes and returns the calls whose deadline lies in a tick that ended before nowNanos. */
+  List<HostCall<?>> removeExpiredCalls(long nowNanos) {
+    List<HostCall<?>> expired = new ArrayList<>();
+    long currentTick = toTick(nowNanos);
+    for (nextTick = Math.max(nextTick, currentTick - SLOT_COUNT);
+        nextTick < currentTick;
+        nextTick++) {
+      for (HostCall<?> call : slots.get((int) (nextTick % SLOT_COUNT))) {
+        if (toTick(call.deadlineNanos) < currentTick) {
+          expired.add(call);
+        }
+      }
+    }
+    expired.forEach(this::removeCall);
+    return expired;
+  }
+
+  private long toTick(long timeNanos) {
+    return (timeNanos - originNanos) >> TICK_SHIFT;
+  }
+}
