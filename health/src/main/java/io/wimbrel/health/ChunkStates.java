@@ -1,0 +1,190 @@
+package io.wimbrel.health;
+
+import static io.wimbrel.health.ShardHealth.NO_HEALTH;
+
+import java.util.Arrays;
+
+/**
+ * One state byte per chunk: health in bits 0 to 5, then {@link #DRAINING} and {@link #EXCLUDED}. It
+ * also counts the chunks in each state.
+ */
+final class ChunkStates {
+  /** A page fits the L2 cache, so a batch of host events is applied page by page. */
+  static final int PAGE_SHIFT = 18;
+
+  static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+  static final int MAX_CHUNK_INDEX = (1 << 30) - 1;
+  static final int ABSENT = NO_HEALTH;
+
+  /** The chunk has a piece on a draining host. */
+  static final int DRAINING = 0x40;
+
+  /** The chunk is marked or forced unavailable. */
+  static final int EXCLUDED = 0x80;
+
+  private static final int STATE_COUNT = 256;
+
+  private final HealthOptions options;
+  private final int[] minimaByState = new int[STATE_COUNT];
+  private final int[] countByState = new int[STATE_COUNT];
+  private byte[][] pages = new byte[0][];
+  private int repairThreshold = -1;
+
+  ChunkStates(HealthOptions options) {
+    this.options = options;
+    setRepairThreshold(options.repairThreshold());
+  }
+
+  static int getHealth(int state) {
+    return state & NO_HEALTH;
+  }
+
+  /** Returns whether the threshold changed. */
+  boolean setRepairThreshold(int threshold) {
+    HealthOptions.checkRange("repairThreshold", threshold, 0, options.totalPieces());
+    if (threshold == repairThreshold) {
+      return false;
+    }
+    repairThreshold = threshold;
+    for (int state = 0; state < STATE_COUNT; state++) {
+      boolean schedulable = needsRepair(state) && (state & EXCLUDED) == 0;
+      minimaByState[state] =
+          Minima.packMinima(getHealth(state), schedulable ? getHealth(state) : NO_HEALTH);
+    }
+    return true;
+  }
+
+  boolean needsRepair(int state) {
+    int health = getHealth(state);
+    return health != NO_HEALTH
+        && health >= options.dataPieces()
+        && (health <= repairThreshold || (state & DRAINING) != 0);
+  }
+
+  int getState(int chunkIndex) {
+    int pageIndex = chunkIndex >>> PAGE_SHIFT;
+    return pageIndex < pages.length
+        ? pages[pageIndex][chunkIndex & (PAGE_SIZE - 1)] & 0xFF
+        : ABSENT;
+  }
+
+  int getChunkHealth(int chunkIndex) {
+    return getHealth(getState(chunkIndex));
+  }
+
+  boolean isPresent(int chunkIndex) {
+    return getState(chunkIndex) != ABSENT;
+  }
+
+  void checkPresent(int chunkIndex) {
+    if (!isPresent(chunkIndex)) {
+      throw new IllegalArgumentException("chunkIndex " + chunkIndex + " does not exist");
+    }
+  }
+
+  long getCapacity() {
+    return (long) pages.length << PAGE_SHIFT;
+  }
+
+  void setState(int chunkIndex, int state) {
+    ensurePageCount((chunkIndex >>> PAGE_SHIFT) + 1);
+    countByState[getState(chunkIndex)]--;
+    countByState[state]++;
+    pages[chunkIndex >>> PAGE_SHIFT][chunkIndex & (PAGE_SIZE - 1)] = (byte) state;
+  }
+
+  int getMinima(int state) {
+    return minimaByState[state];
+  }
+
+  /** Returns the packed minima of chunkCount chunks that lie in one page. */
+  int scanMinima(int firstChunkIndex, int chunkCount) {
+    byte[] page = pages[firstChunkIndex >>> PAGE_SHIFT];
+    int start = firstChunkIndex & (PAGE_SIZE - 1);
+    int trueHealth = NO_HEALTH;
+    int lowestPacked = Minima.EMPTY;
+    for (int i = start; i < start + chunkCount; i++) {
+      trueHealth = Math.min(trueHealth, getHealth(page[i]));
+      // Schedulable health is the high byte, so it orders the packed values.
+      lowestPacked = Math.min(lowestPacked, minimaByState[page[i] & 0xFF]);
+    }
+    return Minima.packMinima(trueHealth, Minima.getSchedulable(lowestPacked));
+  }
+
+  /** Changes count chunks that lie in one page. Call {@link #recountStates} after the last page. */
+  void applyChange(StateChange change, int[] chunkIndexes, int count) {
+    byte[] page = pages[chunkIndexes[0] >>> PAGE_SHIFT];
+    for (int i = 0; i < count; i++) {
+      int offset = chunkIndexes[i] & (page.length - 1);
+      page[offset] = (byte) change.computeState(page[offset]);
+    }
+  }
+
+  void recountStates() {
+    // Four tables, because consecutive increments of one counter wait for each other.
+    int[] counts = new int[4 * STATE_COUNT];
+    for (byte[] page : pages) {
+      countPageStates(page, counts);
+    }
+    Arrays.fill(countByState, 0);
+    for (int i = 0; i < counts.length; i++) {
+      countByState[i % STATE_COUNT] += counts[i];
+    }
+  }
+
+  long[] getHistogram(boolean onlyNeedingRepair) {
+    long[] histogram = new long[options.totalPieces() + 1];
+    for (int state = 0; state < STATE_COUNT; state++) {
+      if (countByState[state] != 0 && (onlyNeedingRepair ? needsRepair(state) : state != ABSENT)) {
+        histogram[getHealth(state)] += countByState[state];
+      }
+    }
+    return histogram;
+  }
+
+  void writeCheckpoint(CheckpointWriter writer) {
+    writer.writeInts(options.dataPieces(), options.totalPieces(), pages.length);
+    for (byte[] page : pages) {
+      writer.writeBytes(page);
+    }
+  }
+
+  void readCheckpoint(CheckpointReader reader) {
+    int[] header = reader.readInts();
+    if (header[0] != options.dataPieces() || header[1] != options.totalPieces()) {
+      throw new IllegalArgumentException(
+          "the checkpoint has dataPieces %d and totalPieces %d, but the options have %d and %d"
+              .formatted(header[0], header[1], options.dataPieces(), options.totalPieces()));
+    }
+    pages = new byte[header[2]][];
+    for (int i = 0; i < pages.length; i++) {
+      byte[] page = reader.readBytes();
+      for (int offset = 0; offset < page.length; offset++) {
+        page[offset] = (byte) (page[offset] & ~EXCLUDED);
+      }
+      pages[i] = page;
+    }
+    recountStates();
+  }
+
+  private static void countPageStates(byte[] page, int[] counts) {
+    for (int i = 0; i < PAGE_SIZE; i += 4) {
+      counts[page[i] & 0xFF]++;
+      counts[STATE_COUNT + (page[i + 1] & 0xFF)]++;
+      counts[2 * STATE_COUNT + (page[i + 2] & 0xFF)]++;
+      counts[3 * STATE_COUNT + (page[i + 3] & 0xFF)]++;
+    }
+  }
+
+  private void ensurePageCount(int pageCount) {
+    int oldCount = pages.length;
+    if (pageCount > oldCount) {
+      pages = Arrays.copyOf(pages, pageCount);
+      for (int i = oldCount; i < pageCount; i++) {
+        pages[i] = new byte[PAGE_SIZE];
+        Arrays.fill(pages[i], (byte) ABSENT);
+        countByState[ABSENT] += PAGE_SIZE;
+      }
+    }
+  }
+}

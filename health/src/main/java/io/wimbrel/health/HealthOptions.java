@@ -1,0 +1,33 @@
+package io.wimbrel.health;
+
+/**
+ * Parameters of one shard's health state.
+ *
+ * @param dataPieces a chunk with fewer live pieces is unavailable
+ * @param totalPieces the greatest possible health
+ * @param repairThreshold a chunk with this many live pieces or fewer needs repair
+ * @param deltaCapacity index entries buffered in memory before they are written as a run
+ * @param heapCapacity maximum entry count of the directory heap
+ */
+public record HealthOptions(
+    int dataPieces, int totalPieces, int repairThreshold, int deltaCapacity, int heapCapacity) {
+  public HealthOptions {
+    checkRange("totalPieces", totalPieces, 1, ShardHealth.NO_HEALTH - 1);
+    checkRange("dataPieces", dataPieces, 1, totalPieces);
+    checkRange("repairThreshold", repairThreshold, 0, totalPieces);
+    checkRange("deltaCapacity", deltaCapacity, 1, 1 << 26);
+    checkRange("heapCapacity", heapCapacity, 1, 1 << 20);
+  }
+
+  /** Uses the default capacities. */
+  public HealthOptions(int dataPieces, int totalPieces, int repairThreshold) {
+    this(dataPieces, totalPieces, repairThreshold, 1 << 19, 4096);
+  }
+
+  static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be between %d and %d, but was %d".formatted(name, minimum, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package io.wimbrel.health;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps a list key (a host and a piece kind) to the set of chunks with such a piece: immutable
+ * host-major runs on disk, plus a bounded delta in memory. The working directory is never synced or
+ * read back; only checkpoints survive a restart.
+ */
+final class HostPieceIndex implements AutoCloseable {
+  /** Above this run count a flush waits for compaction. */
+  static final int MAX_RUNS = 24;
+
+  /** A run is merged with all newer ones once it is at most this many times their total size. */
+  private static final int SIZE_RATIO = 2;
+
+  private static final int BULK_MAX_RUNS = 256;
+  private static final int BULK_DELTA_FACTOR = 16;
+  private static final String RUN_PREFIX = "health-run-";
+
+  /** Receives some of one list's chunks. */
+  interface ChunkVisitor {
+    /** The first count (at least 1) chunkIndexes are ascending and lie in one page. */
+    void visitChunks(int[] chunkIndexes, int count);
+  }
+
+  private final Path directory;
+  private final int deltaCapacity;
+
+  /** Oldest first. */
+  private final List<IndexRun> runs = new ArrayList<>();
+
+  private IndexDelta delta = new IndexDelta();
+  private @Nullable Compaction compaction;
+  private boolean bulkLoading;
+  private long nextRunNumber;
+  private long readBytes;
+  private long writtenBytes;
+
+  HostPieceIndex(Path directory, int deltaCapacity) {
+    this.directory = directory;
+    this.deltaCapacity = deltaCapacity;
+    try (var staleRuns =
+        Files.newDirectoryStream(Files.createDirectories(directory), RUN_PREFIX + "*")) {
+      for (Path staleRun : staleRuns) {
+        Files.delete(staleRun);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void appendEntry(long listKey, int chunkIndex, boolean tombstone) {
+    delta.appendEntry(listKey, chunkIndex << 1 | (tombstone ? 1 : 0));
+    if (delta.getEntryCount() >= (bulkLoading ? BULK_DELTA_FACTOR : 1) * deltaCapacity) {
+      flushDelta();
+    }
+  }
+
+  void loadInBulk(Runnable loader) {
+    bulkLoading = true;
+    try {
+      loader.run();
+      flushDelta();
+      compactAllRuns();
+    } finally {
+      bulkLoading = false;
+    }
+  }
+
+  /** Counts the stored entries of the lists, tombstones included, without reading them. */
+  long countEntries(LongList listKeys) {
+    long count = 0;
+    for (long listKey : listKeys) {
+      count += delta.countEntries(listKey);
+      for (IndexRun run : runs) {
+        count += run.countEntries(listKey);
+      }
+    }
+    return count;
+  }
+
+  /**
+   * Passes the chunks of the lists to visitor, and returns their count. All lists' chunks of one
+   * page come before any of the next.
+   */
+  long scanLists(LongList listKeys, ChunkVisitor visitor) {
+    List<List<PostingCursor>> lists = listKeys.longStream().mapToObj(this::openCursors).toList();
+    var merger = new ListMerger();
+    long chunkCount = 0;
+    int page = 0;
+    while (page != ListMerger.END_PAGE) {
+      int nextPage = ListMerger.END_PAGE;
+      for (List<PostingCursor> cursors : lists) {
+        EntryBuffer chunks = merger.mergePage(cursors, page);
+        ListMerger.removeTombstones(chunks, 1);
+        if (chunks.count > 0) {
+          visitor.visitChunks(chunks.entries, chunks.count);
+          chunkCount += chunks.count;
+        }
+        nextPage = Math.min(nextPage, ListMerger.findNextPage(cursors));
+      }
+      page = nextPage;
+    }
+    return chunkCount;
+  }
+
+  /** Returns the first maxCount chunks of a list that are at least fromChunkIndex. */
+  IntList listChunks(long listKey, int fromChunkIndex, int maxCount) {
+    var found = new IntArrayList();
+    scanLists(
+        LongList.of(listKey),
+        (chunkIndexes, count) -> {
+          for (int i = 0; i < count && found.size() < maxCount; i++) {
+            if (chunkIndexes[i] >= fromChunkIndex) {
+              found.add(chunkIndexes[i]);
+            }
+          }
+        });
+    return found;
+  }
+
+  IndexStatistics getStatistics() {
+    long diskBytes = runs.stream().mapToLong(IndexRun::getByteCount).sum();
+    return new IndexStatistics(runs.size(), diskBytes, readBytes, writtenBytes);
+  }
+
+  void writeCheckpoint(CheckpointWriter writer, Path checkpointDirectory) {
+    flushDelta();
+    writer.writeInts(runs.stream().mapToInt(IndexRun::getDirectoryChecksum).toArray());
+    try {
+      for (int i = 0; i < runs.size(); i++) {
+        Path link = checkpointDirectory.resolve(RUN_PREFIX + i);
+        linkRun(link, runs.get(i).getPath(), checkpointDirectory);
+        Storage.syncPath(link);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void readCheckpoint(CheckpointReader reader, Path checkpointDirectory) {
+    int[] checksums = reader.readInts();
+    try {
+      for (int i = 0; i < checksums.length; i++) {
+        Path source = checkpointDirectory.resolve(RUN_PREFIX + i);
+        Path link = allocateRunPath();
+        linkRun(link, source, directory);
+        runs.add(new IndexRun(link));
+        if (runs.getLast().getDirectoryChecksum() != checksums[i]) {
+          throw Storage.createCorruptionError(source, "it belongs to another checkpoint");
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (compaction != null) {
+        compaction.cancelMerge();
+        compaction = null;
+      }
+      for (IndexRun run : runs) {
+        run.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates a hard link in linkDirectory, or a copy if source is on another file system. */
+  private static void linkRun(Path link, Path source, Path linkDirectory) throws IOException {
+    if (Files.getAttribute(source, "unix:dev")
+        .equals(Files.getAttribute(linkDirectory, "unix:dev"))) {
+      Files.createLink(link, source);
+    } else {
+      Files.copy(source, link);
+    }
+  }
+
+  /** Returns the non-empty cursors of a list, newest first. */
+  private List<PostingCursor> openCursors(long listKey) {
+    var cursors = new ArrayList<PostingCursor>();
+    cursors.add(delta.openCursor(listKey));
+    for (IndexRun run : runs.reversed()) {
+      cursors.add(new RunCursor(run, listKey, byteCount -> readBytes += byteCount));
+    }
+    cursors.removeIf(cursor -> cursor.peekChunkIndex() == PostingCursor.END);
+    return cursors;
+  }
+
+  private Path allocateRunPath() {
+    return directory.resolve(RUN_PREFIX + nextRunNumber++);
+  }
+
+  private void flushDelta() {
+    if (delta.getEntryCount() > 0) {
+      try (var writer = new RunWriter(allocateRunPath())) {
+        delta.writeEntries(writer);
+        runs.add(writer.finishRun());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      writtenBytes += runs.getLast().getByteCount();
+      delta = new IndexDelta();
+    }
+    if (!bulkLoading) {
+      scheduleCompaction();
+    } else if (runs.size() >= BULK_MAX_RUNS) {
+      compactAllRuns();
+    }
+  }
+
+  private void scheduleCompaction() {
+    if (compaction != null && !compaction.isDone() && runs.size() <= MAX_RUNS) {
+      return;
+    }
+    finishCompaction();
+    int firstInput = runs.size();
+    long newerEntryCount = 0;
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      if (runs.get(i).getEntryCount() <= SIZE_RATIO * newerEntryCount) {
+        firstInput = i;
+      }
+      newerEntryCount += runs.get(i).getEntryCount();
+    }
+    startCompaction(firstInput);
+  }
+
+  private void compactAllRuns() {
+    finishCompaction();
+    startCompaction(0);
+    finishCompaction();
+  }
+
+  private void startCompaction(int firstInput) {
+    if (runs.size() - firstInput >= 2) {
+      compaction =
+          new Compaction(runs.subList(firstInput, runs.size()), allocateRunPath(), firstInput == 0);
+    }
+  }
+
+  /** Waits for the current compaction, if any, and replaces its inputs with its output. */
+  private void finishCompaction() {
+    if (compaction == null) {
+      return;
+    }
+    IndexRun output = compaction.awaitOutput();
+    List<IndexRun> inputs = compaction.getInputs();
+    compaction = null;
+    runs.add(runs.indexOf(inputs.getFirst()), output);
+    runs.removeAll(inputs);
+    writtenBytes += output.getByteCount();
+    try {
+      for (IndexRun input : inputs) {
+        input.close();
+        Files.delete(input.getPath());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

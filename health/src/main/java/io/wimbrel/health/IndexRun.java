@@ -1,0 +1,147 @@
+package io.wimbrel.health;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/**
+ * An immutable file of posting blocks, sorted by list key and chunk index. Only its block directory
+ * is in memory. Thread-safe.
+ */
+final class IndexRun implements AutoCloseable {
+  /** "WHPI", version 1. */
+  static final long FORMAT = 0x57485049_00000001L;
+
+  static final int DIRECTORY_ENTRY_BYTES = 12;
+  private static final int FOOTER_BYTES = 16;
+
+  private final Path path;
+
+  /** Not a FileChannel, which an interrupt of any reading thread would close for all. */
+  private final RandomAccessFile file;
+
+  private final long[] listKeys;
+  private final long[] offsets;
+  private final char[] entryCounts;
+  private final long entryCount;
+  private final long byteCount;
+  private final int directoryChecksum;
+
+  IndexRun(Path path) throws IOException {
+    this.path = path;
+    file = new RandomAccessFile(path.toFile(), "r");
+    try {
+      byteCount = file.length();
+      var footer = ByteBuffer.wrap(readTail(FOOTER_BYTES));
+      int blockCount = footer.getInt();
+      directoryChecksum = footer.getInt();
+      Storage.checkFormat(path, footer.getLong(), FORMAT);
+      byte[] tail =
+          readTail(Integer.toUnsignedLong(blockCount) * DIRECTORY_ENTRY_BYTES + FOOTER_BYTES);
+      if (Storage.computeChecksum(tail, 0, tail.length - FOOTER_BYTES) != directoryChecksum) {
+        throw Storage.createCorruptionError(path, "checksum mismatch in the block directory");
+      }
+      listKeys = new long[blockCount];
+      offsets = new long[blockCount + 1];
+      entryCounts = new char[blockCount];
+      var directory = ByteBuffer.wrap(tail);
+      long total = 0;
+      for (int i = 0; i < blockCount; i++) {
+        listKeys[i] = directory.getLong();
+        offsets[i + 1] = offsets[i] + directory.getChar();
+        entryCounts[i] = directory.getChar();
+        total += entryCounts[i];
+      }
+      entryCount = total;
+      if (offsets[blockCount] + tail.length != byteCount) {
+        throw Storage.createCorruptionError(path, "its size does not match its block directory");
+      }
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  long getEntryCount() {
+    return entryCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  int getDirectoryChecksum() {
+    return directoryChecksum;
+  }
+
+  /** Returns the index of the first block whose key is at least listKey. */
+  int findFirstBlock(long listKey) {
+    int low = 0;
+    int high = listKeys.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (listKeys[middle] < listKey) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the block's list key, or Long.MAX_VALUE after the last block. */
+  long getListKey(int blockIndex) {
+    return blockIndex < listKeys.length ? listKeys[blockIndex] : Long.MAX_VALUE;
+  }
+
+  int getBlockEntryCount(int blockIndex) {
+    return entryCounts[blockIndex];
+  }
+
+  int getBlockLength(int blockIndex) {
+    return (int) (offsets[blockIndex + 1] - offsets[blockIndex]);
+  }
+
+  /** Counts the list's entries, tombstones included. */
+  long countEntries(long listKey) {
+    long count = 0;
+    for (int i = findFirstBlock(listKey); getListKey(i) == listKey; i++) {
+      count += entryCounts[i];
+    }
+    return count;
+  }
+
+  /** Reads a block into buffer and verifies its checksum. */
+  synchronized void readBlock(int blockIndex, byte[] buffer) {
+    try {
+      file.seek(offsets[blockIndex]);
+      file.readFully(buffer, 0, getBlockLength(blockIndex));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read block " + blockIndex + " of " + path, e);
+    }
+    if (!PostingBlock.hasValidChecksum(buffer, getBlockLength(blockIndex))) {
+      throw Storage.createCorruptionError(path, "checksum mismatch in block " + blockIndex);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    file.close();
+  }
+
+  private byte[] readTail(long length) throws IOException {
+    if (length > Math.min(byteCount, Integer.MAX_VALUE)) {
+      throw Storage.createCorruptionError(path, "its size of " + byteCount + " bytes is too small");
+    }
+    byte[] tail = new byte[(int) length];
+    file.seek(byteCount - length);
+    file.readFully(tail);
+    return tail;
+  }
+}

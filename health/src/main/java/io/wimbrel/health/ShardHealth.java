@@ -1,0 +1,371 @@
+package io.wimbrel.health;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The health state of one shard replica.
+ *
+ * <p>The caller allocates directory, file and chunk indexes (three separate spaces, each dense from
+ * 0) and may reuse an index after removing it. Every method synchronizes on this object; hold the
+ * monitor to make several calls atomic. A storage error or checksum mismatch throws {@link
+ * java.io.UncheckedIOException}, after which the instance must be closed and rebuilt.
+ *
+ * <p>A chunk <em>needs repair</em> when it is not unavailable, and is at or below the repair
+ * threshold or has a piece on a draining host. It is <em>schedulable</em> when it needs repair and
+ * is not marked. Marks and forced unavailability are local to this instance and not checkpointed.
+ */
+public final class ShardHealth implements AutoCloseable {
+  /** The minimum over no chunks; greater than every health. */
+  public static final int NO_HEALTH = 63;
+
+  /** The directory index of the shard's root, the parent of subscribers' root directories. */
+  public static final int ROOT = -1;
+
+  private final HealthOptions options;
+  private final HostPieceIndex index;
+  private final HostTable hosts = new HostTable();
+  private final ChunkStates chunks;
+  private final HealthTree tree;
+  private final DirectoryHeap heap;
+  private final ChunkExclusions exclusions;
+  private final WorstFirstSearch search;
+  private long checkpointLogIndex;
+
+  private ShardHealth(Path workingDirectory, HealthOptions options) {
+    this.options = options;
+    index = new HostPieceIndex(workingDirectory, options.deltaCapacity());
+    chunks = new ChunkStates(options);
+    var nodes = new NodeTable();
+    heap = new DirectoryHeap(nodes, options.heapCapacity());
+    tree = new HealthTree(nodes, chunks, heap::updateEntry);
+    exclusions = new ChunkExclusions(chunks, tree);
+    search = new WorstFirstSearch(nodes, chunks);
+  }
+
+  /** Creates an empty state, and deletes any index runs in workingDirectory. */
+  public static ShardHealth createEmpty(Path workingDirectory, HealthOptions options) {
+    return new ShardHealth(workingDirectory, options);
+  }
+
+  /**
+   * Loads a checkpoint. Its runs are hard-linked into workingDirectory, replacing those there, so
+   * checkpointDirectory may be deleted afterwards.
+   */
+  public static ShardHealth openCheckpoint(
+      Path workingDirectory, HealthOptions options, Path checkpointDirectory) {
+    var health = new ShardHealth(workingDirectory, options);
+    try (var reader = new CheckpointReader(checkpointDirectory)) {
+      health.checkpointLogIndex = reader.readLong();
+      health.index.readCheckpoint(reader, checkpointDirectory);
+      health.hosts.readCheckpoint(reader);
+      health.chunks.readCheckpoint(reader);
+      health.tree.readCheckpoint(reader);
+      return health;
+    } catch (RuntimeException e) {
+      health.close();
+      throw e;
+    }
+  }
+
+  /** Writes synced, immutable files named health-* into checkpointDirectory, which has none. */
+  public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
+    try (var writer = new CheckpointWriter(checkpointDirectory)) {
+      writer.writeLong(logIndex);
+      index.writeCheckpoint(writer, checkpointDirectory);
+      hosts.writeCheckpoint(writer);
+      chunks.writeCheckpoint(writer);
+      tree.writeCheckpoint(writer);
+      writer.commitCheckpoint();
+    }
+    checkpointLogIndex = logIndex;
+  }
+
+  /** Returns the log index of the checkpoint last opened or written, or 0. */
+  public synchronized long getCheckpointLogIndex() {
+    return checkpointLogIndex;
+  }
+
+  /** Runs loader, which adds many chunks, with a larger delta and one compaction at the end. */
+  public synchronized void loadInBulk(Runnable loader) {
+    index.loadInBulk(loader);
+  }
+
+  /** Adds a directory under parentIndex, which is an existing directory or {@link #ROOT}. */
+  public synchronized void addDirectory(int directoryIndex, int parentIndex) {
+    heap.resetToRoot();
+    tree.addDirectory(directoryIndex, parentIndex);
+  }
+
+  /** Removes a directory that has no files and no subdirectories. */
+  public synchronized void removeDirectory(int directoryIndex) {
+    heap.resetToRoot();
+    tree.removeDirectory(directoryIndex);
+  }
+
+  public synchronized void addFile(int fileIndex, int directoryIndex) {
+    tree.addFile(fileIndex, directoryIndex);
+  }
+
+  /** Removes a file that has no chunks. */
+  public synchronized void removeFile(int fileIndex) {
+    tree.removeFile(fileIndex);
+  }
+
+  /**
+   * Adds a chunk and returns its health. Consecutive indexes added to a file in ascending order are
+   * stored as one extent.
+   */
+  public synchronized int addChunk(int chunkIndex, int fileIndex, ChunkPieces pieces) {
+    int state = computeState(pieces);
+    tree.addChunk(chunkIndex, fileIndex, state);
+    for (int i = 0; i < options.totalPieces(); i++) {
+      appendIndexEntry(pieces.getListKey(i), chunkIndex, false);
+    }
+    return ChunkStates.getHealth(state);
+  }
+
+  /** Removes a chunk, with its mark; pieces is its last record. */
+  public synchronized void removeChunk(int chunkIndex, ChunkPieces pieces) {
+    checkCurrentPieces(chunkIndex, pieces);
+    tree.removeChunk(chunkIndex);
+    exclusions.removeChunk(chunkIndex);
+    for (int i = 0; i < options.totalPieces(); i++) {
+      appendIndexEntry(pieces.getListKey(i), chunkIndex, true);
+    }
+  }
+
+  /** Applies added, replaced, removed and marked pieces, and returns the new health. */
+  public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
+    checkCurrentPieces(chunkIndex, before);
+    int state = computeState(after);
+    // Tombstones come first, because a host may move to another piece index of the same chunk.
+    for (int i = 0; i < options.totalPieces(); i++) {
+      if (before.getListKey(i) != after.getListKey(i)) {
+        appendIndexEntry(before.getListKey(i), chunkIndex, true);
+      }
+    }
+    for (int i = 0; i < options.totalPieces(); i++) {
+      if (before.getListKey(i) != after.getListKey(i)) {
+        appendIndexEntry(after.getListKey(i), chunkIndex, false);
+      }
+    }
+    tree.setChunkState(chunkIndex, state | (chunks.getState(chunkIndex) & ChunkStates.EXCLUDED));
+    return ChunkStates.getHealth(state);
+  }
+
+  /** Moves chunkCount consecutive chunks to another file. Their marks stay. */
+  public synchronized void moveChunks(int firstChunkIndex, int chunkCount, int fileIndex) {
+    for (int i = 0; i < chunkCount; i++) {
+      tree.moveChunk(firstChunkIndex + i, fileIndex);
+    }
+  }
+
+  /**
+   * Applies a batch of host events. The last state of each host counts; an unchanged state costs
+   * nothing.
+   */
+  public synchronized void updateHosts(Collection<HostState> states) {
+    var batch = new HostEventBatch(hosts, states);
+    if (batch.applyBatch(index, chunks, tree)) {
+      heap.resetToRoot();
+    }
+  }
+
+  public synchronized void setRepairThreshold(int repairThreshold) {
+    if (chunks.setRepairThreshold(repairThreshold)) {
+      heap.resetToRoot();
+      tree.recomputeMinima();
+    }
+  }
+
+  /**
+   * Marks and returns up to maxCount schedulable chunks with health at most maxHealth, least
+   * healthy first.
+   */
+  public synchronized List<ChunkHealth> popWorstChunks(int maxCount, int maxHealth) {
+    var popped = new ArrayList<ChunkHealth>();
+    heap.popEntries(
+        maxCount,
+        maxHealth,
+        node -> {
+          int chunkIndex = tree.findWorstSchedulableChunk(node);
+          popped.add(new ChunkHealth(chunkIndex, chunks.getChunkHealth(chunkIndex)));
+          exclusions.setMarked(chunkIndex, true);
+        });
+    return popped;
+  }
+
+  /** Sets or clears a chunk's queued-or-started mark. Ignores an absent chunk. */
+  public synchronized void setMarked(int chunkIndex, boolean marked) {
+    exclusions.setMarked(chunkIndex, marked);
+  }
+
+  public synchronized boolean isMarked(int chunkIndex) {
+    return exclusions.isMarked(chunkIndex);
+  }
+
+  /** Clears every mark. Forced unavailability stays. */
+  public synchronized void clearMarks() {
+    exclusions.clearMarks();
+  }
+
+  /** Makes a chunk unavailable whatever its health, or reverts that. Ignores an absent chunk. */
+  public synchronized void setForcedUnavailable(int chunkIndex, boolean unavailable) {
+    exclusions.setForcedUnavailable(chunkIndex, unavailable);
+  }
+
+  /** Returns whether the chunk exists and needs repair, marked or not. */
+  public synchronized boolean needsRepair(int chunkIndex) {
+    return chunks.needsRepair(chunks.getState(chunkIndex))
+        && !exclusions.isForcedUnavailable(chunkIndex);
+  }
+
+  /** Returns the lowest health of a schedulable chunk, or {@link #NO_HEALTH}. */
+  public synchronized int getSchedulableMinimum() {
+    return tree.getSchedulableMinimum();
+  }
+
+  /** Returns the lowest health of a chunk that needs repair, or {@link #NO_HEALTH}. */
+  public synchronized int getMinimumIncludingMarked() {
+    long[] histogram = getRepairHistogram();
+    for (int health = 0; health < histogram.length; health++) {
+      if (histogram[health] > 0) {
+        return health;
+      }
+    }
+    return NO_HEALTH;
+  }
+
+  /** Returns the chunk count by health, totalPieces + 1 entries. */
+  public synchronized long[] getHistogram() {
+    return chunks.getHistogram(false);
+  }
+
+  /** Returns the count by health of the chunks that need repair, marked or not. */
+  public synchronized long[] getRepairHistogram() {
+    long[] histogram = chunks.getHistogram(true);
+    for (ChunkHealth chunk : exclusions.listRecoverableForcedChunks()) {
+      if (chunks.needsRepair(chunks.getState(chunk.chunkIndex()))) {
+        histogram[chunk.health()]--;
+      }
+    }
+    return histogram;
+  }
+
+  /** Counts chunks that have fewer than dataPieces live pieces or are forced unavailable. */
+  public synchronized long getUnavailableCount() {
+    return Arrays.stream(getHistogram(), 0, options.dataPieces()).sum()
+        + exclusions.listRecoverableForcedChunks().size();
+  }
+
+  /** Counts the live pieces of a record under the current host states. */
+  public synchronized int computeHealth(ChunkPieces pieces) {
+    return ChunkStates.getHealth(computeState(pieces));
+  }
+
+  /** Returns the chunk's health, or {@link #NO_HEALTH} if it is absent. */
+  public synchronized int getChunkHealth(int chunkIndex) {
+    return chunks.getChunkHealth(chunkIndex);
+  }
+
+  /** Returns the index of the file that owns an existing chunk. */
+  public synchronized int getFileIndex(int chunkIndex) {
+    return tree.getFileIndex(chunkIndex);
+  }
+
+  /** Returns the file's true health, or {@link #NO_HEALTH} if it has no chunks. */
+  public synchronized int getFileHealth(int fileIndex) {
+    return tree.getTrueHealth(tree.getFileNode(fileIndex));
+  }
+
+  /** Returns the subtree's true health, or {@link #NO_HEALTH} if it has no chunks. */
+  public synchronized int getDirectoryHealth(int directoryIndex) {
+    return tree.getTrueHealth(tree.getDirectoryNode(directoryIndex));
+  }
+
+  /** Lists a directory's files and subdirectories, least healthy first; empty ones come last. */
+  public synchronized List<NodeHealth> listWorstChildren(int directoryIndex, int maxCount) {
+    return search.listChildren(tree.getDirectoryNode(directoryIndex), maxCount);
+  }
+
+  /** Lists the shard's files with health at most maxHealth, least healthy first. */
+  public synchronized List<NodeHealth> listWorstFiles(int maxCount, int maxHealth) {
+    return search.listFiles(maxCount, maxHealth);
+  }
+
+  /** Lists a file's chunks, least healthy first. */
+  public synchronized List<ChunkHealth> listWorstChunks(int fileIndex, int maxCount) {
+    return search.streamChunks(tree.getFileNode(fileIndex), NO_HEALTH).limit(maxCount).toList();
+  }
+
+  /** Lists unavailable chunks, least healthy first, after omitting the first skipCount. */
+  public synchronized List<ChunkHealth> listUnavailableChunks(long skipCount, int maxCount) {
+    return Stream.concat(
+            search.streamChunks(NodeTable.ROOT_NODE, options.dataPieces() - 1),
+            exclusions.listRecoverableForcedChunks().stream())
+        .skip(skipCount)
+        .limit(maxCount)
+        .toList();
+  }
+
+  /**
+   * Lists, ascending from fromChunkIndex inclusive, up to maxCount chunks that have a piece
+   * recorded on the host, live or not.
+   */
+  public synchronized int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount) {
+    var found = new IntArrayList();
+    for (long listKey : HostTable.getListKeys(hostId)) {
+      found.addAll(index.listChunks(listKey, fromChunkIndex, maxCount));
+    }
+    return found.intStream().sorted().limit(maxCount).toArray();
+  }
+
+  /** Counts the pieces recorded on the host, live or not, by reading its lists. */
+  public synchronized long countHostPieces(int hostId) {
+    return index.scanLists(HostTable.getListKeys(hostId), (_, _) -> {});
+  }
+
+  /** Computes the effect of losing the hosts, and changes nothing. */
+  public synchronized HostImpact computeImpact(Collection<Integer> hostIds, int maxFiles) {
+    return new ImpactCalculator(chunks, tree).computeImpact(index, hosts, hostIds, maxFiles);
+  }
+
+  public synchronized IndexStatistics getIndexStatistics() {
+    return index.getStatistics();
+  }
+
+  /** Stops compaction and closes the runs. Only checkpoints are durable. */
+  @Override
+  public synchronized void close() {
+    index.close();
+  }
+
+  private int computeState(ChunkPieces pieces) {
+    int totalPieces = options.totalPieces();
+    HealthOptions.checkRange("hostIds.length", pieces.hostIds().length, totalPieces, totalPieces);
+    return hosts.computeState(pieces);
+  }
+
+  /** Detects a caller whose chunk table has diverged from this cache, before the index does. */
+  private void checkCurrentPieces(int chunkIndex, ChunkPieces pieces) {
+    chunks.checkPresent(chunkIndex);
+    int recordHealth = computeHealth(pieces);
+    if (recordHealth != chunks.getChunkHealth(chunkIndex)) {
+      throw new IllegalStateException(
+          "chunk %d has cached health %d, but its record has health %d"
+              .formatted(chunkIndex, chunks.getChunkHealth(chunkIndex), recordHealth));
+    }
+  }
+
+  private void appendIndexEntry(long listKey, int chunkIndex, boolean tombstone) {
+    if (listKey != 0) {
+      index.appendEntry(listKey, chunkIndex, tombstone);
+    }
+  }
+}
