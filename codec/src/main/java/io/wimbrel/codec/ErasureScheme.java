@@ -12,4 +12,12 @@ public record ErasureScheme(int dataPieces, int totalPieces) {
               .formatted(MAX_TOTAL_PIECES, dataPieces, totalPieces));
     }
   }
+
+  public long getAllPiecesMask() {
+    return (1L << totalPieces) - 1;
+  }
+
+  public long getDataPiecesMask() {
+    return (1L << dataPieces) - 1;
+  }
 }

@@ -1,0 +1,103 @@
+package io.wimbrel.codec;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import javax.crypto.SecretKey;
+
+/**
+ * Encodes and rebuilds the pieces of one chunk. Piece arrays are indexed by piece index, and hold
+ * open pieces as {@link PieceFormat} defines them unless stated otherwise.
+ */
+public final class ChunkCodec {
+  private final ErasureScheme scheme;
+  private final ReedSolomon code;
+  private final long chunkId;
+  private final int chunkLength;
+  private final PieceFormat format;
+  private final PieceCipher cipher;
+
+  ChunkCodec(ErasureScheme scheme, ReedSolomon code, SecretKey key, long chunkId, int chunkLength) {
+    this.scheme = scheme;
+    this.code = code;
+    this.chunkId = chunkId;
+    this.chunkLength = chunkLength;
+    format = PieceFormat.forChunk(scheme, chunkLength);
+    cipher = new PieceCipher(key, chunkId, chunkLength, format);
+  }
+
+  public PieceFormat getFormat() {
+    return format;
+  }
+
+  public PieceCipher getCipher() {
+    return cipher;
+  }
+
+  /** Returns all pieces of the chunk, which is the first chunkLength bytes of plaintext. */
+  public byte[][] encodePieces(byte[] plaintext) {
+    int payloadBytes = format.payloadBytes();
+    int payloadOffset = format.getPayloadOffset();
+    byte[][] pieces = new byte[scheme.totalPieces()][];
+    allocatePieces(pieces, scheme.getAllPiecesMask());
+    for (int start = 0; start < chunkLength; start += payloadBytes) {
+      System.arraycopy(
+          plaintext,
+          start,
+          pieces[start / payloadBytes],
+          payloadOffset,
+          Math.min(payloadBytes, chunkLength - start));
+    }
+    long dataMask = scheme.getDataPiecesMask();
+    code.computePieces(
+        pieces, dataMask, scheme.getAllPiecesMask() & ~dataMask, payloadOffset, payloadBytes);
+    ByteBuffer checksums = ByteBuffer.allocate(format.checksumTableBytes());
+    for (byte[] piece : pieces) {
+      checksums.putInt(computeChecksum(piece));
+    }
+    for (byte[] piece : pieces) {
+      checksums.get(0, piece, format.getContentOffset(), format.checksumTableBytes());
+    }
+    return pieces;
+  }
+
+  /**
+   * Adds the pieces in targetMask to pieces, computed from the data_pieces pieces in sourceMask,
+   * and compares each with its upload-time checksum.
+   */
+  public void rebuildPieces(byte[][] pieces, long sourceMask, long targetMask)
+      throws ChecksumMismatchException {
+    allocatePieces(pieces, targetMask);
+    code.computePieces(
+        pieces, sourceMask, targetMask, format.getPayloadOffset(), format.payloadBytes());
+    byte[] source = pieces[Long.numberOfTrailingZeros(sourceMask)];
+    int tableOffset = format.getContentOffset();
+    for (int index : PieceMasks.toIndexes(targetMask)) {
+      int expected = ByteBuffer.wrap(source).getInt(tableOffset + index * Integer.BYTES);
+      int actual = computeChecksum(pieces[index]);
+      if (actual != expected) {
+        throw new ChecksumMismatchException(chunkId, index, expected, actual);
+      }
+      System.arraycopy(
+          source, tableOffset, pieces[index], tableOffset, format.checksumTableBytes());
+    }
+  }
+
+  /** Seals the pieces in pieceMask, in place. */
+  public void sealPieces(byte[][] pieces, long pieceMask) {
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      cipher.sealPiece(index, pieces[index]);
+    }
+  }
+
+  private void allocatePieces(byte[][] pieces, long pieceMask) {
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      pieces[index] = new byte[format.getSealedBytes()];
+    }
+  }
+
+  private int computeChecksum(byte[] piece) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(piece, format.getPayloadOffset(), format.payloadBytes());
+    return (int) checksum.getValue();
+  }
+}

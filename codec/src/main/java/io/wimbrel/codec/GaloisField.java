@@ -1,0 +1,37 @@
+package io.wimbrel.codec;
+
+/** Arithmetic in GF(2^8) modulo x^8 + x^4 + x^3 + x^2 + 1. Addition is exclusive or. */
+final class GaloisField {
+  private static final int POLYNOMIAL = 0x11d;
+  private static final int GROUP_ORDER = 255;
+  private static final int[] POWERS = new int[GROUP_ORDER];
+  private static final int[] LOGARITHMS = new int[256];
+
+  static {
+    int value = 1;
+    for (int exponent = 0; exponent < GROUP_ORDER; exponent++) {
+      POWERS[exponent] = value;
+      LOGARITHMS[value] = exponent;
+      value <<= 1;
+      if (value > 0xff) {
+        value ^= POLYNOMIAL;
+      }
+    }
+  }
+
+  private GaloisField() {}
+
+  /** Returns the base 2 logarithm of a nonzero element. */
+  static int getLogarithm(int element) {
+    return LOGARITHMS[element];
+  }
+
+  /** Returns 2 raised to exponent, which may be negative. */
+  static int getPower(int exponent) {
+    return POWERS[Math.floorMod(exponent, GROUP_ORDER)];
+  }
+
+  static int multiplyElements(int left, int right) {
+    return left == 0 || right == 0 ? 0 : getPower(LOGARITHMS[left] + LOGARITHMS[right]);
+  }
+}

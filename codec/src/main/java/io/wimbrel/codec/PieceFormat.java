@@ -1,0 +1,83 @@
+package io.wimbrel.codec;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The byte layout of one chunk's sealed pieces; see docs/formats/piece.md.
+ *
+ * <p>A piece's content is the checksum table followed by its payload. The content is split into
+ * frames, each stored as nonce, ciphertext and tag. An open piece occupies a buffer of the sealed
+ * length and holds its content at the end, so that sealing and opening need no second buffer.
+ *
+ * @param payloadBytes the length of a piece before sealing
+ * @param checksumTableBytes four bytes for each piece of the chunk
+ */
+public record PieceFormat(int payloadBytes, int checksumTableBytes) {
+  static final byte VERSION = 1;
+  static final int PREFIX_BYTES = 1 + Integer.BYTES;
+  static final int NONCE_BYTES = 12;
+  static final int TAG_BYTES = 16;
+  static final int FRAME_CONTENT_BYTES = 64 * 1024;
+  static final int FRAME_OVERHEAD_BYTES = NONCE_BYTES + TAG_BYTES;
+
+  public static PieceFormat forChunk(ErasureScheme scheme, int chunkLength) {
+    if (chunkLength < 1) {
+      throw new IllegalArgumentException("chunkLength must be positive, but was " + chunkLength);
+    }
+    return new PieceFormat(
+        Math.ceilDiv(chunkLength, scheme.dataPieces()), scheme.totalPieces() * Integer.BYTES);
+  }
+
+  /**
+   * Returns the payload length that sealedPiece declares, without authenticating it, or the array's
+   * length when it is not a whole sealed piece.
+   */
+  public static int getPlaintextLength(byte[] sealedPiece) {
+    if (sealedPiece.length < PREFIX_BYTES || sealedPiece[0] != VERSION) {
+      return sealedPiece.length;
+    }
+    int declared = ByteBuffer.wrap(sealedPiece).getInt(1);
+    return declared > 0 && declared < sealedPiece.length ? declared : sealedPiece.length;
+  }
+
+  public int getSealedBytes() {
+    return PREFIX_BYTES + getFrameCount() * FRAME_OVERHEAD_BYTES + getContentBytes();
+  }
+
+  /** Returns the offset of the payload in an open piece. */
+  public int getPayloadOffset() {
+    return getSealedBytes() - payloadBytes;
+  }
+
+  /** Returns the index of the frame that holds the payload byte at payloadPosition. */
+  public int getFrameIndex(int payloadPosition) {
+    return (checksumTableBytes + payloadPosition) / FRAME_CONTENT_BYTES;
+  }
+
+  public int getFrameCount() {
+    return Math.ceilDiv(getContentBytes(), FRAME_CONTENT_BYTES);
+  }
+
+  /** Returns the offset of a frame in the sealed piece. */
+  public int getFrameStart(int frameIndex) {
+    return PREFIX_BYTES + frameIndex * (FRAME_CONTENT_BYTES + FRAME_OVERHEAD_BYTES);
+  }
+
+  /** Returns the offset after a frame in the sealed piece. */
+  public int getFrameEnd(int frameIndex) {
+    return getFrameStart(frameIndex) + FRAME_OVERHEAD_BYTES + getFrameContentBytes(frameIndex);
+  }
+
+  int getFrameContentBytes(int frameIndex) {
+    return Math.min(FRAME_CONTENT_BYTES, getContentBytes() - frameIndex * FRAME_CONTENT_BYTES);
+  }
+
+  /** Returns the offset of the checksum table in an open piece. */
+  int getContentOffset() {
+    return getSealedBytes() - getContentBytes();
+  }
+
+  private int getContentBytes() {
+    return checksumTableBytes + payloadBytes;
+  }
+}

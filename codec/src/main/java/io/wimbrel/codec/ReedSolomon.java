@@ -1,0 +1,86 @@
+package io.wimbrel.codec;
+
+/**
+ * A systematic Reed-Solomon code. Piece i holds the values at i of the polynomials of degree below
+ * data_pieces that pass through the data pieces, so encoding and decoding are the same Lagrange
+ * interpolation and no matrix is inverted.
+ */
+public final class ReedSolomon {
+  private final ErasureScheme scheme;
+  private final CodingKernel kernel;
+
+  private ReedSolomon(ErasureScheme scheme, CodingKernel kernel) {
+    this.scheme = scheme;
+    this.kernel = kernel;
+  }
+
+  public static ReedSolomon createVectorized(ErasureScheme scheme) {
+    return new ReedSolomon(scheme, new VectorKernel());
+  }
+
+  /** Returns the reference implementation, for verification. */
+  public static ReedSolomon createScalar(ErasureScheme scheme) {
+    return new ReedSolomon(scheme, new ScalarKernel());
+  }
+
+  /**
+   * Computes length bytes from offset of each piece in targetMask.
+   *
+   * @param pieces buffers by piece index; only those in the two masks are accessed
+   * @param sourceMask exactly data_pieces pieces, none of them in targetMask
+   */
+  public void computePieces(
+      byte[][] pieces, long sourceMask, long targetMask, int offset, int length) {
+    if (Long.bitCount(sourceMask) != scheme.dataPieces()
+        || (sourceMask & targetMask) != 0
+        || ((sourceMask | targetMask) & ~scheme.getAllPiecesMask()) != 0) {
+      throw new IllegalArgumentException(
+          "sourceMask must select data_pieces pieces of %s outside targetMask, but sourceMask was %#x and targetMask was %#x"
+              .formatted(scheme, sourceMask, targetMask));
+    }
+    int[] sources = PieceMasks.toIndexes(sourceMask);
+    int[] targets = PieceMasks.toIndexes(targetMask);
+    kernel.multiplyMatrix(
+        computeMatrix(sources, targets),
+        selectPieces(pieces, sources),
+        selectPieces(pieces, targets),
+        offset,
+        offset + length);
+  }
+
+  private static byte[] computeMatrix(int[] sources, int[] targets) {
+    int[] denominators = new int[sources.length];
+    for (int column = 0; column < sources.length; column++) {
+      denominators[column] = sumDifferenceLogarithms(sources[column], sources);
+    }
+    byte[] matrix = new byte[targets.length * sources.length];
+    for (int row = 0; row < targets.length; row++) {
+      int numerator = sumDifferenceLogarithms(targets[row], sources);
+      for (int column = 0; column < sources.length; column++) {
+        int ownFactor = GaloisField.getLogarithm(targets[row] ^ sources[column]);
+        matrix[row * sources.length + column] =
+            (byte) GaloisField.getPower(numerator - ownFactor - denominators[column]);
+      }
+    }
+    return matrix;
+  }
+
+  /** Returns the logarithm of the product of (point - source) over the other sources. */
+  private static int sumDifferenceLogarithms(int point, int[] sources) {
+    int sum = 0;
+    for (int source : sources) {
+      if (source != point) {
+        sum += GaloisField.getLogarithm(point ^ source);
+      }
+    }
+    return sum;
+  }
+
+  private static byte[][] selectPieces(byte[][] pieces, int[] indexes) {
+    byte[][] selected = new byte[indexes.length][];
+    for (int position = 0; position < indexes.length; position++) {
+      selected[position] = pieces[indexes[position]];
+    }
+    return selected;
+  }
+}

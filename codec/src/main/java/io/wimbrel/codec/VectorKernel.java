@@ -1,0 +1,202 @@
+package io.wimbrel.codec;
+
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Multiplies with one vector table lookup per nibble. The row loops are unrolled by hand, because
+ * the JIT compiler keeps vectors in registers only when they are local variables.
+ */
+final class VectorKernel implements CodingKernel {
+  private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
+  private static final int LANE_COUNT = SPECIES.length();
+  private static final int STEP_BYTES = 2 * LANE_COUNT;
+
+  /** Bytes of each input that stay in cache while every row group reads them. */
+  private static final int BLOCK_BYTES = 16384;
+
+  /**
+   * For each coefficient, its products with the low and the high nibble. Each table repeats to fill
+   * a vector, and selectFrom wraps indexes, so the other bits of an index need no masking.
+   */
+  private static final MemorySegment TABLES = createTables();
+
+  private final CodingKernel shortRowKernel = new ScalarKernel();
+
+  @Override
+  public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
+    if (end - start < STEP_BYTES || LANE_COUNT < 16) {
+      shortRowKernel.multiplyMatrix(matrix, inputs, outputs, start, end);
+      return;
+    }
+    int wholeStepEnd = end - (end - start) % STEP_BYTES;
+    for (int block = start; block < wholeStepEnd; block += BLOCK_BYTES) {
+      multiplyBlock(matrix, inputs, outputs, block, Math.min(block + BLOCK_BYTES, wholeStepEnd));
+    }
+    if (wholeStepEnd < end) {
+      multiplyBlock(matrix, inputs, outputs, end - STEP_BYTES, end);
+    }
+  }
+
+  private static void multiplyBlock(
+      byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
+    int row = 0;
+    for (; outputs.length - row > 2; row += 4) {
+      multiplyFourRows(matrix, inputs, outputs, row, start, end);
+    }
+    if (row < outputs.length) {
+      multiplyTwoRows(matrix, inputs, outputs, row, start, end);
+    }
+  }
+
+  private static void multiplyFourRows(
+      byte[] matrix, byte[][] inputs, byte[][] outputs, int row0, int start, int end) {
+    int row1 = Math.min(row0 + 1, outputs.length - 1);
+    int row2 = Math.min(row0 + 2, outputs.length - 1);
+    int row3 = Math.min(row0 + 3, outputs.length - 1);
+    int columnCount = inputs.length;
+    for (int position = start; position < end; position += STEP_BYTES) {
+      ByteVector firstSum0 = ByteVector.zero(SPECIES);
+      ByteVector secondSum0 = ByteVector.zero(SPECIES);
+      ByteVector firstSum1 = ByteVector.zero(SPECIES);
+      ByteVector secondSum1 = ByteVector.zero(SPECIES);
+      ByteVector firstSum2 = ByteVector.zero(SPECIES);
+      ByteVector secondSum2 = ByteVector.zero(SPECIES);
+      ByteVector firstSum3 = ByteVector.zero(SPECIES);
+      ByteVector secondSum3 = ByteVector.zero(SPECIES);
+      for (int column = 0; column < columnCount; column++) {
+        ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
+        ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
+        ByteVector firstHigh = shiftNibbles(first);
+        ByteVector secondHigh = shiftNibbles(second);
+        byte coefficient = matrix[row0 * columnCount + column];
+        ByteVector lowTable = loadTable(coefficient, 0);
+        ByteVector highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum0 =
+            firstSum0
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum0 =
+            secondSum0
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+        coefficient = matrix[row1 * columnCount + column];
+        lowTable = loadTable(coefficient, 0);
+        highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum1 =
+            firstSum1
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum1 =
+            secondSum1
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+        coefficient = matrix[row2 * columnCount + column];
+        lowTable = loadTable(coefficient, 0);
+        highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum2 =
+            firstSum2
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum2 =
+            secondSum2
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+        coefficient = matrix[row3 * columnCount + column];
+        lowTable = loadTable(coefficient, 0);
+        highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum3 =
+            firstSum3
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum3 =
+            secondSum3
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+      }
+      firstSum0.intoArray(outputs[row0], position);
+      secondSum0.intoArray(outputs[row0], position + LANE_COUNT);
+      firstSum1.intoArray(outputs[row1], position);
+      secondSum1.intoArray(outputs[row1], position + LANE_COUNT);
+      firstSum2.intoArray(outputs[row2], position);
+      secondSum2.intoArray(outputs[row2], position + LANE_COUNT);
+      firstSum3.intoArray(outputs[row3], position);
+      secondSum3.intoArray(outputs[row3], position + LANE_COUNT);
+    }
+  }
+
+  private static void multiplyTwoRows(
+      byte[] matrix, byte[][] inputs, byte[][] outputs, int row0, int start, int end) {
+    int row1 = Math.min(row0 + 1, outputs.length - 1);
+    int columnCount = inputs.length;
+    for (int position = start; position < end; position += STEP_BYTES) {
+      ByteVector firstSum0 = ByteVector.zero(SPECIES);
+      ByteVector secondSum0 = ByteVector.zero(SPECIES);
+      ByteVector firstSum1 = ByteVector.zero(SPECIES);
+      ByteVector secondSum1 = ByteVector.zero(SPECIES);
+      for (int column = 0; column < columnCount; column++) {
+        ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
+        ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
+        ByteVector firstHigh = shiftNibbles(first);
+        ByteVector secondHigh = shiftNibbles(second);
+        byte coefficient = matrix[row0 * columnCount + column];
+        ByteVector lowTable = loadTable(coefficient, 0);
+        ByteVector highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum0 =
+            firstSum0
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum0 =
+            secondSum0
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+        coefficient = matrix[row1 * columnCount + column];
+        lowTable = loadTable(coefficient, 0);
+        highTable = loadTable(coefficient, LANE_COUNT);
+        firstSum1 =
+            firstSum1
+                .lanewise(XOR, first.selectFrom(lowTable))
+                .lanewise(XOR, firstHigh.selectFrom(highTable));
+        secondSum1 =
+            secondSum1
+                .lanewise(XOR, second.selectFrom(lowTable))
+                .lanewise(XOR, secondHigh.selectFrom(highTable));
+      }
+      firstSum0.intoArray(outputs[row0], position);
+      secondSum0.intoArray(outputs[row0], position + LANE_COUNT);
+      firstSum1.intoArray(outputs[row1], position);
+      secondSum1.intoArray(outputs[row1], position + LANE_COUNT);
+    }
+  }
+
+  /** Moves each high nibble to the low position; x86 has no shift of byte lanes. */
+  private static ByteVector shiftNibbles(ByteVector bytes) {
+    return bytes.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+  }
+
+  private static ByteVector loadTable(byte coefficient, int offset) {
+    return ByteVector.fromMemorySegment(
+        SPECIES, TABLES, (coefficient & 0xffL) * STEP_BYTES + offset, ByteOrder.nativeOrder());
+  }
+
+  private static MemorySegment createTables() {
+    MemorySegment tables = Arena.global().allocate(256L * STEP_BYTES, 64);
+    long offset = 0;
+    for (int coefficient = 0; coefficient < 256; coefficient++) {
+      for (int shift = 0; shift <= 4; shift += 4) {
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+          int product = GaloisField.multiplyElements(coefficient, (lane & 0xf) << shift);
+          tables.set(ValueLayout.JAVA_BYTE, offset++, (byte) product);
+        }
+      }
+    }
+    return tables;
+  }
+}

@@ -1,0 +1,102 @@
+package io.wimbrel.transfer;
+
+import static io.wimbrel.codec.PieceMasks.containsIndex;
+
+import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Assembles plaintext from a {@link PieceDownload}, and rebuilds the data pieces that it lacks. */
+final class DefaultChunkReader implements ChunkReader {
+  private final TransferContext context;
+
+  DefaultChunkReader(TransferContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(
+      int shardId, int chunkIndex, ChunkRecord record, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, record.getLength());
+    if (length == 0) {
+      return CompletableFuture.completedFuture(new byte[0]);
+    }
+    ChunkCodec codec = context.createCodec(record);
+    StoredChunk chunk =
+        new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
+    ChunkRange range = new ChunkRange(offset, offset + length, codec.getFormat().payloadBytes());
+    return Futures.runCancellable(owner ->
+        new PieceDownload(context, TransferPolicy.CLIENT_READ, chunk, range, () -> {})
+            .startOperation(owner)
+            .thenApplyAsync(
+                download -> decodeRange(chunk, range, download),
+                context.getDecodingExecutor(codec)));
+  }
+
+  @Override
+  public long estimateReadMemoryBytes(int chunkLength) {
+    // The sources, and as many rebuilt or hedged pieces.
+    return chunkLength
+        + context.estimateMemoryBytes(chunkLength, 2 * context.scheme().dataPieces());
+  }
+
+  private long computeLiveMask(ChunkRecord record) {
+    long liveMask = 0;
+    for (int index = 0; index < record.getHostIdsCount(); index++) {
+      TrackedHost host = context.hosts().findHost(record.getHostIds(index));
+      if (host != null) {
+        HostStatus status = host.getRecord().getStatus();
+        if (HostStatuses.isLive(status)
+            || (status.getOnline() && containsIndex(record.getVerifiedMask(), index))) {
+          liveMask |= 1L << index;
+        }
+      }
+    }
+    return liveMask & ~record.getUnreadableMask();
+  }
+
+  private byte[] decodeRange(StoredChunk chunk, ChunkRange range, PieceDownload.Result download) {
+    if (!download.reports().isEmpty()) {
+      context.reporter().reportPieces(chunk.shardId(), download.reports());
+    }
+    if (!download.sufficient()) {
+      throw new TransferException(
+          TransferException.Code.TOO_FEW_SOURCES,
+          "chunk %016x needs %d pieces, but %d were read; %d were missing or corrupt"
+              .formatted(
+                  chunk.record().getChunkId(),
+                  context.scheme().dataPieces(),
+                  Long.bitCount(download.wholeMask()),
+                  Long.bitCount(download.badMask())));
+    }
+    long missingMask = range.getPieceMask() & ~(download.wholeMask() | download.fragmentMask());
+    if (missingMask != 0) {
+      try {
+        chunk.codec().rebuildPieces(download.pieces(), download.wholeMask(), missingMask);
+      } catch (ChecksumMismatchException e) {
+        throw new TransferException(
+            TransferException.Code.CHECKSUM_MISMATCH, String.valueOf(e.getMessage()));
+      }
+    }
+    byte[] plaintext = new byte[range.end() - range.start()];
+    int payloadOffset = chunk.codec().getFormat().getPayloadOffset();
+    int position = 0;
+    for (int index : PieceMasks.toIndexes(range.getPieceMask())) {
+      int start = range.getPayloadStart(index);
+      int byteCount = range.getPayloadEnd(index) - start;
+      if (containsIndex(download.fragmentMask(), index)) {
+        System.arraycopy(download.fragments()[index], 0, plaintext, position, byteCount);
+      } else {
+        System.arraycopy(
+            download.pieces()[index], payloadOffset + start, plaintext, position, byteCount);
+      }
+      position += byteCount;
+    }
+    return plaintext;
+  }
+}

@@ -1,0 +1,129 @@
+package io.wimbrel.transfer;
+
+import com.google.protobuf.ByteString;
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.RandomBytes;
+import io.wimbrel.protocol.v1.NewChunk;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Encodes on the coding threads and stores through {@link PieceUpload}. */
+final class DefaultChunkWriter implements ChunkWriter {
+  private record WriteOptions(TransferPolicy policy, int pieceCount, int requiredCount) {}
+
+  private final TransferContext context;
+
+  DefaultChunkWriter(TransferContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<NewChunk> writeChunk(
+      int shardId, long epoch, byte[] plaintext, int length) {
+    WriteOptions options =
+        new WriteOptions(
+            TransferPolicy.CLIENT_WRITE,
+            context.scheme().totalPieces(),
+            context.config().minUploadPieces());
+    return startWrite(shardId, epoch, plaintext, length, options);
+  }
+
+  @Override
+  public CompletableFuture<NewChunk> loadChunk(
+      int shardId, long epoch, byte[] plaintext, int length, int pieceCount) {
+    requireRange("pieceCount", pieceCount, context.scheme().totalPieces());
+    return startWrite(
+        shardId,
+        epoch,
+        plaintext,
+        length,
+        new WriteOptions(TransferPolicy.BULK_LOAD, pieceCount, pieceCount));
+  }
+
+  @Override
+  public long estimateWriteMemoryBytes(int length) {
+    return context.estimateMemoryBytes(length, context.scheme().totalPieces());
+  }
+
+  private CompletableFuture<NewChunk> startWrite(
+      int shardId, long epoch, byte[] plaintext, int length, WriteOptions options) {
+    requireRange(
+        "length",
+        length,
+        Math.min(plaintext.length, context.scheme().dataPieces() * context.config().pieceBytes()));
+    return Futures.runCancellable(owner ->
+        CompletableFuture.completedFuture(plaintext)
+            .thenComposeAsync(
+                _ -> storeChunk(shardId, createChunk(epoch, length), plaintext, options, owner),
+                context.codingExecutor()));
+  }
+
+  private CompletableFuture<NewChunk> storeChunk(
+      int shardId,
+      NewChunk.Builder chunk,
+      byte[] plaintext,
+      WriteOptions options,
+      CompletableFuture<?> owner) {
+    ChunkCodec codec =
+        context
+            .codecs()
+            .createCodec(chunk.getChunkId(), chunk.getSalt().toByteArray(), chunk.getLength());
+    long pieceMask = choosePieces(options.pieceCount());
+    byte[][] pieces = codec.encodePieces(plaintext);
+    codec.sealPieces(pieces, pieceMask);
+    PieceUpload.Plan plan =
+        new PieceUpload.Plan(
+            shardId,
+            chunk.getChunkId(),
+            chunk.getEpoch(),
+            pieces,
+            pieceMask,
+            options.requiredCount());
+    Placement placement =
+        context
+            .hosts()
+            .createPlacement(
+                codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
+    return new PieceUpload(context, options.policy(), plan, placement, () -> {})
+        .startOperation(owner)
+        .thenApply(upload -> {
+          if (upload.storedPieces().size() < options.requiredCount()) {
+            throw new TransferException(
+                TransferException.Code.TOO_FEW_TARGETS,
+                "a chunk needs %d pieces confirmed on distinct hosts, but %d were confirmed and %d requests failed"
+                    .formatted(
+                        options.requiredCount(),
+                        upload.storedPieces().size(),
+                        upload.statistics().failedCount()));
+          }
+          return chunk.addAllPieces(upload.storedPieces()).build();
+        });
+  }
+
+  private long choosePieces(int pieceCount) {
+    long pieceMask = context.scheme().getAllPiecesMask();
+    while (Long.bitCount(pieceMask) > pieceCount) {
+      pieceMask &= ~(1L << ThreadLocalRandom.current().nextInt(context.scheme().totalPieces()));
+    }
+    return pieceMask;
+  }
+
+  private static NewChunk.Builder createChunk(long epoch, int length) {
+    byte[] random = new byte[Long.BYTES + ChunkCodecFactory.SALT_BYTES];
+    RandomBytes.fillRange(random, 0, random.length);
+    return NewChunk.newBuilder()
+        .setChunkId(ByteBuffer.wrap(random).getLong())
+        .setSalt(ByteString.copyFrom(random, Long.BYTES, ChunkCodecFactory.SALT_BYTES))
+        .setLength(length)
+        .setEpoch(epoch);
+  }
+
+  private static void requireRange(String parameter, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be from 1 to %d, but was %d".formatted(parameter, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.wimbrel.transfer;
+
+import static io.wimbrel.codec.PieceMasks.containsIndex;
+
+import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.transfer.host.HostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read path. It fetches a range directly from the pieces that hold it while their hosts are
+ * responsive, and otherwise any data_pieces whole pieces, from the hosts predicted to be fastest.
+ */
+final class PieceDownload extends PieceOperation<PieceDownload.Result> {
+  /**
+   * What a download obtained. Every buffer is authenticated.
+   *
+   * @param pieces open pieces by index, for the bits of wholeMask
+   * @param fragments by index, for the bits of fragmentMask, buffers that start with the piece's
+   *     part of the range
+   * @param badMask pieces that are missing or failed authentication
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Result(
+      boolean sufficient,
+      byte[][] pieces,
+      long wholeMask,
+      byte[][] fragments,
+      long fragmentMask,
+      long badMask,
+      long transportErrorMask,
+      List<PieceReport> reports,
+      Statistics statistics) {}
+
+  /** A direct read may take this much longer than twice the fastest degraded read. */
+  private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final StoredChunk chunk;
+  private final PieceFormat format;
+  private final @Nullable ChunkRange range;
+  private final long directMask;
+  private final Runnable progressListener;
+  private final TrackedHost[] hosts;
+  private final byte[][] pieces;
+  private final byte[][] fragments;
+  private final List<PieceReport> reports = new ArrayList<>();
+
+  /** Recorded pieces that were not yet requested whole. */
+  private long candidateMask;
+
+  private long wholeMask;
+  private long fragmentMask;
+  private long badMask;
+  private long transportErrorMask;
+  private long retriedMask;
+  private boolean started;
+
+  /** With a null range, the download needs any data_pieces pieces. */
+  PieceDownload(
+      TransferContext context,
+      TransferPolicy policy,
+      StoredChunk chunk,
+      @Nullable ChunkRange range,
+      Runnable progressListener) {
+    super(context, policy, Direction.READ);
+    this.chunk = chunk;
+    this.range = range;
+    this.progressListener = progressListener;
+    format = chunk.codec().getFormat();
+    directMask = range == null ? 0 : range.getPieceMask();
+    int totalPieces = context.scheme().totalPieces();
+    hosts = new TrackedHost[totalPieces];
+    pieces = new byte[totalPieces][];
+    fragments = new byte[totalPieces][];
+    for (int index = 0; index < totalPieces; index++) {
+      TrackedHost host = context.hosts().findHost(chunk.record().getHostIds(index));
+      if (host != null) {
+        hosts[index] = host;
+        candidateMask |= 1L << index;
+      }
+    }
+  }
+
+  @Override
+  @Nullable Result advanceOperation(long nowNanos) {
+    if (!started && range != null && prefersDirectRead(nowNanos)) {
+      for (int index : PieceMasks.toIndexes(directMask)) {
+        requestRange(index, range, nowNanos);
+      }
+    }
+    started = true;
+    int missingCount = context.scheme().dataPieces() - Long.bitCount(wholeMask);
+    long expectedMask = wholeMask | fragmentMask;
+    if (missingCount == 0 || coversRange(expectedMask)) {
+      return createResult(true, nowNanos);
+    }
+    for (PieceRequest request : pendingRequests) {
+      if (!request.overdue) {
+        expectedMask |= 1L << request.pieceIndex;
+        missingCount -= request.byteCount == format.getSealedBytes() ? 1 : 0;
+      }
+    }
+    if (missingCount > 0 && !coversRange(expectedMask)) {
+      requestFastestPieces(missingCount, nowNanos);
+    }
+    return pendingRequests.isEmpty() ? createResult(false, nowNanos) : null;
+  }
+
+  @Override
+  void handleFailure(PieceRequest request, HostException.Code code, long nowNanos) {
+    long pieceBit = 1L << request.pieceIndex;
+    if (code == HostException.Code.NOT_FOUND) {
+      rejectPiece(request.pieceIndex);
+      return;
+    }
+    transportErrorMask |= pieceBit;
+    // The first request after a host restarts can fail on the connection to its old process.
+    if (code == HostException.Code.UNREACHABLE && (retriedMask & pieceBit) == 0) {
+      retriedMask |= pieceBit;
+      candidateMask |= pieceBit & ~(wholeMask | badMask);
+    }
+  }
+
+  private boolean coversRange(long pieceMask) {
+    return directMask != 0 && (directMask & ~pieceMask) == 0;
+  }
+
+  private boolean isReliable(int index) {
+    return chunk.isLive(index)
+        && !containsIndex(transportErrorMask, index)
+        && !hosts[index].isSuspect();
+  }
+
+  private boolean prefersDirectRead(long nowNanos) {
+    long slowestNanos = 0;
+    for (int index : PieceMasks.toIndexes(directMask)) {
+      if (!containsIndex(candidateMask, index) || !isReliable(index)) {
+        return false;
+      }
+      slowestNanos = Math.max(slowestNanos, predictNanos(index, nowNanos));
+    }
+    if (slowestNanos <= DIRECT_READ_ALLOWANCE_NANOS) {
+      return true;
+    }
+    int fasterCount = 0;
+    for (int index : PieceMasks.toIndexes(candidateMask)) {
+      if (isReliable(index)
+          && 2 * predictNanos(index, nowNanos) + DIRECT_READ_ALLOWANCE_NANOS < slowestNanos) {
+        fasterCount++;
+      }
+    }
+    return fasterCount < context.scheme().dataPieces();
+  }
+
+  private long predictNanos(int index, long nowNanos) {
+    return hosts[index].predictNanos(Direction.READ, format.getSealedBytes(), nowNanos);
+  }
+
+  /** Requests pieceCount reliable pieces or, when too few remain, every remaining piece. */
+  private void requestFastestPieces(int pieceCount, long nowNanos) {
+    // Each key holds a rank above a piece index of 8 bits.
+    long[] keys = new long[Long.bitCount(candidateMask)];
+    int reliableCount = 0;
+    for (int index : PieceMasks.toIndexes(candidateMask)) {
+      if (isReliable(index)) {
+        // A piece of the range needs no decoding. The jitter spreads load among equal hosts.
+        long rank = predictNanos(index, nowNanos) / (containsIndex(directMask, index) ? 2 : 1);
+        keys[reliableCount++] = ((rank + ThreadLocalRandom.current().nextInt(1024)) << 8) | index;
+      }
+    }
+    Arrays.sort(keys, 0, reliableCount);
+    for (int position = 0; position < Math.min(pieceCount, reliableCount); position++) {
+      requestPiece((int) (keys[position] & 0xff), true, nowNanos);
+    }
+    if (reliableCount < pieceCount) {
+      for (int index : PieceMasks.toIndexes(candidateMask)) {
+        requestPiece(index, false, nowNanos);
+      }
+    }
+  }
+
+  private void requestPiece(int index, boolean reliable, long nowNanos) {
+    candidateMask &= ~(1L << index);
+    PieceRequest request =
+        beginRequest(index, hosts[index], format.getSealedBytes(), reliable, nowNanos);
+    trackResponse(
+        request,
+        sendRead(request, 0),
+        piece ->
+            chunk.codec().getCipher().openPiece(index, piece)
+                ? () -> acceptPiece(index, piece)
+                : () -> rejectPiece(index));
+  }
+
+  private void requestRange(int index, ChunkRange directRange, long nowNanos) {
+    int payloadStart = directRange.getPayloadStart(index);
+    int payloadEnd = directRange.getPayloadEnd(index);
+    int firstFrame = format.getFrameIndex(payloadStart);
+    int lastFrame = format.getFrameIndex(payloadEnd - 1);
+    if (lastFrame - firstFrame + 1 == format.getFrameCount()) {
+      requestPiece(index, true, nowNanos);
+      return;
+    }
+    int offset = format.getFrameStart(firstFrame);
+    PieceRequest request =
+        beginRequest(index, hosts[index], format.getFrameEnd(lastFrame) - offset, true, nowNanos);
+    trackResponse(
+        request,
+        sendRead(request, offset),
+        frames ->
+            chunk.codec().getCipher().openFrames(index, frames, payloadStart, payloadEnd)
+                ? () -> acceptFragment(index, frames)
+                : () -> rejectPiece(index));
+  }
+
+  private CompletableFuture<byte[]> sendRead(PieceRequest request, int offset) {
+    return context
+        .client()
+        .readPiece(
+            request.host.getRecord(),
+            chunk.createKey(request.pieceIndex),
+            offset,
+            request.byteCount,
+            policy.priority(),
+            request.getTimeout());
+  }
+
+  private void acceptPiece(int index, byte[] piece) {
+    pieces[index] = piece;
+    wholeMask |= 1L << index;
+    HostStatus status = hosts[index].getRecord().getStatus();
+    if (!chunk.isLive(index) && (isMarkedUnreadable(index) || status.getQuarantined())) {
+      reports.add(chunk.createReport(index, true));
+    }
+    progressListener.run();
+  }
+
+  private void acceptFragment(int index, byte[] fragment) {
+    fragments[index] = fragment;
+    fragmentMask |= 1L << index;
+  }
+
+  private void rejectPiece(int index) {
+    if (!isMarkedUnreadable(index) && !containsIndex(badMask, index)) {
+      reports.add(chunk.createReport(index, false));
+    }
+    badMask |= 1L << index;
+    candidateMask &= ~badMask;
+  }
+
+  private boolean isMarkedUnreadable(int index) {
+    return containsIndex(chunk.record().getUnreadableMask(), index);
+  }
+
+  private Result createResult(boolean sufficient, long nowNanos) {
+    long unresolvedMask = transportErrorMask & chunk.liveMask() & ~(wholeMask | badMask);
+    return new Result(
+        sufficient,
+        pieces,
+        wholeMask,
+        fragments,
+        fragmentMask,
+        badMask,
+        unresolvedMask,
+        reports,
+        getStatistics(nowNanos));
+  }
+}

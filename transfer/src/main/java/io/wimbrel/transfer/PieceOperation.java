@@ -1,0 +1,277 @@
+package io.wimbrel.transfer;
+
+import io.wimbrel.transfer.host.HostException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concurrent requests for one chunk's pieces in one direction. It measures them, marks slow ones
+ * overdue with a single timer, and withdraws the rest when the result completes or is cancelled.
+ *
+ * <p>Events run one at a time, without a lock, on whichever thread finds the event queue idle.
+ * Subclass state is accessed only from events.
+ *
+ * @param <R> the result type
+ */
+abstract class PieceOperation<R> {
+  /** Totals over an operation's requests; see {@link RepairResult}. */
+  record Statistics(long byteCount, int succeededCount, int failedCount, long queueDelayNanos) {
+    static final Statistics EMPTY = new Statistics(0, 0, 0, 0);
+  }
+
+  private static final long MAX_TIMER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  final TransferContext context;
+  final TransferPolicy policy;
+  final List<PieceRequest> pendingRequests = new ArrayList<>();
+
+  private final Direction direction;
+  private final TransferMetrics.Counters counters;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger eventCount = new AtomicInteger();
+  private final long startNanos = System.nanoTime();
+  private @Nullable ScheduledFuture<?> timer;
+  private long timerDeadlineNanos;
+  private boolean deadlinesChanged;
+  private boolean released;
+  private long medianNanos;
+  private int sentCount;
+  private int succeededCount;
+  private int failedCount;
+  private long byteCount;
+  private long totalElapsedNanos;
+  private long totalQueuedNanos;
+
+  PieceOperation(TransferContext context, TransferPolicy policy, Direction direction) {
+    this.context = context;
+    this.policy = policy;
+    this.direction = direction;
+    counters = context.metrics().getCounters(direction);
+  }
+
+  /** Runs after each event. Sends requests, and returns the result or null to keep waiting. */
+  abstract @Nullable R advanceOperation(long nowNanos);
+
+  abstract void handleFailure(PieceRequest request, HostException.Code code, long nowNanos);
+
+  /** Returns the age at which an overdue request needs another call of advanceOperation, or 0. */
+  long getAbandonDelayNanos(PieceRequest request) {
+    return 0;
+  }
+
+  /** Sends the first requests, and stops early if owner completes first. */
+  final CompletableFuture<R> startOperation(CompletableFuture<?> owner) {
+    var _ =
+        owner.whenComplete((_, _) -> {
+          if (!result.isDone()) {
+            submitEvent(() -> result.cancel(false));
+          }
+        });
+    submitEvent(() -> {});
+    return result;
+  }
+
+  /**
+   * Registers a request that the caller then sends.
+   *
+   * @param reliable false when no response is expected, so the request is overdue at once
+   */
+  final PieceRequest beginRequest(
+      int pieceIndex, TrackedHost host, int requestBytes, boolean reliable, long nowNanos) {
+    PieceRequest request = new PieceRequest(pieceIndex, host, direction, requestBytes, nowNanos);
+    request.overdue = !reliable;
+    pendingRequests.add(request);
+    sentCount++;
+    deadlinesChanged = true;
+    return request;
+  }
+
+  /**
+   * Handles the response to request when it arrives.
+   *
+   * @param responseHandler runs on the I/O thread, concurrently with events, and returns the event
+   *     that applies the response
+   */
+  final <T> void trackResponse(
+      PieceRequest request, CompletableFuture<T> response, Function<T, Runnable> responseHandler) {
+    request.response = response;
+    var _ =
+        response.whenComplete((value, failure) -> {
+          long nowNanos = System.nanoTime();
+          if (failure != null) {
+            submitEvent(() -> failRequest(request, PieceRequest.getFailureCode(failure), nowNanos));
+            return;
+          }
+          try {
+            Runnable event = responseHandler.apply(value);
+            submitEvent(() -> {
+              completeRequest(request, nowNanos);
+              event.run();
+            });
+          } catch (RuntimeException e) {
+            submitEvent(() -> result.completeExceptionally(e));
+          }
+        });
+  }
+
+  final long getHedgeDelayNanos(PieceRequest request) {
+    return policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
+  }
+
+  final Statistics getStatistics(long nowNanos) {
+    double queuedFraction = (double) totalQueuedNanos / Math.max(1, totalElapsedNanos);
+    return new Statistics(
+        byteCount, succeededCount, failedCount, (long) (queuedFraction * (nowNanos - startNanos)));
+  }
+
+  private void submitEvent(Runnable event) {
+    events.add(event);
+    if (eventCount.getAndIncrement() == 0) {
+      do {
+        runEvent(events.remove());
+      } while (eventCount.decrementAndGet() > 0);
+    }
+  }
+
+  private void runEvent(Runnable event) {
+    if (released) {
+      return;
+    }
+    try {
+      event.run();
+      long nowNanos = System.nanoTime();
+      R value = result.isDone() ? null : advanceOperation(nowNanos);
+      if (value != null) {
+        releaseRequests();
+        result.complete(value);
+      } else if (result.isDone()) {
+        releaseRequests();
+      } else if (deadlinesChanged) {
+        updateTimer(nowNanos);
+      }
+    } catch (RuntimeException e) {
+      releaseRequests();
+      result.completeExceptionally(e);
+    }
+  }
+
+  private void completeRequest(PieceRequest request, long nowNanos) {
+    pendingRequests.remove(request);
+    long elapsedNanos = Math.max(1, nowNanos - request.startNanos);
+    request.host.recordResponse(nowNanos);
+    totalQueuedNanos +=
+        request
+            .host
+            .getLink(direction)
+            .completeRequest(request.byteCount, request.initialCost, elapsedNanos, nowNanos);
+    totalElapsedNanos += elapsedNanos;
+    byteCount += request.byteCount;
+    succeededCount++;
+    if (medianNanos == 0 && succeededCount >= pendingRequests.size()) {
+      medianNanos = elapsedNanos;
+      deadlinesChanged = true;
+    }
+  }
+
+  private void failRequest(PieceRequest request, HostException.Code code, long nowNanos) {
+    pendingRequests.remove(request);
+    abortRequest(request, nowNanos);
+    switch (code) {
+      case NOT_FOUND, FULL, STALE_EPOCH -> request.host.recordResponse(nowNanos);
+      case TIMEOUT, UNREACHABLE, UNAUTHENTICATED, STORAGE_ERROR -> {
+        // A failure of an offline host is no evidence about this process's connectivity.
+        if (request.host.getRecord().getStatus().getOnline()) {
+          failedCount++;
+        }
+        context.suspects().suspectHost(request.host, request.startNanos);
+      }
+    }
+    handleFailure(request, code, nowNanos);
+  }
+
+  private void abortRequest(PieceRequest request, long nowNanos) {
+    // The time spent waiting for a silent host says nothing about its speed once it returns.
+    boolean silent = request.host.isSuspect() || !request.host.getRecord().getStatus().getOnline();
+    long elapsedNanos = silent ? 0 : nowNanos - request.startNanos;
+    request
+        .host
+        .getLink(direction)
+        .abortRequest(request.byteCount, request.initialCost, elapsedNanos, nowNanos);
+  }
+
+  private void updateTimer(long nowNanos) {
+    deadlinesChanged = false;
+    long delayNanos = Long.MAX_VALUE;
+    for (PieceRequest request : pendingRequests) {
+      long ageNanos = nowNanos - request.startNanos;
+      if (!request.overdue) {
+        delayNanos = Math.min(delayNanos, Math.max(0, getHedgeDelayNanos(request) - ageNanos));
+      } else if (getAbandonDelayNanos(request) > ageNanos) {
+        delayNanos = Math.min(delayNanos, getAbandonDelayNanos(request) - ageNanos);
+      }
+    }
+    if (delayNanos != Long.MAX_VALUE
+        && (timer == null || delayNanos < timerDeadlineNanos - nowNanos)) {
+      scheduleTimer(nowNanos, delayNanos, true);
+    }
+  }
+
+  private void scheduleTimer(long nowNanos, long delayNanos, boolean deferrable) {
+    cancelTimer();
+    timerDeadlineNanos = nowNanos + delayNanos;
+    timer =
+        context
+            .timer()
+            .schedule(
+                () -> submitEvent(() -> handleTimer(deferrable)), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void handleTimer(boolean deferrable) {
+    long nowNanos = System.nanoTime();
+    if (deferrable && nowNanos - timerDeadlineNanos > MAX_TIMER_LAG_NANOS) {
+      // This process was paused or short of CPU, so responses may be waiting in its sockets.
+      scheduleTimer(nowNanos, MAX_TIMER_LAG_NANOS, false);
+      return;
+    }
+    cancelTimer();
+    deadlinesChanged = true;
+    for (PieceRequest request : pendingRequests) {
+      if (!request.overdue && nowNanos - request.startNanos >= getHedgeDelayNanos(request)) {
+        request.overdue = true;
+        counters.overdueRequests().increment();
+        context.suspects().suspectHost(request.host, request.startNanos);
+      }
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  private void releaseRequests() {
+    released = true;
+    cancelTimer();
+    for (PieceRequest request : pendingRequests) {
+      abortRequest(request, System.nanoTime());
+      if (request.response != null) {
+        request.response.cancel(false);
+      }
+    }
+    pendingRequests.clear();
+    counters.requests().increment(sentCount);
+    counters.failedRequests().increment(failedCount);
+    counters.bytes().increment((double) byteCount);
+  }
+}

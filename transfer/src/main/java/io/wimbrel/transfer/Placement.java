@@ -1,0 +1,172 @@
+package io.wimbrel.transfer;
+
+import io.wimbrel.codec.PieceMasks;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses distinct hosts for the pieces of one chunk. Not thread-safe. */
+final class Placement {
+  private static final int MAX_SAMPLE_COUNT = 32;
+
+  private final PlacementPool pool;
+  private final int sealedBytes;
+  private final int choiceCount;
+  private final long typicalWriteNanos;
+  private final IntArrayList excludedHostIds = new IntArrayList(32);
+
+  /** One entry for each live or planned piece. */
+  private final IntArrayList providerIds = new IntArrayList(32);
+
+  private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
+  private long overwritableMask;
+  private long deferredMask;
+
+  /**
+   * Creates an empty placement.
+   *
+   * @param choiceCount the most eligible hosts to compare for one piece; the first that is
+   *     predicted to take at most typicalWriteNanos ends the comparison
+   */
+  Placement(PlacementPool pool, int sealedBytes, int choiceCount, long typicalWriteNanos) {
+    this.pool = pool;
+    this.sealedBytes = sealedBytes;
+    this.choiceCount = choiceCount;
+    this.typicalWriteNanos = typicalWriteNanos;
+  }
+
+  /** Excludes a host that the chunk's record names. */
+  void excludeHost(int hostId) {
+    excludedHostIds.add(hostId);
+  }
+
+  /** Counts a piece on host toward the provider cap. */
+  void addProviderPiece(TrackedHost host) {
+    providerIds.add(host.getProviderId());
+  }
+
+  void removeProviderPiece(TrackedHost host) {
+    providerIds.rem(host.getProviderId());
+  }
+
+  /** Lets an excluded host replace its own unreadable piece when no other host is eligible. */
+  void allowOverwrite(int pieceIndex, TrackedHost host) {
+    overwriteHosts.put(pieceIndex, host);
+    overwritableMask |= 1L << pieceIndex;
+  }
+
+  /** Marks a piece whose replacement does not raise health, and so gets a host last. */
+  void deferPiece(int pieceIndex) {
+    deferredMask |= 1L << pieceIndex;
+  }
+
+  /** Returns the indexes of pieceMask in the order in which they should get hosts. */
+  int[] orderPieces(long pieceMask) {
+    int[] indexes = PieceMasks.toIndexes(pieceMask);
+    if (deferredMask != 0) {
+      IntArrays.stableSort(
+          indexes,
+          (left, right) ->
+              Boolean.compare(
+                  PieceMasks.containsIndex(deferredMask, left),
+                  PieceMasks.containsIndex(deferredMask, right)));
+    }
+    return indexes;
+  }
+
+  /** Makes a chosen host eligible again, because the chunk's record will not name it. */
+  void releaseHost(TrackedHost host) {
+    removeProviderPiece(host);
+    if (!overwriteHosts.containsValue(host)) {
+      excludedHostIds.rem(host.getHostId());
+    }
+  }
+
+  boolean hasEligibleHost(long nowNanos) {
+    return overwritableMask != 0 || findHost(nowNanos) != null;
+  }
+
+  /** Returns a host that holds no other piece of the chunk, or null when none remains. */
+  @Nullable TrackedHost chooseHost(int pieceIndex, long nowNanos) {
+    TrackedHost host = findHost(nowNanos);
+    if (host == null && PieceMasks.containsIndex(overwritableMask, pieceIndex)) {
+      overwritableMask &= ~(1L << pieceIndex);
+      host = overwriteHosts.get(pieceIndex);
+    }
+    if (host != null) {
+      excludeHost(host.getHostId());
+      addProviderPiece(host);
+    }
+    return host;
+  }
+
+  private @Nullable TrackedHost findHost(long nowNanos) {
+    TrackedHost host = pool.isEmpty() ? null : sampleHosts(nowNanos);
+    if (host == null) {
+      host = scanProviders(true, nowNanos);
+    }
+    // Local observations only rank hosts: an isolated process must not conclude that none exists.
+    return host != null ? host : scanProviders(false, nowNanos);
+  }
+
+  private @Nullable TrackedHost sampleHosts(long nowNanos) {
+    TrackedHost best = null;
+    long bestNanos = Long.MAX_VALUE;
+    int comparedCount = 0;
+    for (int sample = 0;
+        sample < MAX_SAMPLE_COUNT && comparedCount < choiceCount && bestNanos > typicalWriteNanos;
+        sample++) {
+      TrackedHost host = pool.sampleHost();
+      if (isEligible(host, true, nowNanos) && countProviderPieces(host) < pool.getProviderCap()) {
+        comparedCount++;
+        long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);
+        if (predictedNanos < bestNanos) {
+          best = host;
+          bestNanos = predictedNanos;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Returns an eligible host of the provider with the fewest pieces, ignoring the cap. */
+  private @Nullable TrackedHost scanProviders(boolean preferredOnly, long nowNanos) {
+    List<List<TrackedHost>> providers = pool.getHostsByProvider();
+    int offset = ThreadLocalRandom.current().nextInt(1 << 30);
+    TrackedHost best = null;
+    int bestPieceCount = Integer.MAX_VALUE;
+    for (int provider = 0; provider < providers.size() && bestPieceCount > 0; provider++) {
+      List<TrackedHost> hosts = providers.get((offset + provider) % providers.size());
+      int pieceCount = countProviderPieces(hosts.getFirst());
+      int hostOffset = offset / providers.size();
+      for (int index = 0; index < hosts.size() && pieceCount < bestPieceCount; index++) {
+        TrackedHost host = hosts.get((hostOffset + index) % hosts.size());
+        if (isEligible(host, preferredOnly, nowNanos)) {
+          best = host;
+          bestPieceCount = pieceCount;
+        }
+      }
+    }
+    return best;
+  }
+
+  private boolean isEligible(TrackedHost host, boolean preferredOnly, long nowNanos) {
+    return !excludedHostIds.contains(host.getHostId())
+        && (!preferredOnly || host.isPreferredTarget(nowNanos));
+  }
+
+  private int countProviderPieces(TrackedHost host) {
+    int providerId = host.getProviderId();
+    int pieceCount = 0;
+    for (int index = 0; index < providerIds.size(); index++) {
+      if (providerIds.getInt(index) == providerId) {
+        pieceCount++;
+      }
+    }
+    return pieceCount;
+  }
+}

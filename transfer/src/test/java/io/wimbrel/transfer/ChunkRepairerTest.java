@@ -1,0 +1,156 @@
+package io.wimbrel.transfer;
+
+import static io.wimbrel.transfer.TransferFixture.SHARD_ID;
+import static io.wimbrel.transfer.TransferFixture.applyCommit;
+import static io.wimbrel.transfer.TransferFixture.createPlaintext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.PieceCipher;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.transfer.InMemoryHosts.Fault;
+import io.wimbrel.transfer.RepairResult.Outcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ChunkRepairerTest {
+  @AutoClose private final TransferFixture fixture = new TransferFixture(60);
+  private final byte[] plaintext = createPlaintext(12_345);
+  private final ChunkRecord record = fixture.writeChunk(plaintext);
+  private final List<Integer> spareHosts = fixture.listSpareHosts(record);
+
+  @Test
+  void rebuildsFromTenPiecesAndReadsFromRebuiltPiecesAlone() {
+    fixture.takeOffline(record, 3, 23);
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.outcome()).isEqualTo(Outcome.COMPLETE);
+    assertThat(result.commit().getReplacementsList())
+        .hasSize(20)
+        .allMatch(replacement ->
+            replacement.getReplacedHostId()
+                == record.getHostIds(replacement.getPiece().getPieceIndex()));
+    assertThat(fixture.hosts.readCount).hasValue(10);
+    assertThat(result.uploadedBytes()).isEqualTo(2 * result.downloadedBytes());
+
+    fixture.takeOffline(record, 0, 30);
+    ChunkRecord repaired = applyCommit(record, result);
+    assertThat(repaired.getHostIdsList()).doesNotHaveDuplicates();
+    assertThat(fixture.readChunk(repaired)).isEqualTo(plaintext);
+  }
+
+  @Test
+  void detectsBlockedChunkBeforeDownloading() {
+    fixture.takeOffline(record, 0, 5);
+    fixture.changeStatus(spareHosts, status -> status.setFull(true));
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.BLOCKED);
+    assertThat(fixture.hosts.readCount).hasValue(0);
+  }
+
+  @Test
+  void distinguishesFullTargetsFromUnreachableTargets() {
+    fixture.takeOffline(record, 0, 5);
+    fixture.injectFault(spareHosts, Fault.FULL);
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.BLOCKED);
+    fixture.injectFault(spareHosts, Fault.UNREACHABLE);
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.UPLOAD_FAILED);
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.UPLOAD_FAILED);
+    spareHosts.forEach(fixture.hosts.faults::remove);
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
+  void returnsEvidenceWhenHostsAnswerProbesButFailReads() {
+    fixture.takeOffline(record, 0, 18);
+    fixture.injectFault(record, 18, 20, Fault.STALLED);
+    fixture.injectFault(record, 20, 21, Fault.CORRUPT);
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.outcome()).isEqualTo(Outcome.TOO_FEW_SOURCES);
+    assertThat(result.transportErrorMask()).isEqualTo(3L << 18);
+    assertThat(result.commit().getReportsList())
+        .extracting(PieceReport::getPieceIndex)
+        .containsExactly(20);
+    assertThat(result.commit().getReplacementsList()).isEmpty();
+  }
+
+  @Test
+  void replacesPiecesFoundCorruptDuringDownload() {
+    fixture.takeOffline(record, 0, 20);
+    fixture.hosts.faults.remove(record.getHostIds(0));
+    fixture.injectFault(record, 20, 21, Fault.CORRUPT);
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.outcome()).isEqualTo(Outcome.COMPLETE);
+    assertThat(result.commit().getReplacementsCount()).isEqualTo(21);
+    fixture.takeOffline(record, 0, 30);
+    assertThat(fixture.readChunk(applyCommit(record, result))).isEqualTo(plaintext);
+  }
+
+  @Test
+  void abandonsStalledTargetsAboveTheThreshold() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.takeOffline(record, 0, 10);
+    fixture.changeStatus(spareHosts.subList(10, 30), status -> status.setFull(true));
+    fixture.injectFault(spareHosts.subList(0, 4), Fault.STALLED);
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.outcome()).isEqualTo(Outcome.PARTIAL);
+    assertThat(result.commit().getReplacementsCount()).isEqualTo(6);
+    assertThat(fixture.hosts.pendingTransfers).isEmpty();
+  }
+
+  @Test
+  void overwritesUnreadablePieceWhenNoOtherHostAcceptsIt() {
+    fixture.changeStatus(spareHosts, status -> status.setFull(true));
+    RepairResult result =
+        fixture.startRepair(record.toBuilder().setUnreadableMask(1L << 7).build()).join();
+    assertThat(result.commit().getReplacementsList())
+        .extracting(replacement -> replacement.getPiece().getHostId())
+        .containsExactly(record.getHostIds(7));
+  }
+
+  @Test
+  void copiesDrainingPieceWithOneRead() {
+    fixture.changeStatus(List.of(record.getHostIds(25)), status -> status.setDraining(true));
+    ChunkRecord repaired = applyCommit(record, fixture.startRepair(record).join());
+    assertThat(fixture.hosts.readCount).hasValue(1);
+    fixture.takeOffline(record, 5, 26);
+    assertThat(fixture.readChunk(repaired)).isEqualTo(plaintext);
+  }
+
+  @Test
+  void uploadsNothingWhenAnAuthenticSourceHasWrongContent() {
+    byte[] piece =
+        fixture.hosts.getPiece(
+            record.getHostIds(29), new PieceKey(SHARD_ID, record.getChunkId(), 29));
+    PieceCipher cipher =
+        new ChunkCodecFactory(TransferFixture.CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY)
+            .createCodec(record.getChunkId(), record.getSalt().toByteArray(), record.getLength())
+            .getCipher();
+    assertThat(cipher.openPiece(29, piece)).isTrue();
+    piece[piece.length - 1] ^= 1;
+    cipher.sealPiece(29, piece);
+    fixture.takeOffline(record, 0, 20);
+    fixture.hosts.writeCount.set(0);
+
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.CHECKSUM_MISMATCH);
+    assertThat(fixture.hosts.writeCount).hasValue(0);
+    assertThatThrownBy(() -> fixture.readChunk(record)).hasMessageContaining("must have CRC32C");
+  }
+
+  @Test
+  void cancellationWithdrawsHostRequests() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.takeOffline(record, 0, 5);
+    fixture.injectFault(record, 5, 30, Fault.STALLED);
+    CompletableFuture<RepairResult> repair = fixture.startRepair(record);
+    assertThat(fixture.hosts.pendingTransfers).isNotEmpty();
+    repair.cancel(false);
+    await().until(fixture.hosts.pendingTransfers::isEmpty);
+  }
+}

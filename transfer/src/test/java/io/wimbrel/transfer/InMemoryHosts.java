@@ -1,0 +1,145 @@
+package io.wimbrel.transfer;
+
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts in memory, with injectable faults. Timeouts are a twentieth of the requested ones. */
+final class InMemoryHosts implements HostClient {
+  enum Fault {
+    SILENT,
+    UNREACHABLE,
+    FULL,
+    CORRUPT,
+    MISSING,
+    TRUNCATED,
+    /** Answers probes, but no read or write. */
+    STALLED
+  }
+
+  static final long BOOT_ID = 77;
+
+  private record Location(int hostId, PieceKey key) {}
+
+  final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
+  final Map<Integer, Integer> delaysMs = new ConcurrentHashMap<>();
+  final AtomicInteger readCount = new AtomicInteger();
+  final AtomicInteger writeCount = new AtomicInteger();
+  final AtomicLong requestedBytes = new AtomicLong();
+  final Set<CompletableFuture<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
+
+  /** When false, a silent or stalled request ends only by cancellation. */
+  volatile boolean timeoutsEnabled = true;
+
+  /** When false, a cancelled request still delivers its response. */
+  volatile boolean cancellationEnabled = true;
+
+  private final Map<Location, byte[]> pieces = new ConcurrentHashMap<>();
+
+  byte[] getPiece(int hostId, PieceKey key) {
+    return pieces.get(new Location(hostId, key));
+  }
+
+  @Override
+  public CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout) {
+    Fault fault = getFault(host);
+    return fault == Fault.SILENT || fault == Fault.UNREACHABLE
+        ? CompletableFuture.failedFuture(new HostException(HostException.Code.TIMEOUT, "probe"))
+        : CompletableFuture.completedFuture(new ProbeResult(BOOT_ID, 1, fault == Fault.FULL));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readPiece(
+      HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
+    readCount.incrementAndGet();
+    requestedBytes.addAndGet(length);
+    return serveRequest(
+        host,
+        timeout,
+        () -> {
+          byte[] piece = getPiece(host.getStatus().getHostId(), key);
+          if (piece == null || getFault(host) == Fault.MISSING) {
+            throw new HostException(HostException.Code.NOT_FOUND, key.toString());
+          }
+          byte[] bytes =
+              Arrays.copyOfRange(
+                  piece, offset, offset + length - (getFault(host) == Fault.TRUNCATED ? 1 : 0));
+          if (getFault(host) == Fault.CORRUPT) {
+            bytes[bytes.length / 2] ^= 1;
+          }
+          return bytes;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> writePiece(
+      HostRecord host,
+      PieceKey key,
+      long epoch,
+      byte[] sealedPiece,
+      Priority priority,
+      Duration timeout) {
+    writeCount.incrementAndGet();
+    return serveRequest(
+        host,
+        timeout,
+        () -> {
+          if (getFault(host) == Fault.FULL) {
+            throw new HostException(HostException.Code.FULL, key.toString());
+          }
+          pieces.put(new Location(host.getStatus().getHostId(), key), sealedPiece.clone());
+          return BOOT_ID;
+        });
+  }
+
+  @Override
+  public void close() {}
+
+  private @Nullable Fault getFault(HostRecord host) {
+    return faults.get(host.getStatus().getHostId());
+  }
+
+  private <T> CompletableFuture<T> serveRequest(
+      HostRecord host, Duration timeout, Supplier<T> handler) {
+    CompletableFuture<T> response =
+        new CompletableFuture<>() {
+          @Override
+          public boolean cancel(boolean interrupt) {
+            return cancellationEnabled && super.cancel(interrupt);
+          }
+        };
+    pendingTransfers.add(response);
+    response.whenComplete((_, _) -> pendingTransfers.remove(response));
+    Fault fault = getFault(host);
+    int delayMs = delaysMs.getOrDefault(host.getStatus().getHostId(), 0);
+    if (fault == Fault.UNREACHABLE) {
+      response.completeExceptionally(new HostException(HostException.Code.UNREACHABLE, "refused"));
+    } else if (fault != Fault.SILENT && fault != Fault.STALLED) {
+      response.completeAsync(
+          handler, delayMs == 0 ? Runnable::run : createDelayedExecutor(delayMs));
+    } else if (timeoutsEnabled) {
+      createDelayedExecutor(timeout.toMillis() / 20)
+          .execute(() ->
+              response.completeExceptionally(
+                  new HostException(HostException.Code.TIMEOUT, timeout.toString())));
+    }
+    return response;
+  }
+
+  private static Executor createDelayedExecutor(long delayMs) {
+    return CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run);
+  }
+}

@@ -1,0 +1,85 @@
+package io.wimbrel.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PlacementTest {
+  private static final int PIECE_BYTES = 1000;
+
+  private final HostTable table = new HostTable(TransferFixture.CONFIG);
+
+  @Test
+  void keepsProviderCapWhenOneProviderHasMostHosts() {
+    addHosts(1000, hostId -> hostId <= 25 ? "small-" + hostId % 5 : "large", _ -> 1000);
+    assertThat(countPiecesByProvider()).containsExactly(5L, 5L, 5L, 5L, 5L, 5L);
+  }
+
+  @Test
+  void relaxesProviderCapNoFurtherThanNeeded() {
+    addHosts(300, hostId -> "provider-" + hostId % 3, _ -> 1000);
+    assertThat(countPiecesByProvider()).containsExactly(10L, 10L, 10L);
+  }
+
+  @Test
+  void neverChoosesAHostTwice() {
+    addHosts(30, _ -> "provider", hostId -> hostId == 1 ? 1L << 50 : 0);
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+    assertThat(
+            IntStream.range(0, 30)
+                .mapToObj(index -> placement.chooseHost(index, System.nanoTime())))
+        .doesNotContainNull()
+        .doesNotHaveDuplicates();
+    assertThat(placement.chooseHost(0, System.nanoTime())).isNull();
+  }
+
+  @Test
+  void weightsHostsByFreeSpace() {
+    addHosts(100, hostId -> "provider-" + hostId, hostId -> hostId <= 50 ? 3000 : 1000);
+    assertThat(countChoicesOfFirstFiftyHosts(1)).isBetween(7200L, 7800L);
+  }
+
+  @Test
+  void prefersIdleHosts() {
+    addHosts(100, hostId -> "provider-" + hostId, _ -> 1000);
+    for (int hostId = 51; hostId <= 100; hostId++) {
+      table.findHost(hostId).getLink(Direction.WRITE).beginRequest(PIECE_BYTES);
+    }
+    assertThat(countChoicesOfFirstFiftyHosts(4)).isGreaterThan(9000L);
+  }
+
+  private void addHosts(int hostCount, IntFunction<String> provider, IntToLongFunction freeBytes) {
+    table.updateHosts(
+        IntStream.rangeClosed(1, hostCount)
+            .mapToObj(hostId ->
+                TransferFixture.createHostRecord(
+                    hostId, provider.apply(hostId), freeBytes.applyAsLong(hostId)))
+            .toList());
+  }
+
+  private Collection<Long> countPiecesByProvider() {
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+    return IntStream.range(0, 30)
+        .mapToObj(index -> placement.chooseHost(index, System.nanoTime()))
+        .collect(Collectors.groupingBy(TrackedHost::getProviderId, Collectors.counting()))
+        .values();
+  }
+
+  private long countChoicesOfFirstFiftyHosts(int choiceCount) {
+    return IntStream.range(0, 10_000)
+        .filter(_ ->
+            table
+                    .createPlacement(PIECE_BYTES, choiceCount)
+                    .chooseHost(0, System.nanoTime())
+                    .getHostId()
+                <= 50)
+        .count();
+  }
+}
