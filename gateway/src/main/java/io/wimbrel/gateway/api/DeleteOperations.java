@@ -1,0 +1,62 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.http.ObjectAddress;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.XmlElement;
+import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+
+/** DeleteObject and DeleteObjects. Deleting a key that does not exist succeeds. */
+final class DeleteOperations {
+  private static final int MAX_BATCH_KEYS = 1000;
+
+  private record Batch(List<String> keys, boolean quiet) {}
+
+  private DeleteOperations() {}
+
+  static void deleteObject(Exchange exchange) {
+    exchange.bucket().deleteFiles(List.of(exchange.getKey()));
+    exchange.response().setStatus(204);
+  }
+
+  static void deleteObjects(Exchange exchange, ObjectStore store) throws IOException {
+    Batch batch =
+        exchange.readDocument(
+            store, "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
+    exchange.bucket().deleteFiles(batch.keys());
+    XmlWriter document = XmlWriter.startDocument("DeleteResult");
+    if (!batch.quiet()) {
+      batch
+          .keys()
+          .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
+    }
+    exchange.response().sendXml(document);
+  }
+
+  private static Batch parseBatch(XmlElement root) {
+    List<XmlElement> objects = root.getChildren("Object");
+    if (objects.isEmpty() || objects.size() > MAX_BATCH_KEYS) {
+      throw S3Error.MALFORMED_XML.createException(
+          "Delete must list from 1 to %d objects, but listed %d"
+              .formatted(MAX_BATCH_KEYS, objects.size()));
+    }
+    return new Batch(
+        objects.stream().map(DeleteOperations::parseKey).toList(),
+        Boolean.parseBoolean(root.findText("Quiet").orElse("").strip()));
+  }
+
+  private static String parseKey(XmlElement object) {
+    for (XmlElement field : object.children()) {
+      if (!field.name().equals("Key")
+          && !(field.name().equals("VersionId") && field.text().equals("null"))) {
+        throw S3Error.NOT_IMPLEMENTED.createException(
+            "element " + field.name() + " is not supported in DeleteObjects");
+      }
+    }
+    String key = object.getText("Key");
+    ObjectAddress.checkKeyLength(key);
+    return key;
+  }
+}

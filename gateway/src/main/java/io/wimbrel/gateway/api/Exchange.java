@@ -1,0 +1,47 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.auth.SignedBody;
+import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.http.XmlElement;
+import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.ObjectStore;
+import java.io.IOException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An authorized request on the caller's own bucket. */
+record Exchange(S3Request request, SignedBody body, S3Response response, Bucket bucket) {
+  private static final int MAX_DOCUMENT_BYTES = 8 << 20;
+
+  /** Memory of the parsed tree per byte of a document. */
+  private static final int DOCUMENT_EXPANSION = 8;
+
+  String getKey() {
+    return request.address().key();
+  }
+
+  String getUploadId() {
+    return request.getParameter("uploadId");
+  }
+
+  /** Verifies and parses the XML body under the memory budget, and returns converter's result. */
+  <T> T readDocument(
+      ObjectStore store,
+      String rootName,
+      @Nullable ChecksumAlgorithm algorithm,
+      Function<XmlElement, T> converter)
+      throws IOException {
+    long length = body.getLength();
+    if (length > MAX_DOCUMENT_BYTES) {
+      throw S3Error.MAX_MESSAGE_LENGTH_EXCEEDED.createException(
+          "%s document must be at most %d bytes, but was %d"
+              .formatted(rootName, MAX_DOCUMENT_BYTES, length));
+    }
+    try (var _ = store.reserveBuffer(length * DOCUMENT_EXPANSION)) {
+      return converter.apply(XmlElement.parseDocument(body.readFully(algorithm), rootName));
+    }
+  }
+}

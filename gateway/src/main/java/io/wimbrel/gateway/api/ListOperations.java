@@ -1,0 +1,132 @@
+package io.wimbrel.gateway.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesResponse;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Base64;
+
+/** ListObjects and ListObjectsV2. */
+final class ListOperations {
+  private static final String TOKEN_VERSION = "1.";
+
+  private ListOperations() {}
+
+  static void listObjects(Exchange exchange) throws IOException {
+    ListingParameters listing = ListingParameters.parseRequest(exchange.request(), "max-keys");
+    String marker = exchange.request().getParameter("marker");
+    ListFilesResponse page = fetchPage(exchange, listing, marker);
+    XmlWriter document =
+        listing.startDocument("ListBucketResult").addElement("Marker", listing.encodeKey(marker));
+    if (page.getTruncated()) {
+      document.addElement("NextMarker", listing.encodeKey(getLastEntry(page)));
+    }
+    sendPage(exchange, listing, page, document, true);
+  }
+
+  static void listObjectsV2(Exchange exchange) throws IOException {
+    S3Request request = exchange.request();
+    S3Request.parseInteger("list-type", request.getParameter("list-type"), 2, 2);
+    ListingParameters listing = ListingParameters.parseRequest(request, "max-keys");
+    String token = request.getParameter("continuation-token");
+    String startAfter = request.getParameter("start-after");
+    ListFilesResponse page =
+        fetchPage(exchange, listing, token.isEmpty() ? startAfter : decodeToken(token));
+    XmlWriter document =
+        listing
+            .startDocument("ListBucketResult")
+            .addElement("KeyCount", page.getFilesCount() + page.getCommonPrefixesCount())
+            .addElement("ContinuationToken", request.parameters().get("continuation-token"))
+            .addElement("StartAfter", startAfter.isEmpty() ? null : listing.encodeKey(startAfter));
+    if (page.getTruncated()) {
+      document.addElement("NextContinuationToken", encodeToken(getLastEntry(page)));
+    }
+    sendPage(
+        exchange,
+        listing,
+        page,
+        document,
+        Boolean.parseBoolean(request.getParameter("fetch-owner")));
+  }
+
+  private static ListFilesResponse fetchPage(
+      Exchange exchange, ListingParameters listing, String startAfter) {
+    if (listing.maxEntries() == 0) {
+      return ListFilesResponse.getDefaultInstance();
+    }
+    return exchange
+        .bucket()
+        .listFiles(
+            ListFilesRequest.newBuilder()
+                .setPrefix(listing.prefix())
+                .setDelimiter(listing.delimiter())
+                .setStartAfter(startAfter)
+                .setMaxEntries(listing.maxEntries()));
+  }
+
+  private static void sendPage(
+      Exchange exchange,
+      ListingParameters listing,
+      ListFilesResponse page,
+      XmlWriter document,
+      boolean includeOwner)
+      throws IOException {
+    document
+        .addElement("Name", exchange.bucket().getName())
+        .addElement("MaxKeys", listing.maxEntries())
+        .addElement("IsTruncated", page.getTruncated());
+    for (FileInfo file : page.getFilesList()) {
+      document
+          .startElement("Contents")
+          .addElement("Key", listing.encodeKey(file.getKey()))
+          .addTime("LastModified", file.getModifiedAtMs())
+          .addElement("ETag", S3Response.quoteEtag(file.getEtag()))
+          .addElement("Size", file.getSize())
+          .addElement("StorageClass", "STANDARD");
+      if (includeOwner) {
+        BucketOperations.addOwner(document, "Owner", exchange.bucket());
+      }
+      document.endElement();
+    }
+    listing.addCommonPrefixes(document, page.getCommonPrefixesList());
+    exchange.response().sendXml(document);
+  }
+
+  /** Compares UTF-8 bytes, whose order differs from String's for supplementary characters. */
+  private static String getLastEntry(ListFilesResponse page) {
+    String key = page.getFilesCount() == 0 ? "" : page.getFilesList().getLast().getKey();
+    String prefix =
+        page.getCommonPrefixesCount() == 0 ? "" : page.getCommonPrefixesList().getLast();
+    return Arrays.compareUnsigned(key.getBytes(UTF_8), prefix.getBytes(UTF_8)) > 0 ? key : prefix;
+  }
+
+  private static String encodeToken(String lastEntry) {
+    return TOKEN_VERSION
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(lastEntry.getBytes(UTF_8));
+  }
+
+  private static String decodeToken(String token) {
+    if (!token.startsWith(TOKEN_VERSION)) {
+      throw createTokenException(token);
+    }
+    try {
+      return new String(
+          Base64.getUrlDecoder().decode(token.substring(TOKEN_VERSION.length())), UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw createTokenException(token);
+    }
+  }
+
+  private static GatewayException createTokenException(String token) {
+    return S3Error.INVALID_ARGUMENT.createException(
+        "continuation-token must come from a previous page, but was " + token);
+  }
+}

@@ -1,0 +1,211 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
+import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.gateway.http.PercentEncoding;
+import io.wimbrel.gateway.http.Preconditions;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.PartInfo;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Creates, lists, completes and aborts multipart uploads. {@link WriteOperations} stores parts. */
+final class MultipartOperations {
+  private static final int MAX_PART_NUMBER = 10_000;
+
+  private MultipartOperations() {}
+
+  static int parsePartNumber(String value) {
+    return (int) S3Request.parseInteger("partNumber", value, 1, MAX_PART_NUMBER);
+  }
+
+  static void createUpload(Exchange exchange) throws IOException {
+    Map<String, String> attributes = ObjectAttributes.selectMetadata(exchange.request().headers());
+    Map<String, String> checksumSettings = parseChecksumSettings(exchange.request());
+    attributes.putAll(checksumSettings);
+    String uploadId = exchange.bucket().beginUpload(exchange.getKey(), attributes, true);
+    checksumSettings.forEach(exchange.response()::setHeader);
+    exchange
+        .response()
+        .sendXml(
+            startDocument("InitiateMultipartUploadResult", exchange)
+                .addElement("UploadId", uploadId));
+  }
+
+  private static Map<String, String> parseChecksumSettings(S3Request request) {
+    String name = request.findHeader(ChecksumAlgorithm.ALGORITHM_HEADER);
+    String type = request.findHeader(ChecksumAlgorithm.TYPE_HEADER);
+    if (name == null) {
+      if (type != null) {
+        throw S3Error.INVALID_REQUEST.createException(
+            "x-amz-checksum-type requires x-amz-checksum-algorithm");
+      }
+      return Map.of();
+    }
+    ChecksumAlgorithm algorithm = ChecksumAlgorithm.parseName(name);
+    List<String> types = algorithm.getMultipartTypes();
+    if (type != null && !types.contains(type)) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "x-amz-checksum-type for %s must be one of %s, but was %s"
+              .formatted(algorithm, types, type));
+    }
+    return Map.of(
+        ChecksumAlgorithm.ALGORITHM_HEADER,
+        algorithm.name(),
+        ChecksumAlgorithm.TYPE_HEADER,
+        type == null ? types.getFirst() : type);
+  }
+
+  static void abortUpload(Exchange exchange) {
+    exchange.bucket().abortUpload(exchange.getKey(), exchange.getUploadId());
+    exchange.response().setStatus(204);
+  }
+
+  static void completeUpload(Exchange exchange, ObjectStore store) throws IOException {
+    WriteCondition condition = Preconditions.parseWriteCondition(exchange.request());
+    // This request's checksum headers describe the object, not the XML body.
+    List<PartInfo> declaredParts =
+        exchange.readDocument(store, "CompleteMultipartUpload", null, PartAssembly::parseParts);
+    FileInfo file = commitParts(exchange, declaredParts, condition);
+    XmlWriter document =
+        startDocument("CompleteMultipartUploadResult", exchange)
+            .addElement("Location", PercentEncoding.encodePath(exchange.request().path()))
+            .addElement("ETag", S3Response.quoteEtag(file.getEtag()));
+    ObjectAttributes.addChecksumElements(document, file.getAttributesMap());
+    exchange.response().sendXml(document);
+  }
+
+  /** A retry after a lost response succeeds for as long as its object is the current version. */
+  private static FileInfo commitParts(
+      Exchange exchange, List<PartInfo> declaredParts, WriteCondition condition) {
+    Bucket bucket = exchange.bucket();
+    try {
+      UploadInfo upload = bucket.getUpload(exchange.getKey(), exchange.getUploadId());
+      List<PartInfo> parts = PartAssembly.selectParts(upload, declaredParts);
+      FileInfo file = PartAssembly.createFileInfo(exchange.request(), upload, parts);
+      bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
+      return file;
+    } catch (GatewayException e) {
+      if (e.getError() == S3Error.NO_SUCH_UPLOAD) {
+        FileInfo current = bucket.findFile(exchange.getKey(), 0, 0).getInfo();
+        if (PartAssembly.computeCompletionId(exchange.getUploadId(), declaredParts)
+            .equals(current.getAttributesMap().get(ObjectAttributes.COMPLETION_ID))) {
+          return current;
+        }
+      }
+      throw e;
+    }
+  }
+
+  static void listParts(Exchange exchange) throws IOException {
+    int maxParts = ListingParameters.parsePageSize(exchange.request(), "max-parts");
+    int marker = exchange.request().getNonNegativeParameter("part-number-marker", 0);
+    UploadInfo upload = exchange.bucket().getUpload(exchange.getKey(), exchange.getUploadId());
+    List<PartInfo> remaining =
+        upload.getPartsList().stream()
+            .filter(part -> part.getPartNumber() > marker)
+            .sorted(Comparator.comparingInt(PartInfo::getPartNumber))
+            .toList();
+    List<PartInfo> page = remaining.subList(0, Math.min(maxParts, remaining.size()));
+    XmlWriter document =
+        startDocument("ListPartsResult", exchange)
+            .addElement("PartNumberMarker", marker)
+            .addElement(
+                "NextPartNumberMarker", page.isEmpty() ? marker : page.getLast().getPartNumber())
+            .addElement("MaxParts", maxParts)
+            .addElement("IsTruncated", !page.isEmpty() && page.size() < remaining.size());
+    addUploadElements(document, exchange.bucket(), upload);
+    for (PartInfo part : page) {
+      document
+          .startElement("Part")
+          .addElement("PartNumber", part.getPartNumber())
+          .addTime("LastModified", part.getModifiedAtMs())
+          .addElement("ETag", S3Response.quoteEtag(part.getEtag()))
+          .addElement("Size", part.getSize());
+      ObjectAttributes.addChecksumElements(document, part.getAttributesMap());
+      document.endElement();
+    }
+    exchange.response().sendXml(document);
+  }
+
+  static void listUploads(Exchange exchange) throws IOException {
+    ListingParameters listing = ListingParameters.parseRequest(exchange.request(), "max-uploads");
+    String keyMarker = exchange.request().getParameter("key-marker");
+    String uploadIdMarker = exchange.request().getParameter("upload-id-marker");
+    ListUploadsResponse page =
+        listing.maxEntries() == 0
+            ? ListUploadsResponse.getDefaultInstance()
+            : exchange
+                .bucket()
+                .listUploads(
+                    ListUploadsRequest.newBuilder()
+                        .setPrefix(listing.prefix())
+                        .setKeyMarker(keyMarker)
+                        .setUploadIdMarker(uploadIdMarker)
+                        .setMaxEntries(listing.maxEntries()));
+    XmlWriter document =
+        listing
+            .startDocument("ListMultipartUploadsResult")
+            .addElement("Bucket", exchange.bucket().getName())
+            .addElement("KeyMarker", listing.encodeKey(keyMarker))
+            .addElement("UploadIdMarker", uploadIdMarker)
+            .addElement("MaxUploads", listing.maxEntries())
+            .addElement("IsTruncated", page.getTruncated());
+    if (page.getTruncated()) {
+      UploadInfo last = page.getUploadsList().getLast();
+      document
+          .addElement("NextKeyMarker", listing.encodeKey(last.getInfo().getKey()))
+          .addElement("NextUploadIdMarker", last.getUploadId());
+    }
+    Set<String> commonPrefixes = new LinkedHashSet<>();
+    for (UploadInfo upload : page.getUploadsList()) {
+      String key = upload.getInfo().getKey();
+      int delimiterIndex =
+          listing.delimiter().isEmpty()
+              ? -1
+              : key.indexOf(listing.delimiter(), listing.prefix().length());
+      if (delimiterIndex >= 0) {
+        commonPrefixes.add(key.substring(0, delimiterIndex + listing.delimiter().length()));
+      } else {
+        document
+            .startElement("Upload")
+            .addElement("Key", listing.encodeKey(key))
+            .addTime("Initiated", upload.getInfo().getModifiedAtMs());
+        addUploadElements(document, exchange.bucket(), upload);
+        document.endElement();
+      }
+    }
+    // The page that ended at keyMarker has already returned that key's common prefix.
+    commonPrefixes.removeIf(keyMarker::startsWith);
+    listing.addCommonPrefixes(document, commonPrefixes);
+    exchange.response().sendXml(document);
+  }
+
+  private static void addUploadElements(XmlWriter document, Bucket bucket, UploadInfo upload) {
+    document.addElement("UploadId", upload.getUploadId()).addElement("StorageClass", "STANDARD");
+    BucketOperations.addOwner(document, "Initiator", bucket);
+    BucketOperations.addOwner(document, "Owner", bucket);
+    ObjectAttributes.addChecksumElements(document, upload.getInfo().getAttributesMap());
+  }
+
+  /** Omits the echoed key when it would make the document unparseable, and so fail the upload. */
+  private static XmlWriter startDocument(String rootName, Exchange exchange) {
+    return XmlWriter.startDocument(rootName)
+        .addElement("Bucket", exchange.bucket().getName())
+        .addElement("Key", XmlWriter.isValidText(exchange.getKey()) ? exchange.getKey() : null);
+  }
+}

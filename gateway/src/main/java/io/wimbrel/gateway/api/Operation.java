@@ -1,0 +1,110 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import java.util.Set;
+
+/** The supported S3 operations. A request is routed to the first that matches it. */
+enum Operation {
+  LIST_BUCKETS("GET", Scope.SERVICE, "", "prefix max-buckets"),
+  GET_BUCKET_LOCATION("GET", Scope.BUCKET, "location", ""),
+  GET_BUCKET_VERSIONING("GET", Scope.BUCKET, "versioning", ""),
+  LIST_MULTIPART_UPLOADS(
+      "GET",
+      Scope.BUCKET,
+      "uploads",
+      "prefix delimiter encoding-type key-marker upload-id-marker max-uploads"),
+  LIST_OBJECTS_V2(
+      "GET",
+      Scope.BUCKET,
+      "list-type",
+      "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner"),
+  LIST_OBJECTS("GET", Scope.BUCKET, "", "prefix delimiter encoding-type max-keys marker"),
+  HEAD_BUCKET("HEAD", Scope.BUCKET, "", ""),
+  CREATE_BUCKET("PUT", Scope.BUCKET, "", ""),
+  DELETE_OBJECTS("POST", Scope.BUCKET, "delete", ""),
+  CREATE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploads", ""),
+  COMPLETE_MULTIPART_UPLOAD("POST", Scope.OBJECT, "uploadId", ""),
+  ABORT_MULTIPART_UPLOAD("DELETE", Scope.OBJECT, "uploadId", ""),
+  LIST_PARTS("GET", Scope.OBJECT, "uploadId", "max-parts part-number-marker"),
+  UPLOAD_PART("PUT", Scope.OBJECT, "uploadId", "partNumber"),
+  UPLOAD_PART_COPY("PUT", Scope.COPY, "uploadId", "partNumber"),
+  COPY_OBJECT("PUT", Scope.COPY, "", ""),
+  PUT_OBJECT("PUT", Scope.OBJECT, "", ""),
+  GET_OBJECT_TAGGING("GET", Scope.OBJECT, "tagging", ""),
+  GET_OBJECT("GET", Scope.OBJECT, "", Operation.READ_PARAMETERS),
+  HEAD_OBJECT("HEAD", Scope.OBJECT, "", Operation.READ_PARAMETERS),
+  DELETE_OBJECT("DELETE", Scope.OBJECT, "", "");
+
+  private enum Scope {
+    SERVICE,
+    BUCKET,
+    OBJECT,
+    COPY
+  }
+
+  private static final String READ_PARAMETERS =
+      "partNumber response-content-type response-content-language response-expires"
+          + " response-cache-control response-content-disposition response-content-encoding";
+  private static final Set<String> COMMON_PARAMETERS =
+      Set.of(
+          "x-id",
+          "X-Amz-Algorithm",
+          "X-Amz-Credential",
+          "X-Amz-Date",
+          "X-Amz-Expires",
+          "X-Amz-SignedHeaders",
+          "X-Amz-Signature",
+          "X-Amz-Content-Sha256");
+
+  private final String method;
+  private final Scope scope;
+  private final String selectingParameter;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+  private final Set<String> optionalParameters;
+
+  Operation(String method, Scope scope, String selectingParameter, String optionalParameters) {
+    this.method = method;
+    this.scope = scope;
+    this.selectingParameter = selectingParameter;
+    this.optionalParameters = Set.of(optionalParameters.split(" ", -1));
+  }
+
+  /** Throws NotImplemented for an unknown operation, subresource or parameter. */
+  static Operation routeRequest(S3Request request) {
+    Scope scope = getScope(request);
+    for (Operation operation : values()) {
+      if (operation.scope == scope
+          && operation.method.equals(request.method())
+          && (operation.selectingParameter.isEmpty()
+              || request.hasParameter(operation.selectingParameter))) {
+        request.parameters().forEach(operation::checkParameter);
+        return operation;
+      }
+    }
+    throw S3Error.NOT_IMPLEMENTED.createException(
+        "%s with scope %s and query parameters %s is not supported"
+            .formatted(request.method(), scope, request.parameters().keySet()));
+  }
+
+  private static Scope getScope(S3Request request) {
+    if (!request.address().key().isEmpty()) {
+      return request.findHeader("x-amz-copy-source") == null ? Scope.OBJECT : Scope.COPY;
+    }
+    return request.address().bucket().isEmpty() ? Scope.SERVICE : Scope.BUCKET;
+  }
+
+  private void checkParameter(String name, String value) {
+    // "null" is the version id of every object in an unversioned bucket.
+    boolean supported =
+        name.equals(selectingParameter)
+            || optionalParameters.contains(name)
+            || COMMON_PARAMETERS.contains(name)
+            || (name.equals("versionId") && value.equals("null"));
+    if (!supported) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "%s with query parameter '%s' is not supported".formatted(method, name));
+    }
+  }
+}

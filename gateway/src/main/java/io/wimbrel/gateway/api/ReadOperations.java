@@ -1,0 +1,168 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.gateway.http.Preconditions;
+import io.wimbrel.gateway.http.RangeHeader;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.ReadPipeline;
+import io.wimbrel.gateway.storage.VersionChangedException;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.eclipse.jetty.http.DateGenerator;
+
+/** GetObject, HeadObject and GetObjectTagging. */
+final class ReadOperations {
+  private static final int MAX_VERSION_ATTEMPTS = 5;
+  private static final ByteRange UNBOUNDED_RANGE = new ByteRange(0, Long.MAX_VALUE);
+
+  private final ObjectStore store;
+  private final GatewayMetrics metrics;
+
+  ReadOperations(ObjectStore store, GatewayMetrics metrics) {
+    this.store = store;
+    this.metrics = metrics;
+  }
+
+  /** Restarts on the new version after an overwrite, but only while nothing has been sent. */
+  void getObject(Exchange exchange) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        sendCurrentVersion(exchange);
+        return;
+      } catch (VersionChangedException e) {
+        if (attempt == MAX_VERSION_ATTEMPTS || !exchange.response().canSendError()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void headObject(Exchange exchange) {
+    FileInfo file = exchange.bucket().getFile(exchange.getKey(), 0, 0).getInfo();
+    if (evaluatePreconditions(exchange, file)) {
+      setObjectHeaders(exchange, file, selectRange(exchange.request(), file));
+    }
+  }
+
+  /** No object has tags, because writing them is refused. The AWS CLI asks before a large copy. */
+  void getTagging(Exchange exchange) throws IOException {
+    exchange.bucket().getFile(exchange.getKey(), 0, 0);
+    exchange.response().sendXml(XmlWriter.startDocument("Tagging").startElement("TagSet"));
+  }
+
+  private void sendCurrentVersion(Exchange exchange) throws IOException {
+    ByteRange expectedRange =
+        RangeHeader.parseHeader(exchange.request().getHeader("range"))
+            .map(RangeHeader::estimateRange)
+            .orElse(UNBOUNDED_RANGE);
+    GetFileResponse located =
+        store.locateObject(exchange.bucket(), exchange.getKey(), expectedRange);
+    FileInfo file = located.getInfo();
+    if (!evaluatePreconditions(exchange, file)) {
+      return;
+    }
+    Optional<ByteRange> range = selectRange(exchange.request(), file);
+    try (ReadPipeline pipeline =
+        store.openRange(
+            exchange.bucket(), located, range.orElse(new ByteRange(0, file.getSize())))) {
+      // The first block precedes the headers, so that its failure is still an S3 error.
+      ByteBuffer block = pipeline.hasNextBlock() ? pipeline.readBlock() : ByteBuffer.allocate(0);
+      setObjectHeaders(exchange, file, range);
+      sendBlock(exchange, block, !pipeline.hasNextBlock());
+      while (pipeline.hasNextBlock()) {
+        block = pipeline.readBlock();
+        sendBlock(exchange, block, !pipeline.hasNextBlock());
+      }
+    }
+  }
+
+  private void sendBlock(Exchange exchange, ByteBuffer block, boolean last) throws IOException {
+    metrics.addDownloadedBytes(block.remaining());
+    exchange.response().writeBody(block, last);
+  }
+
+  /** Returns false after preparing a Not Modified response. */
+  private static boolean evaluatePreconditions(Exchange exchange, FileInfo file) {
+    Preconditions.checkUnchanged(exchange.request(), "", file);
+    if (Preconditions.isModified(exchange.request(), "", file)) {
+      return true;
+    }
+    exchange.response().setStatus(304);
+    setVersionHeaders(exchange.response(), file);
+    return false;
+  }
+
+  private static Optional<ByteRange> selectRange(S3Request request, FileInfo file) {
+    Optional<RangeHeader> header = RangeHeader.parseHeader(request.getHeader("range"));
+    if (request.hasParameter("partNumber")) {
+      if (header.isPresent()) {
+        throw S3Error.INVALID_REQUEST.createException(
+            "Range and partNumber are mutually exclusive");
+      }
+      return selectPart(
+          MultipartOperations.parsePartNumber(request.getParameter("partNumber")), file);
+    }
+    // A date has a resolution of one second, so only an ETag proves that the version is the same.
+    String ifRange = request.findHeader("if-range");
+    if (ifRange != null && !Preconditions.unquoteEtag(ifRange).equals(file.getEtag())) {
+      return Optional.empty();
+    }
+    return header.map(range -> range.resolveRange(file.getSize()));
+  }
+
+  private static Optional<ByteRange> selectPart(int partNumber, FileInfo file) {
+    int partCount = Integer.parseInt(file.getAttributesOrDefault(ObjectAttributes.PART_COUNT, "1"));
+    if (partNumber > partCount) {
+      throw S3Error.INVALID_PART_NUMBER.createException(
+          "partNumber must be at most %d, but was %d".formatted(partCount, partNumber));
+    }
+    if (partCount > 1 && !file.containsAttributes(ObjectAttributes.PART_BYTES)) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "partNumber is not supported for an object with parts of unequal sizes; use Range");
+    }
+    long partBytes = Long.parseLong(file.getAttributesOrDefault(ObjectAttributes.PART_BYTES, "0"));
+    long offset = (partNumber - 1) * partBytes;
+    long length = partNumber == partCount ? file.getSize() - offset : partBytes;
+    return file.getSize() == 0 ? Optional.empty() : Optional.of(new ByteRange(offset, length));
+  }
+
+  private static void setObjectHeaders(
+      Exchange exchange, FileInfo file, Optional<ByteRange> range) {
+    S3Response response = exchange.response();
+    setVersionHeaders(response, file);
+    ObjectAttributes.setMetadataHeaders(exchange, file);
+    response.setHeader("Accept-Ranges", "bytes");
+    if (range.isPresent()) {
+      response.setStatus(206);
+      response.setHeader("Content-Length", Long.toString(range.get().length()));
+      response.setHeader(
+          "Content-Range",
+          "bytes "
+              + range.get().offset()
+              + "-"
+              + (range.get().getEnd() - 1)
+              + "/"
+              + file.getSize());
+    } else if (exchange.request().getHeader("x-amz-checksum-mode").equalsIgnoreCase("ENABLED")) {
+      ObjectAttributes.setChecksumHeaders(response, file.getAttributesMap());
+    }
+    if (exchange.request().hasParameter("partNumber")
+        && file.containsAttributes(ObjectAttributes.PART_COUNT)) {
+      response.setHeader(
+          "x-amz-mp-parts-count", file.getAttributesOrThrow(ObjectAttributes.PART_COUNT));
+    }
+  }
+
+  private static void setVersionHeaders(S3Response response, FileInfo file) {
+    response.setHeader("ETag", S3Response.quoteEtag(file.getEtag()));
+    response.setHeader("Last-Modified", DateGenerator.formatDate(file.getModifiedAtMs()));
+    response.setHeader("Content-Length", Long.toString(file.getSize()));
+  }
+}

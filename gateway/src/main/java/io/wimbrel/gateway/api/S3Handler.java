@@ -1,0 +1,169 @@
+package io.wimbrel.gateway.api;
+
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.wimbrel.gateway.auth.Authenticator;
+import io.wimbrel.gateway.auth.SubscriberDirectory;
+import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.ShardCaller;
+import io.wimbrel.gateway.storage.VersionChangedException;
+import io.wimbrel.transfer.TransferException;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Authenticates, authorizes and routes each request, and turns failures into S3 errors. */
+public final class S3Handler extends Handler.Abstract {
+  private static final Logger LOGGER = LoggerFactory.getLogger(S3Handler.class);
+
+  /** Not a valid bucket name, so it hides no object. */
+  private static final String READINESS_PATH = "/-/ready";
+
+  private static final int MAX_ACTIVE_REQUESTS = 4096;
+
+  private final Authenticator authenticator;
+  private final BucketAuthorizer authorizer;
+  private final ShardCaller shards;
+  private final ObjectStore store;
+  private final GatewayMetrics metrics;
+  private final ReadOperations reads;
+  private final WriteOperations writes;
+  private final AtomicInteger activeRequestCount = new AtomicInteger();
+
+  public S3Handler(
+      SubscriberDirectory subscribers,
+      ShardCaller shards,
+      ObjectStore store,
+      MeterRegistry registry) {
+    this.shards = shards;
+    this.store = store;
+    authenticator = new Authenticator(subscribers);
+    authorizer = new BucketAuthorizer(subscribers);
+    metrics = new GatewayMetrics(registry, activeRequestCount::get, store::getReservedBytes);
+    reads = new ReadOperations(store, metrics);
+    writes = new WriteOperations(store, authorizer, metrics);
+  }
+
+  @Override
+  public boolean handle(Request httpRequest, Response httpResponse, Callback callback) {
+    if (OpaqueTargetConnectionFactory.getTarget(httpRequest).equals(READINESS_PATH)) {
+      Content.Sink.write(httpResponse, true, "ready\n", callback);
+      return true;
+    }
+    // The idle timeout applies to waits for the client. Waits for the cluster have their own.
+    httpRequest.addIdleTimeoutListener(_ -> false);
+    long startNanos = System.nanoTime();
+    String requestId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    var response = new S3Response(httpResponse);
+    response.setHeader("x-amz-request-id", requestId);
+    String operationName = "unknown";
+    GatewayException failure = null;
+    try {
+      if (activeRequestCount.incrementAndGet() > MAX_ACTIVE_REQUESTS) {
+        throw S3Error.SLOW_DOWN.createException(
+            "gateway is at its limit of " + MAX_ACTIVE_REQUESTS + " concurrent requests");
+      }
+      S3Request request = S3Request.parseRequest(httpRequest);
+      Authenticator.Result caller =
+          authenticator.authenticateRequest(request, Content.Source.asInputStream(httpRequest));
+      Operation operation = Operation.routeRequest(request);
+      operationName = operation.name();
+      var bucket = new Bucket(shards, caller.subscriber());
+      authorizer.checkOperation(operation, bucket, request.address().bucket());
+      SupportedHeaders.checkHeaders(operation, request);
+      executeOperation(operation, new Exchange(request, caller.body(), response, bucket));
+    } catch (IOException | RuntimeException e) {
+      failure = translateFailure(e, requestId);
+    } finally {
+      activeRequestCount.decrementAndGet();
+    }
+    metrics.recordRequest(
+        operationName,
+        failure == null ? "OK" : failure.getError().getCode(),
+        System.nanoTime() - startNanos);
+    if (failure == null) {
+      callback.succeeded();
+    } else {
+      reportFailure(failure, requestId, response, callback);
+    }
+    return true;
+  }
+
+  private void executeOperation(Operation operation, Exchange exchange) throws IOException {
+    switch (operation) {
+      case LIST_BUCKETS -> BucketOperations.listBuckets(exchange);
+      case GET_BUCKET_LOCATION -> BucketOperations.getLocation(exchange);
+      case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
+      case HEAD_BUCKET, CREATE_BUCKET -> BucketOperations.confirmBucket(exchange);
+      case LIST_OBJECTS -> ListOperations.listObjects(exchange);
+      case LIST_OBJECTS_V2 -> ListOperations.listObjectsV2(exchange);
+      case GET_OBJECT -> reads.getObject(exchange);
+      case HEAD_OBJECT -> reads.headObject(exchange);
+      case GET_OBJECT_TAGGING -> reads.getTagging(exchange);
+      case PUT_OBJECT -> writes.putObject(exchange);
+      case COPY_OBJECT -> writes.copyObject(exchange);
+      case UPLOAD_PART -> writes.uploadPart(exchange);
+      case UPLOAD_PART_COPY -> writes.copyPart(exchange);
+      case DELETE_OBJECT -> DeleteOperations.deleteObject(exchange);
+      case DELETE_OBJECTS -> DeleteOperations.deleteObjects(exchange, store);
+      case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(exchange);
+      case COMPLETE_MULTIPART_UPLOAD -> MultipartOperations.completeUpload(exchange, store);
+      case ABORT_MULTIPART_UPLOAD -> MultipartOperations.abortUpload(exchange);
+      case LIST_PARTS -> MultipartOperations.listParts(exchange);
+      case LIST_MULTIPART_UPLOADS -> MultipartOperations.listUploads(exchange);
+    }
+  }
+
+  private static GatewayException translateFailure(Exception cause, String requestId) {
+    return switch (cause) {
+      case GatewayException failure -> failure;
+      case TransferException _, StatusRuntimeException _, VersionChangedException _ -> {
+        LOGGER.warn("Request {} failed: {}", requestId, cause.getMessage());
+        yield S3Error.SERVICE_UNAVAILABLE.createException(String.valueOf(cause.getMessage()));
+      }
+      case IOException _ when cause.getCause() instanceof TimeoutException ->
+          S3Error.REQUEST_TIMEOUT.createException(
+              "client connection was idle: " + cause.getMessage());
+      case IOException _, HttpException _ ->
+          S3Error.INCOMPLETE_BODY.createException(
+              "client connection failed: " + cause.getMessage());
+      default -> {
+        LOGGER.error("Request {} failed unexpectedly", requestId, cause);
+        yield S3Error.INTERNAL_ERROR.createException(
+            "see request " + requestId + " in the gateway log");
+      }
+    };
+  }
+
+  /** Once object bytes are sent, only an aborted connection tells the client of a failure. */
+  private static void reportFailure(
+      GatewayException failure, String requestId, S3Response response, Callback callback) {
+    if (!response.canSendError()) {
+      callback.failed(new EofException(failure));
+      return;
+    }
+    try {
+      response.sendError(failure, requestId);
+      callback.succeeded();
+    } catch (IOException e) {
+      callback.failed(e);
+    }
+  }
+}

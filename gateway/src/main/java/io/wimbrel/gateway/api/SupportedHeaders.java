@@ -1,0 +1,76 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Rejects a header that asks for behaviour which the operation would otherwise ignore. */
+final class SupportedHeaders {
+  /** Headers that frame the request or identify the client. */
+  private static final Set<String> COMMON_HEADERS =
+      Set.of(
+          "x-amz-date",
+          "x-amz-content-sha256",
+          "x-amz-decoded-content-length",
+          "x-amz-trailer",
+          "x-amz-sdk-checksum-algorithm",
+          "x-amz-checksum-mode",
+          ChecksumAlgorithm.ALGORITHM_HEADER,
+          ChecksumAlgorithm.TYPE_HEADER,
+          "x-amz-user-agent",
+          "x-amz-api-version",
+          "x-amz-te");
+
+  /** Values that describe what the gateway always does. */
+  private static final Map<String, Set<String>> FIXED_VALUES =
+      Map.of(
+          "x-amz-acl", Set.of("", "private", "bucket-owner-full-control"),
+          "x-amz-storage-class", Set.of("standard"),
+          "x-amz-tagging", Set.of(""),
+          "x-amz-tagging-directive", Set.of("copy", "replace"),
+          "x-amz-bucket-object-lock-enabled", Set.of("false"));
+
+  private SupportedHeaders() {}
+
+  static void checkHeaders(Operation operation, S3Request request) {
+    request
+        .headers()
+        .forEach((name, value) -> {
+          if ((name.startsWith("x-amz-") || name.startsWith("if-"))
+              && !isSupported(operation, name, value)) {
+            // Other values are not echoed: they include encryption keys and session tokens.
+            String header = FIXED_VALUES.containsKey(name) ? name + ": " + value : name;
+            throw S3Error.NOT_IMPLEMENTED.createException(
+                "header '%s' is not supported in %s".formatted(header, operation));
+          }
+        });
+  }
+
+  private static boolean isSupported(Operation operation, String name, String value) {
+    boolean readsObject = operation == Operation.GET_OBJECT || operation == Operation.HEAD_OBJECT;
+    boolean writesObject = operation == Operation.PUT_OBJECT || operation == Operation.COPY_OBJECT;
+    return switch (name) {
+      case "if-match", "if-none-match" ->
+          readsObject || writesObject || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
+      case "if-modified-since", "if-unmodified-since", "if-range" -> readsObject;
+      case "x-amz-copy-source",
+          "x-amz-copy-source-if-match",
+          "x-amz-copy-source-if-none-match",
+          "x-amz-copy-source-if-modified-since",
+          "x-amz-copy-source-if-unmodified-since" ->
+          operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY;
+      case "x-amz-copy-source-range" -> operation == Operation.UPLOAD_PART_COPY;
+      case "x-amz-metadata-directive" -> operation == Operation.COPY_OBJECT;
+      case "x-amz-mp-object-size" -> operation == Operation.COMPLETE_MULTIPART_UPLOAD;
+      default ->
+          COMMON_HEADERS.contains(name)
+              || (name.startsWith(ObjectAttributes.USER_METADATA_PREFIX)
+                  && (writesObject || operation == Operation.CREATE_MULTIPART_UPLOAD))
+              || FIXED_VALUES.getOrDefault(name, Set.of()).contains(value.toLowerCase(Locale.ROOT))
+              || !ChecksumAlgorithm.findAlgorithms(Map.of(name, value)).isEmpty();
+    };
+  }
+}

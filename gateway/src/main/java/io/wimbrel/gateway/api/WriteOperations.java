@@ -1,0 +1,162 @@
+package io.wimbrel.gateway.api;
+
+import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
+import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.gateway.http.ObjectAddress;
+import io.wimbrel.gateway.http.PercentEncoding;
+import io.wimbrel.gateway.http.Preconditions;
+import io.wimbrel.gateway.http.RangeHeader;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.CopySource;
+import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.ObjectTarget;
+import io.wimbrel.gateway.storage.PartTarget;
+import io.wimbrel.gateway.storage.StoredPayload;
+import io.wimbrel.gateway.storage.WriteTarget;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that store bytes: PutObject, UploadPart, CopyObject and UploadPartCopy. */
+final class WriteOperations {
+  private static final String SOURCE_HEADER_PREFIX = "x-amz-copy-source-";
+
+  private final ObjectStore store;
+  private final BucketAuthorizer authorizer;
+  private final GatewayMetrics metrics;
+
+  WriteOperations(ObjectStore store, BucketAuthorizer authorizer, GatewayMetrics metrics) {
+    this.store = store;
+    this.authorizer = authorizer;
+    this.metrics = metrics;
+  }
+
+  void putObject(Exchange exchange) throws IOException {
+    storeBody(exchange, createObjectTarget(exchange, exchange.request().headers()));
+  }
+
+  void uploadPart(Exchange exchange) throws IOException {
+    PartTarget target = createPartTarget(exchange);
+    ChecksumAlgorithm expected = fetchUploadAlgorithm(exchange);
+    ChecksumAlgorithm actual = exchange.body().getChecksumAlgorithm();
+    if (expected != null && expected != actual) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "part must have the upload's checksum algorithm %s, but had %s"
+              .formatted(expected, Objects.toString(actual, "none")));
+    }
+    storeBody(exchange, target);
+  }
+
+  void copyObject(Exchange exchange) throws IOException {
+    S3Request request = exchange.request();
+    String directive = request.headers().getOrDefault("x-amz-metadata-directive", "COPY");
+    if (!directive.equals("COPY") && !directive.equals("REPLACE")) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "x-amz-metadata-directive must be COPY or REPLACE, but was " + directive);
+    }
+    GetFileResponse source = locateSource(exchange);
+    Map<String, String> sourceAttributes = source.getInfo().getAttributesMap();
+    ChecksumAlgorithm algorithm = exchange.body().getChecksumAlgorithm();
+    if (algorithm == null) {
+      algorithm =
+          ChecksumAlgorithm.findAlgorithms(sourceAttributes).stream().findFirst().orElse(null);
+    }
+    storeCopy(
+        exchange,
+        new CopySource(source, new ByteRange(0, source.getInfo().getSize()), algorithm),
+        createObjectTarget(
+            exchange, directive.equals("COPY") ? sourceAttributes : request.headers()),
+        "CopyObjectResult");
+  }
+
+  void copyPart(Exchange exchange) throws IOException {
+    PartTarget target = createPartTarget(exchange);
+    ChecksumAlgorithm algorithm = fetchUploadAlgorithm(exchange);
+    GetFileResponse source = locateSource(exchange);
+    ByteRange range = parseSourceRange(exchange.request(), source.getInfo().getSize());
+    storeCopy(exchange, new CopySource(source, range, algorithm), target, "CopyPartResult");
+  }
+
+  private void storeBody(Exchange exchange, WriteTarget target) throws IOException {
+    StoredPayload stored = store.writePayload(exchange.bucket(), exchange.body(), target);
+    metrics.addUploadedBytes(stored.size());
+    exchange.response().setHeader("ETag", S3Response.quoteEtag(stored.etag()));
+    ObjectAttributes.setChecksumHeaders(exchange.response(), stored.checksums());
+  }
+
+  private void storeCopy(Exchange exchange, CopySource source, WriteTarget target, String rootName)
+      throws IOException {
+    StoredPayload stored =
+        store.copyPayload(exchange.bucket(), source, target, exchange.response());
+    XmlWriter document =
+        XmlWriter.startDocument(rootName)
+            .addElement("ETag", S3Response.quoteEtag(stored.etag()))
+            .addTime("LastModified", stored.modifiedAtMs());
+    ObjectAttributes.addChecksumElements(document, stored.checksums());
+    exchange.response().sendXml(document);
+  }
+
+  private GetFileResponse locateSource(Exchange exchange) {
+    S3Request request = exchange.request();
+    String[] pathAndQuery = request.getHeader("x-amz-copy-source").split("\\?", 2);
+    if (pathAndQuery.length == 2 && !pathAndQuery[1].equals("versionId=null")) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "x-amz-copy-source query '" + pathAndQuery[1] + "' is not supported");
+    }
+    ObjectAddress address = ObjectAddress.parsePath(PercentEncoding.decodePath(pathAndQuery[0]));
+    if (address.key().isEmpty()) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          "x-amz-copy-source must be BUCKET/KEY, but was " + pathAndQuery[0]);
+    }
+    authorizer.checkAccess(exchange.bucket(), address.bucket());
+    GetFileResponse source =
+        store.locateObject(exchange.bucket(), address.key(), new ByteRange(0, 1));
+    Preconditions.checkUnchanged(request, SOURCE_HEADER_PREFIX, source.getInfo());
+    if (!Preconditions.isModified(request, SOURCE_HEADER_PREFIX, source.getInfo())) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "x-amz-copy-source-if-none-match or -if-modified-since does not hold");
+    }
+    return source;
+  }
+
+  private static ByteRange parseSourceRange(S3Request request, long sourceSize) {
+    String value = request.findHeader("x-amz-copy-source-range");
+    if (value == null) {
+      return new ByteRange(0, sourceSize);
+    }
+    return RangeHeader.parseHeader(value)
+        .filter(range -> range.first() >= 0 && range.last() < sourceSize)
+        .orElseThrow(() ->
+            S3Error.INVALID_ARGUMENT.createException(
+                "x-amz-copy-source-range must be bytes=FIRST-LAST below %d, but was %s"
+                    .formatted(sourceSize, value)))
+        .resolveRange(sourceSize);
+  }
+
+  private static ObjectTarget createObjectTarget(Exchange exchange, Map<String, String> headers) {
+    return new ObjectTarget(
+        exchange.bucket(),
+        exchange.getKey(),
+        ObjectAttributes.selectMetadata(headers),
+        Preconditions.parseWriteCondition(exchange.request()));
+  }
+
+  private static PartTarget createPartTarget(Exchange exchange) {
+    return new PartTarget(
+        exchange.bucket(),
+        exchange.getKey(),
+        exchange.getUploadId(),
+        MultipartOperations.parsePartNumber(exchange.request().getParameter("partNumber")));
+  }
+
+  /** Throws NoSuchUpload before any of the part is stored. */
+  private static @Nullable ChecksumAlgorithm fetchUploadAlgorithm(Exchange exchange) {
+    return PartAssembly.findAlgorithm(
+        exchange.bucket().getUpload(exchange.getKey(), exchange.getUploadId()));
+  }
+}

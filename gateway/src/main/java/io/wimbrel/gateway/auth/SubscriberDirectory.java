@@ -1,0 +1,12 @@
+package io.wimbrel.gateway.auth;
+
+import io.wimbrel.protocol.v1.Subscriber;
+import java.util.Optional;
+
+/** The current subscribers; deleted ones are absent. */
+public interface SubscriberDirectory {
+  /** May block to confirm that accessKeyId is unknown. */
+  Optional<Subscriber> findByAccessKey(String accessKeyId);
+
+  boolean containsBucket(String bucket);
+}

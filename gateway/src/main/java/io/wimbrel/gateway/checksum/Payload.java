@@ -1,0 +1,18 @@
+package io.wimbrel.gateway.checksum;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Bytes to store, which are trustworthy only after {@link #verifyPayload} returns. */
+public interface Payload {
+  long getLength();
+
+  /** Returns the algorithm of the checksum to store with the bytes. */
+  @Nullable ChecksumAlgorithm getChecksumAlgorithm();
+
+  /** Reads from 1 to length bytes and returns their count; throws if the payload ends early. */
+  int readBytes(byte[] buffer, int offset, int length) throws IOException;
+
+  /** Called once after the last byte, with the digest of all of them. Throws on any mismatch. */
+  void verifyPayload(ContentDigest.Result digest) throws IOException;
+}

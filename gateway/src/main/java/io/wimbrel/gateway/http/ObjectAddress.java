@@ -1,0 +1,26 @@
+package io.wimbrel.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** A path-style address. The key is empty for a bucket; both are empty for the service. */
+public record ObjectAddress(String bucket, String key) {
+  private static final int MAX_KEY_BYTES = 1024;
+
+  public ObjectAddress {
+    checkKeyLength(key);
+  }
+
+  /** Splits a decoded path, whose leading slash is optional. The key is never normalized. */
+  public static ObjectAddress parsePath(String path) {
+    String[] segments = (path.startsWith("/") ? path.substring(1) : path).split("/", 2);
+    return new ObjectAddress(segments[0], segments.length == 2 ? segments[1] : "");
+  }
+
+  public static void checkKeyLength(String key) {
+    int keyBytes = key.getBytes(UTF_8).length;
+    if (keyBytes > MAX_KEY_BYTES) {
+      throw S3Error.KEY_TOO_LONG.createException(
+          "key must be at most %d bytes, but was %d".formatted(MAX_KEY_BYTES, keyBytes));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.wimbrel.gateway.http;
+
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.time.Instant;
+import java.util.Arrays;
+import org.eclipse.jetty.http.HttpDateTime;
+
+/** Conditional request headers, with the precedence of RFC 9110. */
+public final class Preconditions {
+  private Preconditions() {}
+
+  /** Throws PreconditionFailed unless If-Match, or else If-Unmodified-Since, holds. */
+  public static void checkUnchanged(S3Request request, String headerPrefix, FileInfo file) {
+    String etags = request.findHeader(headerPrefix + "if-match");
+    long sinceSeconds = parseSeconds(request, headerPrefix + "if-unmodified-since");
+    if (etags != null && !matchesEtag(etags, file)) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "%sif-match was %s, but the ETag is %s".formatted(headerPrefix, etags, file.getEtag()));
+    }
+    if (etags == null && sinceSeconds >= 0 && file.getModifiedAtMs() / 1000 > sinceSeconds) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "object was modified at %s, after %sif-unmodified-since"
+              .formatted(Instant.ofEpochMilli(file.getModifiedAtMs()), headerPrefix));
+    }
+  }
+
+  /** Returns whether If-None-Match, or else If-Modified-Since, holds; true without either. */
+  public static boolean isModified(S3Request request, String headerPrefix, FileInfo file) {
+    String etags = request.findHeader(headerPrefix + "if-none-match");
+    if (etags != null) {
+      return !matchesEtag(etags.replace("W/", ""), file);
+    }
+    return file.getModifiedAtMs() / 1000
+        > parseSeconds(request, headerPrefix + "if-modified-since");
+  }
+
+  /** Returns the condition that the shard evaluates atomically with the write. */
+  public static WriteCondition parseWriteCondition(S3Request request) {
+    String ifNoneMatch = request.findHeader("if-none-match");
+    if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "If-None-Match on a write must be *, but was " + ifNoneMatch);
+    }
+    String ifMatch = request.findHeader("if-match");
+    String etag = ifMatch == null ? "" : unquoteEtag(ifMatch);
+    if (ifMatch != null && (etag.isEmpty() || etag.equals("*") || etag.contains(","))) {
+      throw S3Error.NOT_IMPLEMENTED.createException(
+          "If-Match on a write must be one ETag, but was " + ifMatch);
+    }
+    return WriteCondition.newBuilder().setIfAbsent(ifNoneMatch != null).setIfEtag(etag).build();
+  }
+
+  public static String unquoteEtag(String etag) {
+    return etag.strip().replace("\"", "");
+  }
+
+  private static boolean matchesEtag(String etags, FileInfo file) {
+    return etags.equals("*")
+        || Arrays.stream(etags.split(",", -1))
+            .map(Preconditions::unquoteEtag)
+            .anyMatch(file.getEtag()::equals);
+  }
+
+  /** Returns -1 for an absent or malformed date. */
+  private static long parseSeconds(S3Request request, String headerName) {
+    String date = request.findHeader(headerName);
+    return date == null ? -1 : Math.floorDiv(HttpDateTime.parseToEpoch(date), 1000);
+  }
+}

@@ -1,0 +1,90 @@
+package io.wimbrel.gateway.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded request line and its headers. Header names are lower case. */
+public record S3Request(
+    String method,
+    String path,
+    ObjectAddress address,
+    Map<String, String> parameters,
+    Map<String, String> headers) {
+
+  /** Parses a request that arrived through {@link OpaqueTargetConnectionFactory}. */
+  public static S3Request parseRequest(Request request) {
+    String[] target = OpaqueTargetConnectionFactory.getTarget(request).split("\\?", 2);
+    if (!target[0].startsWith("/")) {
+      throw S3Error.INVALID_URI.createException("path must start with '/', but was " + target[0]);
+    }
+    Map<String, String> headers = new HashMap<>();
+    for (HttpField field : request.getHeaders()) {
+      headers.merge(
+          field.getLowerCaseName(),
+          Objects.requireNonNullElse(field.getValue(), ""),
+          (first, second) -> first + "," + second);
+    }
+    String path = PercentEncoding.decodePath(target[0]);
+    return new S3Request(
+        request.getMethod(),
+        path,
+        ObjectAddress.parsePath(path),
+        target.length == 2 ? parseQuery(target[1]) : Map.of(),
+        headers);
+  }
+
+  private static Map<String, String> parseQuery(String query) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String parameter : query.split("&", -1)) {
+      String[] pair = parameter.split("=", 2);
+      String name = PercentEncoding.decodeQueryComponent(pair[0]);
+      String value = pair.length == 2 ? PercentEncoding.decodeQueryComponent(pair[1]) : "";
+      if (!parameter.isEmpty() && parameters.put(name, value) != null) {
+        throw S3Error.INVALID_ARGUMENT.createException("query parameter " + name + " is repeated");
+      }
+    }
+    return parameters;
+  }
+
+  /** Parses the value of the header, parameter or element called name. */
+  public static long parseInteger(String name, String value, long minimum, long maximum) {
+    try {
+      long number = Long.parseLong(value.strip());
+      if (number < minimum || number > maximum) {
+        throw S3Error.INVALID_ARGUMENT.createException(
+            "%s must be from %d to %d, but was %d".formatted(name, minimum, maximum, number));
+      }
+      return number;
+    } catch (NumberFormatException e) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          name + " must be an integer, but was '" + value + "'");
+    }
+  }
+
+  public @Nullable String findHeader(String name) {
+    return headers.get(name);
+  }
+
+  /** Returns the header's value, or the empty string when it is absent. */
+  public String getHeader(String name) {
+    return headers.getOrDefault(name, "");
+  }
+
+  /** Returns the parameter's value, or the empty string when it is absent. */
+  public String getParameter(String name) {
+    return parameters.getOrDefault(name, "");
+  }
+
+  public boolean hasParameter(String name) {
+    return parameters.containsKey(name);
+  }
+
+  public int getNonNegativeParameter(String name, int defaultValue) {
+    String value = getParameter(name);
+    return value.isEmpty() ? defaultValue : (int) parseInteger(name, value, 0, Integer.MAX_VALUE);
+  }
+}

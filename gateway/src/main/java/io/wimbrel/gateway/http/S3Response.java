@@ -1,0 +1,114 @@
+package io.wimbrel.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+
+/** Blocking access to one HTTP response. */
+public final class S3Response {
+  private static final String XML_DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(10);
+
+  /** The JDK copies all of a heap buffer to native memory on every partial socket write. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Response response;
+  private long lastKeepAliveNanos = System.nanoTime();
+  private boolean documentStarted;
+
+  public S3Response(Response response) {
+    this.response = response;
+  }
+
+  public void setStatus(int httpStatus) {
+    response.setStatus(httpStatus);
+  }
+
+  public void setHeader(String name, String value) {
+    response.getHeaders().put(name, value);
+  }
+
+  public static String quoteEtag(String etag) {
+    return '"' + etag + '"';
+  }
+
+  public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
+    do {
+      ByteBuffer slice = bytes.slice(bytes.position(), Math.min(bytes.remaining(), WRITE_BYTES));
+      bytes.position(bytes.position() + slice.remaining());
+      Content.Sink.write(response, last && !bytes.hasRemaining(), slice);
+    } while (bytes.hasRemaining());
+  }
+
+  /** Sends document and ends the response. */
+  public void sendXml(XmlWriter document) throws IOException {
+    writeXml(document.finishDocument(), true);
+  }
+
+  /** Sends whitespace at intervals before an XML result, so that the client does not time out. */
+  public void sendKeepAliveIfDue() throws IOException {
+    if (System.nanoTime() - lastKeepAliveNanos >= KEEP_ALIVE_INTERVAL.toNanos()) {
+      lastKeepAliveNanos = System.nanoTime();
+      writeXml(" ", false);
+    }
+  }
+
+  /** Returns whether an error document can still be sent; otherwise the connection must abort. */
+  public boolean canSendError() {
+    return documentStarted || !response.isCommitted();
+  }
+
+  /** After a keep-alive the status stays 200, as in S3, whose clients check the body of a copy. */
+  public void sendError(GatewayException failure, String requestId) throws IOException {
+    Request request = response.getRequest();
+    boolean bodyUnread =
+        Request.getContentBytesRead(request) < request.getLength()
+            || request.getHeaders().contains("Transfer-Encoding");
+    if (!response.isCommitted()) {
+      response.reset();
+      if (bodyUnread) {
+        setHeader("Connection", "close");
+      }
+      setHeader("x-amz-request-id", requestId);
+      setStatus(failure.getError().getHttpStatus());
+    }
+    sendXml(
+        XmlWriter.startError()
+            .addElement("Code", failure.getError().getCode())
+            .addElement("Message", failure.getMessage())
+            .addElement("RequestId", requestId));
+    if (bodyUnread) {
+      discardBody(Content.Source.asInputStream(request));
+    }
+  }
+
+  /** Many clients read no response before they have sent the body, and would see only a reset. */
+  private static void discardBody(InputStream body) throws IOException {
+    long startNanos = System.nanoTime();
+    byte[] buffer = new byte[8192];
+    try (body) {
+      int count = 0;
+      while (count >= 0 && System.nanoTime() - startNanos < DISCARD_TIMEOUT.toNanos()) {
+        count = body.read(buffer);
+      }
+    }
+  }
+
+  private void writeXml(String text, boolean last) throws IOException {
+    String declaration = "";
+    if (!documentStarted) {
+      documentStarted = true;
+      setHeader("Content-Type", "application/xml");
+      declaration = XML_DECLARATION;
+    }
+    writeBody(ByteBuffer.wrap((declaration + text).getBytes(UTF_8)), last);
+  }
+}

@@ -1,0 +1,195 @@
+package io.wimbrel.gateway.storage;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.gateway.http.PercentEncoding;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesResponse;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PartInfo;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
+public final class Bucket {
+  private final ShardCaller shards;
+  private final Subscriber subscriber;
+
+  public Bucket(ShardCaller shards, Subscriber subscriber) {
+    this.shards = shards;
+    this.subscriber = subscriber;
+  }
+
+  public String getName() {
+    return subscriber.getName();
+  }
+
+  public long getCreatedAtMs() {
+    return subscriber.getCreatedAtMs();
+  }
+
+  int getShardId() {
+    return subscriber.getShardId();
+  }
+
+  long getWriteEpoch() {
+    return callShard(
+            NamespaceServiceGrpc.getGetWriteEpochMethod(),
+            ShardRequest.newBuilder().setShardId(getShardId()).build())
+        .getEpoch();
+  }
+
+  /** Returns a response without info when key does not exist. */
+  public GetFileResponse findFile(String key, long offset, int maxChunks) {
+    return callShard(
+        NamespaceServiceGrpc.getGetFileMethod(),
+        GetFileRequest.newBuilder()
+            .setHeader(createReadHeader())
+            .setKey(key)
+            .setOffset(offset)
+            .setMaxChunks(maxChunks)
+            .build());
+  }
+
+  /** Throws NoSuchKey when key does not exist. */
+  public GetFileResponse getFile(String key, long offset, int maxChunks) {
+    GetFileResponse file = findFile(key, offset, maxChunks);
+    if (!file.hasInfo()) {
+      throw S3Error.NO_SUCH_KEY.createException(
+          "key " + PercentEncoding.encodePath(key) + " does not exist");
+    }
+    return file;
+  }
+
+  void putFile(NewFile file) {
+    String rejection =
+        callShard(
+                NamespaceServiceGrpc.getPutFilesMethod(),
+                PutFilesRequest.newBuilder().setHeader(createWriteHeader()).addFiles(file).build())
+            .getErrors(0);
+    if (!rejection.isEmpty()) {
+      throw parseRejection(rejection);
+    }
+  }
+
+  public void deleteFiles(List<String> keys) {
+    callShard(
+        NamespaceServiceGrpc.getDeleteFilesMethod(),
+        DeleteFilesRequest.newBuilder().setHeader(createWriteHeader()).addAllKeys(keys).build());
+  }
+
+  public ListFilesResponse listFiles(ListFilesRequest.Builder request) {
+    return callShard(
+        NamespaceServiceGrpc.getListFilesMethod(), request.setHeader(createReadHeader()).build());
+  }
+
+  public ListUploadsResponse listUploads(ListUploadsRequest.Builder request) {
+    return callShard(
+        NamespaceServiceGrpc.getListUploadsMethod(), request.setHeader(createReadHeader()).build());
+  }
+
+  /** Returns the new upload's id. Ids sort by start time, the order in which S3 lists uploads. */
+  public String beginUpload(String key, Map<String, String> attributes, boolean multipart) {
+    long nowMs = System.currentTimeMillis();
+    String uploadId =
+        HexFormat.of().toHexDigits(nowMs)
+            + HexFormat.of().formatHex(Rpcs.newRequestId().toByteArray());
+    var upload =
+        UploadInfo.newBuilder()
+            .setUploadId(uploadId)
+            .setMultipart(multipart)
+            .setInfo(
+                FileInfo.newBuilder()
+                    .setKey(key)
+                    .setModifiedAtMs(nowMs)
+                    .putAllAttributes(attributes));
+    callShard(
+        NamespaceServiceGrpc.getBeginUploadMethod(),
+        BeginUploadRequest.newBuilder().setHeader(createWriteHeader()).setUpload(upload).build());
+    return uploadId;
+  }
+
+  public UploadInfo getUpload(String key, String uploadId) {
+    return callShard(NamespaceServiceGrpc.getGetUploadMethod(), createUploadRequest(key, uploadId));
+  }
+
+  void appendChunks(String key, String uploadId, AppendChunksRequest.Builder request) {
+    callShard(
+        NamespaceServiceGrpc.getAppendChunksMethod(),
+        request.setUpload(createUploadRequest(key, uploadId)).build());
+  }
+
+  public void completeUpload(
+      String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
+    callShard(
+        NamespaceServiceGrpc.getCompleteUploadMethod(),
+        CompleteUploadRequest.newBuilder()
+            .setUpload(createUploadRequest(file.getKey(), uploadId))
+            .addAllParts(parts)
+            .setInfo(file)
+            .setCondition(condition)
+            .build());
+  }
+
+  public void abortUpload(String key, String uploadId) {
+    callShard(NamespaceServiceGrpc.getAbortUploadMethod(), createUploadRequest(key, uploadId));
+  }
+
+  private UploadRequest createUploadRequest(String key, String uploadId) {
+    return UploadRequest.newBuilder()
+        .setHeader(createWriteHeader())
+        .setKey(key)
+        .setUploadId(uploadId)
+        .build();
+  }
+
+  private RequestHeader.Builder createReadHeader() {
+    return RequestHeader.newBuilder()
+        .setShardId(getShardId())
+        .setSubscriberId(subscriber.getSubscriberId());
+  }
+
+  private RequestHeader.Builder createWriteHeader() {
+    return createReadHeader().setRequestId(Rpcs.newRequestId());
+  }
+
+  private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
+    try {
+      return Rpcs.await(shards.callShard(getShardId(), method, request));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+        throw parseRejection(String.valueOf(e.getStatus().getDescription()));
+      }
+      throw e;
+    }
+  }
+
+  private static GatewayException parseRejection(String rejection) {
+    String[] codeAndMessage = rejection.split(": ", 2);
+    return S3Error.findByCode(codeAndMessage[0])
+        .map(error -> error.createException(codeAndMessage[codeAndMessage.length - 1]))
+        .orElseGet(() -> S3Error.SERVICE_UNAVAILABLE.createException(rejection));
+  }
+}

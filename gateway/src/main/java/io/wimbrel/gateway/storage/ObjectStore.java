@@ -1,0 +1,108 @@
+package io.wimbrel.gateway.storage;
+
+import io.wimbrel.gateway.checksum.Payload;
+import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Response;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.transfer.ChunkReader;
+import io.wimbrel.transfer.ChunkWriter;
+import java.io.IOException;
+
+/**
+ * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
+ * to clients; the other half is the working memory of chunk transfers.
+ */
+public final class ObjectStore {
+  /** The limit of one PUT, part or copy, as in S3. */
+  private static final long MAX_PAYLOAD_BYTES = 5L << 30;
+
+  private static final long COPY_BUFFER_CHUNKS = 2;
+
+  private final MemoryBudget buffers;
+  private final MemoryBudget workingMemory;
+  private final ChunkTransfers transfers;
+
+  public ObjectStore(ChunkReader reader, ChunkWriter writer, int chunkBytes, long memoryBytes) {
+    buffers = new MemoryBudget(memoryBytes / 2);
+    workingMemory = new MemoryBudget(memoryBytes / 2);
+    transfers = new ChunkTransfers(reader, writer, workingMemory, chunkBytes);
+  }
+
+  public long getReservedBytes() {
+    return buffers.getReservedBytes() + workingMemory.getReservedBytes();
+  }
+
+  /** Reserves memory for a request that transfers no chunks. */
+  public MemoryBudget.Reservation reserveBuffer(long bytes) {
+    return buffers.reserveBytes(bytes);
+  }
+
+  /** Returns the current version of key with its first chunk records in expectedRange. */
+  public GetFileResponse locateObject(Bucket bucket, String key, ByteRange expectedRange) {
+    return bucket.getFile(
+        key,
+        expectedRange.offset(),
+        ReadPipeline.estimatePageChunks(expectedRange.length(), transfers.getChunkBytes()));
+  }
+
+  public ReadPipeline openRange(Bucket bucket, GetFileResponse file, ByteRange range) {
+    return new ReadPipeline(transfers, buffers, bucket, file, range);
+  }
+
+  /** Returns once payload is verified, stored and committed to target. */
+  public StoredPayload writePayload(Bucket bucket, Payload payload, WriteTarget target)
+      throws IOException {
+    return writeWithBudget(bucket, payload, target, buffers);
+  }
+
+  /** Writes source as new chunks, and sends keep-alives on response meanwhile. */
+  public StoredPayload copyPayload(
+      Bucket bucket, CopySource source, WriteTarget target, S3Response response)
+      throws IOException {
+    // One reservation covers both directions. Copies that held read buffers while they waited for
+    // write buffers could deadlock each other.
+    long bytesPerDirection =
+        Math.min(source.range().length(), COPY_BUFFER_CHUNKS * transfers.getChunkBytes());
+    try (var _ = buffers.reserveBytes(2 * bytesPerDirection);
+        var pipeline =
+            new ReadPipeline(
+                transfers,
+                new MemoryBudget(bytesPerDirection),
+                bucket,
+                source.file(),
+                source.range())) {
+      return writeWithBudget(
+          bucket,
+          new CopyPayload(source, pipeline, response),
+          target,
+          new MemoryBudget(bytesPerDirection));
+    }
+  }
+
+  private StoredPayload writeWithBudget(
+      Bucket bucket, Payload payload, WriteTarget target, MemoryBudget budget) throws IOException {
+    long length = payload.getLength();
+    if (length > MAX_PAYLOAD_BYTES) {
+      throw S3Error.ENTITY_TOO_LARGE.createException(
+          "one request may store at most %d bytes, but had %d; use a multipart upload"
+              .formatted(MAX_PAYLOAD_BYTES, length));
+    }
+    try {
+      WritePipeline.Result result =
+          new WritePipeline(transfers, budget, bucket, payload, target::appendChunks)
+              .storePayload();
+      var stored =
+          new StoredPayload(
+              length,
+              result.digest().etag(),
+              result.digest().checksums(),
+              System.currentTimeMillis());
+      target.commitPayload(result.finalChunks(), stored);
+      return stored;
+    } catch (IOException | RuntimeException e) {
+      target.abortWrite();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.wimbrel.gateway.storage;
+
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A whole object: one shard write when it is short, a hidden one-part upload otherwise. */
+public final class ObjectTarget implements WriteTarget {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectTarget.class);
+  private static final int PART_NUMBER = 1;
+
+  private final Bucket bucket;
+  private final String key;
+  private final Map<String, String> attributes;
+  private final WriteCondition condition;
+  private @Nullable PartTarget hiddenPart;
+
+  public ObjectTarget(
+      Bucket bucket, String key, Map<String, String> attributes, WriteCondition condition) {
+    this.bucket = bucket;
+    this.key = key;
+    this.attributes = attributes;
+    this.condition = condition;
+  }
+
+  @Override
+  public void appendChunks(List<NewChunk> chunks) {
+    if (hiddenPart == null) {
+      hiddenPart =
+          new PartTarget(bucket, key, bucket.beginUpload(key, Map.of(), false), PART_NUMBER);
+    }
+    hiddenPart.appendChunks(chunks);
+  }
+
+  @Override
+  public void commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
+    FileInfo file =
+        FileInfo.newBuilder()
+            .setKey(key)
+            .setSize(payload.size())
+            .setEtag(payload.etag())
+            .setModifiedAtMs(payload.modifiedAtMs())
+            .putAllAttributes(attributes)
+            .putAllAttributes(payload.checksums())
+            .build();
+    if (hiddenPart == null) {
+      bucket.putFile(
+          NewFile.newBuilder()
+              .setInfo(file)
+              .addAllChunks(finalChunks)
+              .setCondition(condition)
+              .build());
+    } else {
+      hiddenPart.commitPayload(finalChunks, payload);
+      bucket.completeUpload(
+          hiddenPart.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
+    }
+  }
+
+  @Override
+  public void abortWrite() {
+    if (hiddenPart == null) {
+      return;
+    }
+    try {
+      bucket.abortUpload(key, hiddenPart.getUploadId());
+    } catch (GatewayException | StatusRuntimeException e) {
+      LOGGER.info(
+          "Upload {} was not aborted, and expires if it is still open: {}",
+          hiddenPart.getUploadId(),
+          e.getMessage());
+    }
+  }
+}

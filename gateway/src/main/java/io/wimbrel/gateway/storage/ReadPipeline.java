@@ -1,0 +1,154 @@
+package io.wimbrel.gateway.storage;
+
+import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.transfer.TransferException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Returns a range of one version of an object, in order, and prefetches the following chunks. */
+public final class ReadPipeline implements AutoCloseable {
+  private static final int MAX_PAGE_CHUNKS = 1024;
+  private static final int MAX_READ_ATTEMPTS = 3;
+
+  private record PendingRead(
+      FileChunk chunk,
+      ByteRange range,
+      CompletableFuture<byte[]> bytes,
+      MemoryBudget.Reservation reservation) {}
+
+  private final ChunkTransfers transfers;
+  private final MemoryBudget buffers;
+  private final Bucket bucket;
+  private final FileInfo file;
+  private final long endOffset;
+  private final Deque<FileChunk> page;
+  private final Deque<PendingRead> reads = new ArrayDeque<>();
+  private long nextOffset;
+  private boolean headReturned;
+
+  ReadPipeline(
+      ChunkTransfers transfers,
+      MemoryBudget buffers,
+      Bucket bucket,
+      GetFileResponse firstPage,
+      ByteRange range) {
+    this.transfers = transfers;
+    this.buffers = buffers;
+    this.bucket = bucket;
+    file = firstPage.getInfo();
+    page = new ArrayDeque<>(firstPage.getChunksList());
+    nextOffset = range.offset();
+    endOffset = range.getEnd();
+  }
+
+  /** Returns how many records to request; each part of an object may end in a short chunk. */
+  static int estimatePageChunks(long length, int chunkBytes) {
+    return (int) Math.min(MAX_PAGE_CHUNKS, 2 * (length / chunkBytes) + 3);
+  }
+
+  public boolean hasNextBlock() {
+    return nextOffset < endOffset || reads.size() > (headReturned ? 1 : 0);
+  }
+
+  /** Returns the next bytes. Their memory stays reserved until the next call. */
+  public ByteBuffer readBlock() {
+    if (headReturned) {
+      reads.removeFirst().reservation().close();
+    }
+    startReads();
+    headReturned = true;
+    return ByteBuffer.wrap(awaitRead(reads.getFirst()));
+  }
+
+  /** Waits for memory only while holding none; a prefetch takes only what is free. */
+  private void startReads() {
+    while (nextOffset < endOffset && reads.size() < transfers.getPipelineDepth()) {
+      FileChunk chunk = findNextChunk();
+      var range = new ByteRange(nextOffset, Math.min(endOffset, getChunkEnd(chunk)) - nextOffset);
+      MemoryBudget.Reservation reservation =
+          reads.isEmpty()
+              ? buffers.reserveBytes(range.length())
+              : buffers.tryReserveBytes(range.length(), Duration.ZERO);
+      if (reservation == null) {
+        return;
+      }
+      try {
+        reads.add(
+            new PendingRead(chunk, range, transfers.startRead(bucket, chunk, range), reservation));
+      } catch (RuntimeException e) {
+        reservation.close();
+        throw e;
+      }
+      nextOffset = range.getEnd();
+    }
+  }
+
+  /** Retries once, and again if a repair has moved pieces since the previous attempt. */
+  private byte[] awaitRead(PendingRead read) {
+    CompletableFuture<byte[]> bytes = read.bytes();
+    FileChunk chunk = read.chunk();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return Rpcs.await(bytes);
+      } catch (TransferException e) {
+        FileChunk current = fetchChunks(read.range().offset(), 1).getFirst();
+        if (attempt == MAX_READ_ATTEMPTS
+            || (attempt > 1 && current.getRecord().equals(chunk.getRecord()))) {
+          throw e;
+        }
+        chunk = current;
+        bytes = transfers.startRead(bucket, chunk, read.range());
+      }
+    }
+  }
+
+  private FileChunk findNextChunk() {
+    while (!page.isEmpty() && !containsOffset(page.getFirst(), nextOffset)) {
+      page.removeFirst();
+    }
+    if (page.isEmpty()) {
+      page.addAll(
+          fetchChunks(
+              nextOffset, estimatePageChunks(endOffset - nextOffset, transfers.getChunkBytes())));
+    }
+    return page.getFirst();
+  }
+
+  private List<FileChunk> fetchChunks(long offset, int maxChunks) {
+    GetFileResponse response = bucket.findFile(file.getKey(), offset, maxChunks);
+    if (!response.hasInfo() || response.getInfo().getVersion() != file.getVersion()) {
+      throw new VersionChangedException(file.getVersion());
+    }
+    if (response.getChunksCount() == 0 || !containsOffset(response.getChunks(0), offset)) {
+      throw new IllegalStateException(
+          "shard %d returned no chunk for offset %d of file version %d"
+              .formatted(bucket.getShardId(), offset, file.getVersion()));
+    }
+    return response.getChunksList();
+  }
+
+  private static boolean containsOffset(FileChunk chunk, long offset) {
+    return chunk.getFileOffset() <= offset && offset < getChunkEnd(chunk);
+  }
+
+  private static long getChunkEnd(FileChunk chunk) {
+    return chunk.getFileOffset() + chunk.getRecord().getLength();
+  }
+
+  @Override
+  public void close() {
+    for (PendingRead read : reads) {
+      read.bytes().cancel(false);
+      read.reservation().close();
+    }
+    reads.clear();
+  }
+}

@@ -1,0 +1,164 @@
+package io.wimbrel.gateway;
+
+import static io.wimbrel.gateway.GatewayFixture.BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.assertS3Error;
+import static io.wimbrel.gateway.GatewayFixture.createContent;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.transfer.TransferException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+
+class FailureHandlingTest {
+  @AutoClose private final GatewayFixture gateway = new GatewayFixture(640);
+  @AutoClose private final ExecutorService executor = Executors.newCachedThreadPool();
+
+  @ParameterizedTest
+  @CsvSource({"100,0", "5000,7", "20000000,600"})
+  void keepsPreviousVersionWhenPiecesCannotBePlaced(int length, int successfulWrites) {
+    gateway.putObject("key", createContent(10));
+    gateway.chunks.remainingWrites.set(successfulWrites);
+
+    assertS3Error("ServiceUnavailable", () -> gateway.putObject("key", createContent(length)));
+
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(10));
+    assertThat(gateway.namespace.getOpenUploadCount()).isZero();
+  }
+
+  @Test
+  void returnsErrorWhenFirstChunkIsUnreadable() {
+    gateway.putObject("key", createContent(5000));
+    failReads(0, Integer.MAX_VALUE);
+
+    assertS3Error("ServiceUnavailable", () -> gateway.getContent("key"));
+  }
+
+  @Test
+  void retriesChunkAfterTransientFailure() {
+    gateway.putObject("key", createContent(5000));
+    failReads(3, 3);
+
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(5000));
+  }
+
+  @Test
+  void abortsConnectionWhenLaterChunkIsUnreadable() throws IOException {
+    byte[] content = createContent(100_000);
+    gateway.putObject("key", content);
+    failReads(100, Integer.MAX_VALUE);
+
+    assertDownloadAbortsWithPrefixOf(content);
+  }
+
+  @Test
+  void abortsConnectionInsteadOfMixingVersions() throws IOException {
+    byte[] content = createContent(1_000_000);
+    gateway.putObject("key", content);
+    gateway.chunks.readInterceptor =
+        () -> {
+          gateway.chunks.readInterceptor = () -> {};
+          gateway.putObject("key", new byte[content.length]);
+        };
+
+    assertDownloadAbortsWithPrefixOf(content);
+  }
+
+  @Test
+  void servesNewVersionWhenOldOneDisappearsBeforeFirstByte() {
+    gateway.putObject("key", createContent(100));
+    gateway.chunks.readInterceptor =
+        () -> {
+          gateway.chunks.readInterceptor = () -> {};
+          gateway.putObject("key", createContent(200));
+          throw new TransferException(
+              TransferException.Code.TOO_FEW_SOURCES, "pieces were collected");
+        };
+
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 10, 1 << 20})
+  void completesConcurrentTransfersWithinMemoryBudget(int memoryBytes) throws Exception {
+    int chunkBytes = 100_000;
+    try (var limited = new GatewayFixture(chunkBytes, memoryBytes, null)) {
+      List<Future<?>> results = new ArrayList<>();
+      for (int index = 0; index < 16; index++) {
+        String key = "key-" + index;
+        byte[] content = createContent(1_200_000 + index);
+        results.add(
+            executor.submit(() -> {
+              limited.putObject(key, content);
+              limited.client.copyObject(request ->
+                  request
+                      .sourceBucket(BUCKET)
+                      .sourceKey(key)
+                      .destinationBucket(BUCKET)
+                      .destinationKey(key + "-copy"));
+              assertThat(limited.getContent(key + "-copy")).isEqualTo(content);
+            }));
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
+      assertThat(limited.chunks.peakWriteBytes.get())
+          .isLessThanOrEqualTo(Math.max(memoryBytes, 4 * chunkBytes));
+    }
+  }
+
+  @Test
+  void finishesUploadInProgressAtShutdown() throws Exception {
+    gateway.chunks.writeBarrier = new CompletableFuture<>();
+    Future<PutObjectResponse> upload =
+        executor.submit(() -> gateway.putObject("key", createContent(500_000)));
+    Awaitility.await().until(() -> gateway.chunks.peakWriteBytes.get() > 0);
+
+    Future<?> shutdown = executor.submit(gateway.server::close);
+    // Longer than the idle timeout that applies to connections during shutdown.
+    assertThatThrownBy(() -> shutdown.get(1500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    gateway.chunks.writeBarrier.complete(null);
+
+    assertThat(upload.get().eTag()).isNotEmpty();
+    shutdown.get();
+  }
+
+  private void failReads(int firstIndex, int lastIndex) {
+    var readCount = new AtomicInteger();
+    gateway.chunks.readInterceptor =
+        () -> {
+          int index = readCount.getAndIncrement();
+          if (index >= firstIndex && index <= lastIndex) {
+            throw new TransferException(
+                TransferException.Code.TOO_FEW_SOURCES, "9 of 10 pieces were read");
+          }
+        };
+  }
+
+  private void assertDownloadAbortsWithPrefixOf(byte[] content) throws IOException {
+    var received = new ByteArrayOutputStream();
+    try (var stream = gateway.client.getObject(request -> request.bucket(BUCKET).key("key"))) {
+      assertThatThrownBy(() -> stream.transferTo(received)).isInstanceOf(IOException.class);
+    }
+    assertThat(received.size()).isLessThan(content.length);
+    assertThat(received.toByteArray()).isEqualTo(Arrays.copyOf(content, received.size()));
+  }
+}
