@@ -10,6 +10,7 @@ import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.NettyHostClient;
 import java.util.Collection;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,6 +53,10 @@ public final class Transfers implements AutoCloseable {
     suspectTask =
         PeriodicTask.start(
             "transfer-suspects", SuspectMonitor.CHECK_INTERVAL, suspects::checkSuspects);
+  }
+
+  public static Transfers open(NodeContext node, ClusterView view) {
+    return open(node, view, NettyHostClient.open(node));
   }
 
   /** Opens the data path over client, which it closes with itself. */
