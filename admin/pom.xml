@@ -34,4 +34,10 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource><directory>src/main/resources</directory></resource>
+      <resource><directory>../docs/runbook</directory><targetPath>runbook</targetPath></resource>
+    </resources>
+  </build>
 </project>

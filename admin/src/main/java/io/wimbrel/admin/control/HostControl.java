@@ -1,0 +1,64 @@
+package io.wimbrel.admin.control;
+
+import io.grpc.Status;
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.HostQuery;
+import io.wimbrel.admin.query.ImpactQuery;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostList;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.util.List;
+import java.util.Set;
+/** Registers, drains and removes hosts. */
+public final class HostControl {
+  private HostControl() {}
+
+  public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {
+    return access.callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HostList.newBuilder().addAllHosts(hosts).build()).getHostsList().stream().map(HostQuery.Row::fromRecord).toList();
+  }
+
+  /** Starts moving pieces off the hosts, unless too few hosts would remain to hold a whole chunk. */
+  public static void startDrain(ClusterAccess access, Set<Integer> hostIds) {
+    access.fetchHosts(hostIds);
+    long remainingCount =
+        access.fetchSnapshot().getHosts().stream().map(HostRecord::getStatus).filter(status -> HostStatuses.acceptsPieces(status) && !hostIds.contains(status.getHostId())).count();
+    int requiredCount = access.getConfig().totalPieces();
+    if (remainingCount < requiredCount) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("after draining %d hosts only %d would accept pieces, but a chunk needs %d; add hosts first".formatted(hostIds.size(), remainingCount, requiredCount))
+          .asRuntimeException();
+    }
+    changeHosts(access, hostIds, HostChange.newBuilder().setDraining(true));
+  }
+
+  public static void cancelDrain(ClusterAccess access, Set<Integer> hostIds) {
+    changeHosts(access, hostIds, HostChange.newBuilder().setDraining(false));
+  }
+
+  /** Counts the pieces recorded on the hosts. A drain is complete when it is 0. */
+  public static long countPieces(ClusterAccess access, Set<Integer> hostIds) {
+    return ImpactQuery.computeImpact(access, hostIds, List.of()).pieces();
+  }
+
+  /** Removes the hosts, unless they hold pieces and some chunk would be left unsafe. */
+  public static void removeHosts(ClusterAccess access, Set<Integer> hostIds) {
+    ImpactQuery.Result impact = ImpactQuery.computeImpact(access, hostIds, List.of());
+    long endangeredCount = impact.unsafeChunks() + impact.unavailableChunks();
+    if (impact.pieces() > 0 && endangeredCount > 0) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
+                  .formatted(impact.pieces(), endangeredCount, access.getConfig().minUploadPieces()))
+          .asRuntimeException();
+    }
+    changeHosts(access, hostIds, HostChange.newBuilder().setRemoved(true));
+  }
+
+  private static void changeHosts(ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+    var request = UpdateHostsRequest.newBuilder();
+    hostIds.forEach(hostId -> request.addChanges(change.setHostId(hostId).build()));
+    access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request.build());
+  }
+}

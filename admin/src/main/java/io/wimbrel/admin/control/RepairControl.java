@@ -1,0 +1,37 @@
+package io.wimbrel.admin.control;
+
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.ShardIds;
+import java.util.Set;
+import java.util.TreeSet;
+/** Changes the repair settings. */
+public final class RepairControl {
+  private RepairControl() {}
+
+  public static void setPaused(ClusterAccess access, boolean paused) {
+    updateSettings(access, Settings.newBuilder().setRepairPaused(paused));
+  }
+
+  /** Limits the repair traffic of all workers together; 0 removes the limit. */
+  public static void setBandwidthLimit(ClusterAccess access, long bytesPerSecond) {
+    updateSettings(access, Settings.newBuilder().setRepairLimitBytesPerS(bytesPerSecond));
+  }
+
+  /** Excludes a shard from the dispatch rule, or includes it again. */
+  public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
+    int shardCount = access.getConfig().shardCount();
+    if (shardId < 0 || shardId >= shardCount) {
+      throw new IllegalArgumentException("shard must be from 0 to " + (shardCount - 1) + ", but was " + shardId);
+    }
+    Set<Integer> shardIds = new TreeSet<>(access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
+    if (excluded ? shardIds.add(shardId) : shardIds.remove(shardId)) {
+      updateSettings(access, Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)));
+    }
+  }
+
+  private static void updateSettings(ClusterAccess access, Settings.Builder changes) {
+    access.callCluster(ClusterServiceGrpc.getUpdateSettingsMethod(), changes.build());
+  }
+}

@@ -1,0 +1,51 @@
+package io.wimbrel.admin.control;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.util.Comparator;
+import java.util.List;
+/** Creates and deletes subscribers, and rotates their keys. */
+public final class SubscriberControl {
+  /** A subscriber without its secret. */
+  public record Row(String name, int shardId, String accessKeyId) {}
+
+  /** A new key pair. The secret is not shown again. */
+  public record KeyPair(String name, String accessKeyId, String secretAccessKey) {}
+
+  private SubscriberControl() {}
+
+  public static List<Row> listSubscribers(ClusterAccess access) {
+    return access.fetchSnapshot().getSubscribers().stream()
+        .map(subscriber -> new Row(subscriber.getName(), subscriber.getShardId(), subscriber.getAccessKeyId()))
+        .sorted(Comparator.comparing(Row::name)).toList();
+  }
+
+  public static KeyPair createSubscriber(ClusterAccess access, String name) {
+    return issueKeyPair(access, ClusterServiceGrpc.getCreateSubscriberMethod(), name);
+  }
+
+  public static KeyPair rotateKey(ClusterAccess access, String name) {
+    return issueKeyPair(access, ClusterServiceGrpc.getRotateSubscriberKeyMethod(), name);
+  }
+
+  /** Deletes a subscriber whose bucket is empty. */
+  public static void deleteSubscriber(ClusterAccess access, String name) {
+    Subscriber subscriber = access.fetchSubscriber(name);
+    var request = ListFilesRequest.newBuilder().setHeader(ClusterAccess.createHeader(subscriber)).setMaxEntries(1);
+    if (access.callShard(subscriber.getShardId(), NamespaceServiceGrpc.getListFilesMethod(), request.build()).getFilesCount() > 0) {
+      throw Status.FAILED_PRECONDITION.withDescription("bucket '" + name + "' is not empty; delete its files first").asRuntimeException();
+    }
+    access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
+  }
+
+  private static KeyPair issueKeyPair(ClusterAccess access, MethodDescriptor<Subscriber, Subscriber> method, String name) {
+    Subscriber subscriber = access.callCluster(method, Secrets.generateSubscriber(name));
+    return new KeyPair(name, subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
+  }
+}

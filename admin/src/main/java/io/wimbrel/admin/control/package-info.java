@@ -1,0 +1,2 @@
+/** Operator commands that change hosts, subscribers and settings. Stateless and blocking. */
+package io.wimbrel.admin.control;

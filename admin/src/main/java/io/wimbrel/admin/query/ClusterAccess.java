@@ -1,0 +1,106 @@
+package io.wimbrel.admin.query;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+/** Blocking access to the cluster group, the shards and the scheduler. Thread-safe. */
+public final class ClusterAccess {
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeContext context;
+  private ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
+
+  public ClusterAccess(NodeContext context) {
+    this.context = context;
+  }
+
+  public ClusterConfig getConfig() {
+    return context.config();
+  }
+
+  /** Returns the cluster group's current state, read linearizably. */
+  public synchronized ClusterSnapshot fetchSnapshot() {
+    var request = PollClusterRequest.newBuilder().setKnownVersion(snapshot.getVersion()).setReturnImmediately(true);
+    snapshot = snapshot.applyUpdate(callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build()));
+    return snapshot;
+  }
+
+  public Subscriber fetchSubscriber(String name) {
+    Subscriber subscriber = fetchSnapshot().findSubscriber(name);
+    if (subscriber == null) {
+      throw Status.NOT_FOUND.withDescription("bucket '" + name + "' does not exist").asRuntimeException();
+    }
+    return subscriber;
+  }
+
+  public List<HostRecord> fetchHosts(Collection<Integer> hostIds) {
+    ClusterSnapshot current = fetchSnapshot();
+    List<HostRecord> hosts = new ArrayList<>();
+    for (int hostId : new TreeSet<>(hostIds)) {
+      HostRecord host = current.findHost(hostId);
+      if (host == null) {
+        throw new IllegalArgumentException("host " + hostId + " is not registered");
+      }
+      hosts.add(host);
+    }
+    return hosts;
+  }
+
+  public static RequestHeader createHeader(Subscriber subscriber) {
+    return RequestHeader.newBuilder().setShardId(subscriber.getShardId()).setSubscriberId(subscriber.getSubscriberId()).build();
+  }
+
+  public <Q, R> R callCluster(MethodDescriptor<Q, R> method, Q request) {
+    return Rpcs.await(context.metadata().callCluster(method, request));
+  }
+
+  public <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q request) {
+    return Rpcs.await(context.metadata().callShard(shardId, method, request));
+  }
+
+  /** Starts a call to every shard, and returns the futures by shard id. */
+  <Q, R> List<CompletableFuture<R>> startShardCalls(MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+    return IntStream.range(0, getConfig().shardCount())
+        .mapToObj(shardId -> context.metadata().callShard(shardId, method, requestFactory.apply(shardId), timeout))
+        .toList();
+  }
+
+  <Q, R> List<R> callAllShards(MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+    return startShardCalls(method, requestFactory, timeout).stream().map(Rpcs::await).toList();
+  }
+
+  <Q, R> CompletableFuture<R> startSchedulerCall(SchedulerLease lease, MethodDescriptor<Q, R> method, Q request) {
+    if (lease.getHolderAddress().isEmpty()) {
+      return CompletableFuture.failedFuture(Status.UNAVAILABLE.withDescription("no scheduler holds the lease").asRuntimeException());
+    }
+    return startNodeCall(Endpoint.parse(lease.getHolderAddress()), Role.SCHEDULER, method, request);
+  }
+
+  <Q, R> CompletableFuture<R> startNodeCall(Endpoint node, Role role, MethodDescriptor<Q, R> method, Q request) {
+    return Rpcs.callUnary(context.transport().getChannel(node, role), method, request, NODE_TIMEOUT);
+  }
+
+  static ShardRequest createShardRequest(int shardId) {
+    return ShardRequest.newBuilder().setShardId(shardId).build();
+  }
+}

@@ -1,0 +1,93 @@
+package io.wimbrel.admin.query;
+
+import io.grpc.Status;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.EntryHealth;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.PathHealth;
+import io.wimbrel.protocol.v1.PathHealthRequest;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.WorstFiles;
+import io.wimbrel.protocol.v1.WorstFilesRequest;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+/** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
+public final class HealthQuery {
+  public static final int MAX_ENTRIES = 100_000;
+
+  /** A subscriber, directory or file; path starts with the bucket. */
+  public record Entry(String path, boolean directory, int health) {}
+
+  /**
+   * One chunk of a file.
+   *
+   * @param hosts the hosts of its live pieces
+   * @param pieceHosts the recorded host by piece index, live or not; 0 where none is stored
+   */
+  public record Chunk(long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {}
+
+  /** An entry with its least healthy children or chunks. */
+  public record Result(String path, boolean directory, int health, List<Entry> children, List<Chunk> chunks) {}
+
+  private HealthQuery() {}
+
+  /** Describes BUCKET[/PATH], or the whole cluster when bucketPath is empty. */
+  public static Result fetchHealth(ClusterAccess access, String bucketPath, int limit) {
+    int totalPieces = access.getConfig().totalPieces();
+    if (bucketPath.isEmpty()) {
+      List<Entry> subscribers = listWorstEntries(access, totalPieces, limit, true);
+      return new Result("", true, subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(), subscribers, List.of());
+    }
+    String[] parts = bucketPath.replaceFirst("^s3://", "").split("/", 2);
+    Subscriber subscriber = access.fetchSubscriber(parts[0]);
+    var request = PathHealthRequest.newBuilder().setHeader(ClusterAccess.createHeader(subscriber)).setPath(parts.length > 1 ? parts[1] : "").setMaxEntries(requireLimit(limit));
+    PathHealth response = access.callShard(subscriber.getShardId(), ShardHealthServiceGrpc.getGetPathHealthMethod(), request.build());
+    if (!response.hasEntry()) {
+      throw Status.NOT_FOUND.withDescription("'" + bucketPath + "' does not exist").asRuntimeException();
+    }
+    ClusterSnapshot snapshot = access.fetchSnapshot();
+    Entry entry = convertEntry(snapshot, response.getEntry());
+    return new Result(entry.path(), entry.directory(), entry.health(),
+        response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
+        response.getChunksList().stream().map(HealthQuery::convertChunk).toList());
+  }
+
+  /** Lists the least healthy files whose health is at most maxHealth. */
+  public static List<Entry> listWorstFiles(ClusterAccess access, int maxHealth, int limit) {
+    return listWorstEntries(access, maxHealth, limit, false);
+  }
+
+  private static List<Entry> listWorstEntries(ClusterAccess access, int maxHealth, int limit, boolean subscribersOnly) {
+    var request = WorstFilesRequest.newBuilder().setMaxHealth(maxHealth).setMaxEntries(requireLimit(limit)).setSubscribersOnly(subscribersOnly);
+    List<WorstFiles> responses = access.callAllShards(ShardHealthServiceGrpc.getListWorstFilesMethod(), shardId -> request.setShardId(shardId).build(), MetadataClient.DEFAULT_TIMEOUT);
+    return mergeEntries(access.fetchSnapshot(), responses.stream().flatMap(response -> response.getEntriesList().stream()), limit);
+  }
+
+  static List<Entry> mergeEntries(ClusterSnapshot snapshot, Stream<EntryHealth> entries, int limit) {
+    return entries.map(entry -> convertEntry(snapshot, entry)).sorted(Comparator.comparingInt(Entry::health).thenComparing(Entry::path)).limit(limit).toList();
+  }
+
+  private static int requireLimit(int limit) {
+    if (limit < 1 || limit > MAX_ENTRIES) {
+      throw new IllegalArgumentException("limit must be from 1 to " + MAX_ENTRIES + ", but was " + limit);
+    }
+    return limit;
+  }
+
+  private static Entry convertEntry(ClusterSnapshot snapshot, EntryHealth entry) {
+    Subscriber subscriber = snapshot.findSubscriberById(entry.getSubscriberId());
+    String bucket = subscriber == null ? "(deleted subscriber " + entry.getSubscriberId() + ")" : subscriber.getName();
+    return new Entry(entry.getPath().isEmpty() ? bucket : bucket + "/" + entry.getPath(), entry.getDirectory(), entry.getHealth());
+  }
+
+  private static Chunk convertChunk(FileChunk chunk) {
+    ChunkRecord record = chunk.getRecord();
+    List<Integer> liveHosts = IntStream.range(0, record.getHostIdsCount()).filter(pieceIndex -> (chunk.getLiveMask() >>> pieceIndex & 1) != 0).mapToObj(record::getHostIds).toList();
+    return new Chunk(chunk.getFileOffset(), chunk.getChunkIndex(), chunk.getHealth(), liveHosts, record.getHostIdsList());
+  }
+}

@@ -1,0 +1,37 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.NodeContext;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+/** The option that locates a cluster's configuration file. */
+public final class ConfigOption {
+  @Option(names = "--config", paramLabel = "FILE", defaultValue = "${env:WIMBREL_CONFIG}", description = "The configuration file, or set WIMBREL_CONFIG.")
+  private @Nullable Path file;
+
+  public ClusterConfig readConfig() {
+    if (file == null) {
+      throw new IllegalArgumentException("pass --config FILE or set WIMBREL_CONFIG; for a local cluster, source its client.env");
+    }
+    return ConfigFiles.readConfig(file);
+  }
+
+  /** Connects to the cluster for the duration of query. */
+  public <T> T runQuery(Function<ClusterAccess, T> query) {
+    try (NodeContext context = NodeContext.openClient(readConfig())) {
+      return query.apply(new ClusterAccess(context));
+    }
+  }
+
+  public void runAction(Consumer<ClusterAccess> action) {
+    runQuery(access -> {
+          action.accept(access);
+          return true;
+        });
+  }
+}

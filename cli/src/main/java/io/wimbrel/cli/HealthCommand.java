@@ -1,0 +1,26 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.admin.query.HealthQuery;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+@Command(name = "health", description = "Show the health of a file or directory, and its worst children or chunks.")
+final class HealthCommand extends ClientCommand implements Runnable {
+  @Parameters(arity = "0..1", paramLabel = "BUCKET[/PATH]", description = "Omit it to list the worst subscribers.")
+  private String path = "";
+
+  @Option(names = "--limit", description = "The most children or chunks to list.")
+  private int limit = 1000;
+
+  @Override
+  public void run() {
+    output.printResult(cluster.runQuery(access -> HealthQuery.fetchHealth(access, path, limit)), HealthCommand::formatResult);
+  }
+
+  private static String formatResult(HealthQuery.Result result) {
+    return "%s: health %d%n".formatted(result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()), result.health())
+        + TextFormat.formatEntries(result.children())
+        + TextFormat.formatTable(List.of("OFFSET", "HEALTH", "HOSTS"), result.chunks(), chunk -> List.of(chunk.offset(), chunk.health(), chunk.hosts()));
+  }
+}

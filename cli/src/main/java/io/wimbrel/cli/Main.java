@@ -1,0 +1,59 @@
+package io.wimbrel.cli;
+
+import io.grpc.Status;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.Rpcs;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine;
+
+/** The entry point. Exit status: 0 success, 1 failed operation or check, 2 bad usage or input. */
+@Command(
+    name = "wimbrel",
+    description = "Erasure-coded backup storage that repairs the least healthy chunks first.",
+    version = "wimbrel 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      InitCommand.class,
+      StatusCommand.class,
+      HealthCommand.class,
+      FilesCommand.class,
+      ExplainCommand.class,
+      ImpactCommand.class,
+      FsckCommand.class,
+      RepairCommand.class,
+      HostCommand.class,
+      SubscriberCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length == 0 || !arguments[0].equals("server")) {
+      System.setProperty("wimbrel.log.level", "WARN");
+    }
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .registerConverter(Endpoint.class, Endpoint::parse)
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setExecutionExceptionHandler((error, commandLine, _) -> reportError(error, commandLine.getErr()));
+  }
+
+  private static int reportError(Exception error, PrintWriter output) {
+    LoggerFactory.getLogger(Main.class).debug("Command failed", error);
+    Status status = Rpcs.getStatus(error);
+    boolean described = error instanceof IllegalStateException || error instanceof UncheckedIOException;
+    output.println("wimbrel: " + (described ? error.getMessage() : status.getDescription()));
+    return status.getCode() == Status.Code.INVALID_ARGUMENT ? 2 : 1;
+  }
+}

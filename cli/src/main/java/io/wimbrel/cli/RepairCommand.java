@@ -1,0 +1,43 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.admin.control.RepairControl;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+@Command(name = "repair", description = "Pause, resume or limit repair.")
+final class RepairCommand {
+  @Command(name = "pause", description = "Start no more repairs.")
+  void pauseRepair(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
+    cluster.runAction(access -> RepairControl.setPaused(access, true));
+    output.printMessage("Repair is paused.");
+  }
+
+  @Command(name = "resume", description = "Start repairs again.")
+  void resumeRepair(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
+    cluster.runAction(access -> RepairControl.setPaused(access, false));
+    output.printMessage("Repair is enabled.");
+  }
+
+  @Command(name = "limit", description = "Limit the repair traffic of all workers together.")
+  void limitBandwidth(@Mixin ConfigOption cluster, @Mixin OutputOption output,
+      @Parameters(paramLabel = "MIB_PER_S", description = "MiB per second; 0 removes the limit.") double mibPerSecond) {
+    if (!Double.isFinite(mibPerSecond) || mibPerSecond < 0) {
+      throw new IllegalArgumentException("MIB_PER_S must be 0 or more, but was " + mibPerSecond);
+    }
+    long bytesPerSecond = (long) Math.ceil(mibPerSecond * (1 << 20));
+    cluster.runAction(access -> RepairControl.setBandwidthLimit(access, bytesPerSecond));
+    output.printMessage(bytesPerSecond == 0 ? "Repair is not limited." : "Repair is limited to " + TextFormat.formatBytes(bytesPerSecond) + "/s.");
+  }
+
+  @Command(name = "exclude-shard", description = "Stop holding repair for a silent shard. This suspends priority_order for its chunks.")
+  void excludeShard(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "SHARD") int shardId) {
+    cluster.runAction(access -> RepairControl.setShardExcluded(access, shardId, true));
+    output.printMessage("Shard " + shardId + " is excluded from the dispatch rule.");
+  }
+
+  @Command(name = "include-shard", description = "Undo exclude-shard.")
+  void includeShard(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "SHARD") int shardId) {
+    cluster.runAction(access -> RepairControl.setShardExcluded(access, shardId, false));
+    output.printMessage("Shard " + shardId + " is included in the dispatch rule.");
+  }
+}
