@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import picocli.CommandLine.Mixin;
+
 /** A command that talks to a running cluster and prints a result. */
 abstract class ClientCommand {
   @Mixin final ConfigOption cluster = new ConfigOption();

@@ -9,14 +9,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+
 /** The option that locates a cluster's configuration file. */
 public final class ConfigOption {
-  @Option(names = "--config", paramLabel = "FILE", defaultValue = "${env:WIMBREL_CONFIG}", description = "The configuration file, or set WIMBREL_CONFIG.")
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      defaultValue = "${env:WIMBREL_CONFIG}",
+      description = "The configuration file, or set WIMBREL_CONFIG.")
   private @Nullable Path file;
 
   public ClusterConfig readConfig() {
     if (file == null) {
-      throw new IllegalArgumentException("pass --config FILE or set WIMBREL_CONFIG; for a local cluster, source its client.env");
+      throw new IllegalArgumentException(
+          "pass --config FILE or set WIMBREL_CONFIG; for a local cluster, source its client.env");
     }
     return ConfigFiles.readConfig(file);
   }
@@ -30,8 +36,8 @@ public final class ConfigOption {
 
   public void runAction(Consumer<ClusterAccess> action) {
     runQuery(access -> {
-          action.accept(access);
-          return true;
-        });
+      action.accept(access);
+      return true;
+    });
   }
 }

@@ -5,6 +5,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+
 @Command(name = "files", description = "List the least healthy files of all subscribers.")
 final class FilesCommand extends ClientCommand implements Runnable {
   @Option(names = "--unavailable", description = "List only files with an unavailable chunk.")
@@ -17,7 +18,9 @@ final class FilesCommand extends ClientCommand implements Runnable {
   public void run() {
     ClusterConfig config = cluster.readConfig();
     int maxHealth = unavailable ? config.dataPieces() - 1 : config.totalPieces();
-    List<HealthQuery.Entry> files = cluster.runQuery(access -> HealthQuery.listWorstFiles(access, maxHealth, limit));
-    output.printResult(files, _ -> files.isEmpty() ? "No file matches." : TextFormat.formatEntries(files));
+    List<HealthQuery.Entry> files =
+        cluster.runQuery(access -> HealthQuery.listWorstFiles(access, maxHealth, limit));
+    output.printResult(
+        files, _ -> files.isEmpty() ? "No file matches." : TextFormat.formatEntries(files));
   }
 }

@@ -4,14 +4,26 @@ import io.wimbrel.admin.query.FsckQuery;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-@Command(name = "fsck", description = "Recount health from the chunk table and compare it with the cache.")
+
+@Command(
+    name = "fsck",
+    description = "Recount health from the chunk table and compare it with the cache.")
 final class FsckCommand extends ClientCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     output.printProgress("Recounting " + cluster.readConfig().shardCount() + " shards...");
     FsckQuery.Result result = cluster.runQuery(FsckQuery::checkCluster);
-    output.printResult(result, _ -> "%d chunks, %d files, %d directories: %d mismatches%n%s".formatted(result.chunks(), result.files(), result.directories(), result.mismatchCount(),
-        TextFormat.formatTable(List.of("MISMATCH"), result.mismatchSamples(), List::of)));
+    output.printResult(
+        result,
+        _ ->
+            "%d chunks, %d files, %d directories: %d mismatches%n%s"
+                .formatted(
+                    result.chunks(),
+                    result.files(),
+                    result.directories(),
+                    result.mismatchCount(),
+                    TextFormat.formatTable(
+                        List.of("MISMATCH"), result.mismatchSamples(), List::of)));
     return result.mismatchCount() == 0 ? 0 : 1;
   }
 }

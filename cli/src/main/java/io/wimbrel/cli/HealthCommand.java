@@ -5,9 +5,15 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-@Command(name = "health", description = "Show the health of a file or directory, and its worst children or chunks.")
+
+@Command(
+    name = "health",
+    description = "Show the health of a file or directory, and its worst children or chunks.")
 final class HealthCommand extends ClientCommand implements Runnable {
-  @Parameters(arity = "0..1", paramLabel = "BUCKET[/PATH]", description = "Omit it to list the worst subscribers.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "BUCKET[/PATH]",
+      description = "Omit it to list the worst subscribers.")
   private String path = "";
 
   @Option(names = "--limit", description = "The most children or chunks to list.")
@@ -15,12 +21,20 @@ final class HealthCommand extends ClientCommand implements Runnable {
 
   @Override
   public void run() {
-    output.printResult(cluster.runQuery(access -> HealthQuery.fetchHealth(access, path, limit)), HealthCommand::formatResult);
+    output.printResult(
+        cluster.runQuery(access -> HealthQuery.fetchHealth(access, path, limit)),
+        HealthCommand::formatResult);
   }
 
   private static String formatResult(HealthQuery.Result result) {
-    return "%s: health %d%n".formatted(result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()), result.health())
+    return "%s: health %d%n"
+            .formatted(
+                result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()),
+                result.health())
         + TextFormat.formatEntries(result.children())
-        + TextFormat.formatTable(List.of("OFFSET", "HEALTH", "HOSTS"), result.chunks(), chunk -> List.of(chunk.offset(), chunk.health(), chunk.hosts()));
+        + TextFormat.formatTable(
+            List.of("OFFSET", "HEALTH", "HOSTS"),
+            result.chunks(),
+            chunk -> List.of(chunk.offset(), chunk.health(), chunk.hosts()));
   }
 }

@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.protocol.piece.HostListFile;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.admin.control.HostControl;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
@@ -14,44 +16,80 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 @Command(name = "host", description = "Manage hosts.")
 final class HostCommand {
-  /** Longer than a transfer that chose its hosts before the drain began normally takes to commit. */
+  /**
+   * Longer than a transfer that chose its hosts before the drain began normally takes to commit.
+   */
   private static final int DRAIN_SETTLING_SECONDS = 3;
 
-  @Command(name = "import", aliases = "add", description = "Register the hosts in host-list files, which 'wimbrel server host' writes.")
-  void importHosts(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files) {
-    List<HostRecord> hosts = files.stream().flatMap(file -> HostListFile.readHosts(file).stream()).toList();
-    output.printResult(cluster.runQuery(access -> HostControl.registerHosts(access, hosts)), HostCommand::formatHosts);
+  @Command(
+      name = "import",
+      aliases = "add",
+      description = "Register the hosts in host-list files, which 'wimbrel server host' writes.")
+  void importHosts(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files) {
+    List<HostRecord> hosts =
+        files.stream().flatMap(file -> HostListFile.readHosts(file).stream()).toList();
+    output.printResult(
+        cluster.runQuery(access -> HostControl.registerHosts(access, hosts)),
+        HostCommand::formatHosts);
   }
 
   @Command(name = "list", description = "List hosts.")
-  void listHosts(@Mixin ConfigOption cluster, @Mixin OutputOption output,
-      @Option(names = "--condition", split = ",", paramLabel = "CONDITION", description = "Any of: ${COMPLETION-CANDIDATES}.") @Nullable List<HostQuery.Condition> conditions) {
-    output.printResult(cluster.runQuery(access -> HostQuery.listHosts(access, conditions == null ? List.of() : conditions)), HostCommand::formatHosts);
+  void listHosts(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--condition",
+              split = ",",
+              paramLabel = "CONDITION",
+              description = "Any of: ${COMPLETION-CANDIDATES}.")
+          @Nullable List<HostQuery.Condition> conditions) {
+    output.printResult(
+        cluster.runQuery(
+            access -> HostQuery.listHosts(access, conditions == null ? List.of() : conditions)),
+        HostCommand::formatHosts);
   }
 
-  @Command(name = "drain", description = "Move all pieces off hosts, in priority order. Repeat the command to see the progress.")
-  void drainHosts(@Mixin ConfigOption cluster, @Mixin OutputOption output,
+  @Command(
+      name = "drain",
+      description =
+          "Move all pieces off hosts, in priority order. Repeat the command to see the progress.")
+  void drainHosts(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
       @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds,
       @Option(names = "--wait", description = "Return when no piece remains.") boolean wait) {
-    long pieceCount = cluster.runQuery(access -> {
-              HostControl.startDrain(access, hostIds);
-              return wait ? awaitDrain(access, hostIds, output) : HostControl.countPieces(access, hostIds);
-            });
-    output.printResult(Map.of("remaining_pieces", pieceCount), _ -> "The draining hosts hold " + pieceCount + " pieces.");
+    long pieceCount =
+        cluster.runQuery(access -> {
+          HostControl.startDrain(access, hostIds);
+          return wait
+              ? awaitDrain(access, hostIds, output)
+              : HostControl.countPieces(access, hostIds);
+        });
+    output.printResult(
+        Map.of("remaining_pieces", pieceCount),
+        _ -> "The draining hosts hold " + pieceCount + " pieces.");
   }
 
   @Command(name = "cancel-drain", description = "Let draining hosts keep and accept pieces again.")
-  void cancelDrain(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
+  void cancelDrain(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
     cluster.runAction(access -> HostControl.cancelDrain(access, hostIds));
     output.printMessage(hostIds.size() + " hosts are no longer draining.");
   }
 
   @Command(name = "remove", description = "Remove hosts for good. Refuses to leave a chunk unsafe.")
-  void removeHosts(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
+  void removeHosts(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
     cluster.runAction(access -> HostControl.removeHosts(access, hostIds));
     output.printMessage(hostIds.size() + " hosts are removed.");
   }
@@ -67,7 +105,17 @@ final class HostCommand {
   }
 
   private static String formatHosts(List<HostQuery.Row> rows) {
-    return TextFormat.formatTable(List.of("ID", "ADDRESS", "PROVIDER", "CAPACITY", "FREE", "LATENCY", "CONDITIONS"), rows,
-        row -> List.of(row.id(), row.address(), row.provider(), TextFormat.formatBytes(row.capacityBytes()), TextFormat.formatBytes(row.freeBytes()), row.latencyMs() + " ms", row.conditions()));
+    return TextFormat.formatTable(
+        List.of("ID", "ADDRESS", "PROVIDER", "CAPACITY", "FREE", "LATENCY", "CONDITIONS"),
+        rows,
+        row ->
+            List.of(
+                row.id(),
+                row.address(),
+                row.provider(),
+                TextFormat.formatBytes(row.capacityBytes()),
+                TextFormat.formatBytes(row.freeBytes()),
+                row.latencyMs() + " ms",
+                row.conditions()));
   }
 }

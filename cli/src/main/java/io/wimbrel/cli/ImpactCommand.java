@@ -5,22 +5,37 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-@Command(name = "impact", description = "Show what would happen if hosts failed now. Changes nothing.")
+
+@Command(
+    name = "impact",
+    description = "Show what would happen if hosts failed now. Changes nothing.")
 final class ImpactCommand extends ClientCommand implements Runnable {
   @Option(names = "--hosts", split = ",", paramLabel = "ID", description = "Hosts that fail.")
   private List<Integer> hostIds = new ArrayList<>();
 
-  @Option(names = "--provider", paramLabel = "NAME", description = "A provider whose hosts all fail.")
+  @Option(
+      names = "--provider",
+      paramLabel = "NAME",
+      description = "A provider whose hosts all fail.")
   private List<String> providers = new ArrayList<>();
 
   @Override
   public void run() {
-    output.printResult(cluster.runQuery(access -> ImpactQuery.computeImpact(access, hostIds, providers)), ImpactCommand::formatResult);
+    output.printResult(
+        cluster.runQuery(access -> ImpactQuery.computeImpact(access, hostIds, providers)),
+        ImpactCommand::formatResult);
   }
 
   private static String formatResult(ImpactQuery.Result result) {
     return "Losing %d hosts (%d pieces) leaves %d chunks unavailable, %d at risk and %d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
-        .formatted(result.hosts(), result.pieces(), result.unavailableChunks(), result.unsafeChunks(), result.degradedChunks(),
-            TextFormat.formatBytes(result.estimatedRepairBytes()), TextFormat.formatHistogram(result.healthHistogram()), TextFormat.formatEntries(result.worstFiles()));
+        .formatted(
+            result.hosts(),
+            result.pieces(),
+            result.unavailableChunks(),
+            result.unsafeChunks(),
+            result.degradedChunks(),
+            TextFormat.formatBytes(result.estimatedRepairBytes()),
+            TextFormat.formatHistogram(result.healthHistogram()),
+            TextFormat.formatEntries(result.worstFiles()));
   }
 }

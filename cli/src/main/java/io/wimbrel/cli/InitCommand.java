@@ -15,17 +15,32 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-@Command(name = "init", description = "Generate the configuration, keys and certificates of a new cluster.")
+
+@Command(
+    name = "init",
+    description = "Generate the configuration, keys and certificates of a new cluster.")
 final class InitCommand implements Runnable {
   @Mixin private final OutputOption output = new OutputOption();
 
-  @Option(names = "--output-dir", paramLabel = "DIR", description = "Receives wimbrel.json and credentials/.")
+  @Option(
+      names = "--output-dir",
+      paramLabel = "DIR",
+      description = "Receives wimbrel.json and credentials/.")
   private Path outputDirectory = Path.of("wimbrel-config");
 
-  @Option(names = "--metadata-nodes", required = true, split = ",", paramLabel = "HOST:PORT", description = "The metadata nodes; three or more tolerate a failure.")
+  @Option(
+      names = "--metadata-nodes",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The metadata nodes; three or more tolerate a failure.")
   private List<Endpoint> metadataNodes = new ArrayList<>();
 
-  @Option(names = "--public-names", split = ",", paramLabel = "NAME", description = "Names and IP addresses under which clients reach S3 and the admin API.")
+  @Option(
+      names = "--public-names",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Names and IP addresses under which clients reach S3 and the admin API.")
   private List<String> publicNames = new ArrayList<>();
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any other configuration key.")
@@ -38,15 +53,19 @@ final class InitCommand implements Runnable {
     ClusterConfig config = ConfigFiles.createConfig(values);
     Path configFile = outputDirectory.resolve("wimbrel.json");
     if (Files.exists(configFile)) {
-      throw new IllegalArgumentException(configFile + " already exists; init never overwrites a cluster's files");
+      throw new IllegalArgumentException(
+          configFile + " already exists; init never overwrites a cluster's files");
     }
     Path credentialsDirectory = outputDirectory.resolve(config.credentialsDirectory());
-    Credentials.createCredentials(credentialsDirectory, Stream.concat(publicNames.stream(), metadataNodes.stream().map(Endpoint::host)).toList());
+    Credentials.createCredentials(
+        credentialsDirectory,
+        Stream.concat(publicNames.stream(), metadataNodes.stream().map(Endpoint::host)).toList());
     ConfigFiles.writeConfig(configFile, config);
     output.printMessage(
         """
         Created %s. Copy its directory to every metadata, scheduler, worker and gateway machine, and never to a host.
         Copy %s to a safe location outside the cluster now: without it no file and no metadata backup can be read.
-        """.formatted(configFile, credentialsDirectory.resolve(Credentials.MASTER_KEY_FILE)));
+        """
+            .formatted(configFile, credentialsDirectory.resolve(Credentials.MASTER_KEY_FILE)));
   }
 }

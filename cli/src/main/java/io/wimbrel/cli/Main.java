@@ -7,8 +7,8 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Command;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 
 /** The entry point. Exit status: 0 success, 1 failed operation or check, 2 bad usage or input. */
 @Command(
@@ -46,13 +46,15 @@ public final class Main {
         .setExpandAtFiles(false)
         .registerConverter(Endpoint.class, Endpoint::parse)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
-        .setExecutionExceptionHandler((error, commandLine, _) -> reportError(error, commandLine.getErr()));
+        .setExecutionExceptionHandler(
+            (error, commandLine, _) -> reportError(error, commandLine.getErr()));
   }
 
   private static int reportError(Exception error, PrintWriter output) {
     LoggerFactory.getLogger(Main.class).debug("Command failed", error);
     Status status = Rpcs.getStatus(error);
-    boolean described = error instanceof IllegalStateException || error instanceof UncheckedIOException;
+    boolean described =
+        error instanceof IllegalStateException || error instanceof UncheckedIOException;
     output.println("wimbrel: " + (described ? error.getMessage() : status.getDescription()));
     return status.getCode() == Status.Code.INVALID_ARGUMENT ? 2 : 1;
   }

@@ -3,8 +3,8 @@ package io.wimbrel.cli;
 import io.wimbrel.protocol.config.Json;
 import java.util.Map;
 import java.util.function.Function;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints a command's result as text or as one JSON document. */
@@ -16,7 +16,13 @@ public final class OutputOption {
   private CommandSpec command = CommandSpec.create();
 
   public <T> void printResult(T result, Function<T, String> formatter) {
-    command.commandLine().getOut().println(json ? Json.MAPPER.writeValueAsString(result) : formatter.apply(result).stripTrailing());
+    command
+        .commandLine()
+        .getOut()
+        .println(
+            json
+                ? Json.MAPPER.writeValueAsString(result)
+                : formatter.apply(result).stripTrailing());
   }
 
   public void printMessage(String message) {

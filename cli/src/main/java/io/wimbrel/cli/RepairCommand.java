@@ -4,6 +4,7 @@ import io.wimbrel.admin.control.RepairControl;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+
 @Command(name = "repair", description = "Pause, resume or limit repair.")
 final class RepairCommand {
   @Command(name = "pause", description = "Start no more repairs.")
@@ -19,24 +20,39 @@ final class RepairCommand {
   }
 
   @Command(name = "limit", description = "Limit the repair traffic of all workers together.")
-  void limitBandwidth(@Mixin ConfigOption cluster, @Mixin OutputOption output,
-      @Parameters(paramLabel = "MIB_PER_S", description = "MiB per second; 0 removes the limit.") double mibPerSecond) {
+  void limitBandwidth(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "MIB_PER_S", description = "MiB per second; 0 removes the limit.")
+          double mibPerSecond) {
     if (!Double.isFinite(mibPerSecond) || mibPerSecond < 0) {
       throw new IllegalArgumentException("MIB_PER_S must be 0 or more, but was " + mibPerSecond);
     }
     long bytesPerSecond = (long) Math.ceil(mibPerSecond * (1 << 20));
     cluster.runAction(access -> RepairControl.setBandwidthLimit(access, bytesPerSecond));
-    output.printMessage(bytesPerSecond == 0 ? "Repair is not limited." : "Repair is limited to " + TextFormat.formatBytes(bytesPerSecond) + "/s.");
+    output.printMessage(
+        bytesPerSecond == 0
+            ? "Repair is not limited."
+            : "Repair is limited to " + TextFormat.formatBytes(bytesPerSecond) + "/s.");
   }
 
-  @Command(name = "exclude-shard", description = "Stop holding repair for a silent shard. This suspends priority_order for its chunks.")
-  void excludeShard(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "SHARD") int shardId) {
+  @Command(
+      name = "exclude-shard",
+      description =
+          "Stop holding repair for a silent shard. This suspends priority_order for its chunks.")
+  void excludeShard(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "SHARD") int shardId) {
     cluster.runAction(access -> RepairControl.setShardExcluded(access, shardId, true));
     output.printMessage("Shard " + shardId + " is excluded from the dispatch rule.");
   }
 
   @Command(name = "include-shard", description = "Undo exclude-shard.")
-  void includeShard(@Mixin ConfigOption cluster, @Mixin OutputOption output, @Parameters(paramLabel = "SHARD") int shardId) {
+  void includeShard(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "SHARD") int shardId) {
     cluster.runAction(access -> RepairControl.setShardExcluded(access, shardId, false));
     output.printMessage("Shard " + shardId + " is included in the dispatch rule.");
   }

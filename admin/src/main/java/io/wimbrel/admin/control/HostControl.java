@@ -12,23 +12,39 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.util.List;
 import java.util.Set;
+
 /** Registers, drains and removes hosts. */
 public final class HostControl {
   private HostControl() {}
 
   public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {
-    return access.callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HostList.newBuilder().addAllHosts(hosts).build()).getHostsList().stream().map(HostQuery.Row::fromRecord).toList();
+    return access
+        .callCluster(
+            ClusterServiceGrpc.getRegisterHostsMethod(),
+            HostList.newBuilder().addAllHosts(hosts).build())
+        .getHostsList()
+        .stream()
+        .map(HostQuery.Row::fromRecord)
+        .toList();
   }
 
-  /** Starts moving pieces off the hosts, unless too few hosts would remain to hold a whole chunk. */
+  /**
+   * Starts moving pieces off the hosts, unless too few hosts would remain to hold a whole chunk.
+   */
   public static void startDrain(ClusterAccess access, Set<Integer> hostIds) {
     access.fetchHosts(hostIds);
     long remainingCount =
-        access.fetchSnapshot().getHosts().stream().map(HostRecord::getStatus).filter(status -> HostStatuses.acceptsPieces(status) && !hostIds.contains(status.getHostId())).count();
+        access.fetchSnapshot().getHosts().stream()
+            .map(HostRecord::getStatus)
+            .filter(status ->
+                HostStatuses.acceptsPieces(status) && !hostIds.contains(status.getHostId()))
+            .count();
     int requiredCount = access.getConfig().totalPieces();
     if (remainingCount < requiredCount) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("after draining %d hosts only %d would accept pieces, but a chunk needs %d; add hosts first".formatted(hostIds.size(), remainingCount, requiredCount))
+          .withDescription(
+              "after draining %d hosts only %d would accept pieces, but a chunk needs %d; add hosts first"
+                  .formatted(hostIds.size(), remainingCount, requiredCount))
           .asRuntimeException();
     }
     changeHosts(access, hostIds, HostChange.newBuilder().setDraining(true));
@@ -49,14 +65,17 @@ public final class HostControl {
     long endangeredCount = impact.unsafeChunks() + impact.unavailableChunks();
     if (impact.pieces() > 0 && endangeredCount > 0) {
       throw Status.FAILED_PRECONDITION
-          .withDescription("the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
-                  .formatted(impact.pieces(), endangeredCount, access.getConfig().minUploadPieces()))
+          .withDescription(
+              "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
+                  .formatted(
+                      impact.pieces(), endangeredCount, access.getConfig().minUploadPieces()))
           .asRuntimeException();
     }
     changeHosts(access, hostIds, HostChange.newBuilder().setRemoved(true));
   }
 
-  private static void changeHosts(ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+  private static void changeHosts(
+      ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
     var request = UpdateHostsRequest.newBuilder();
     hostIds.forEach(hostId -> request.addChanges(change.setHostId(hostId).build()));
     access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request.build());

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardIds;
 import java.util.Set;
 import java.util.TreeSet;
+
 /** Changes the repair settings. */
 public final class RepairControl {
   private RepairControl() {}
@@ -23,11 +24,15 @@ public final class RepairControl {
   public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
     int shardCount = access.getConfig().shardCount();
     if (shardId < 0 || shardId >= shardCount) {
-      throw new IllegalArgumentException("shard must be from 0 to " + (shardCount - 1) + ", but was " + shardId);
+      throw new IllegalArgumentException(
+          "shard must be from 0 to " + (shardCount - 1) + ", but was " + shardId);
     }
-    Set<Integer> shardIds = new TreeSet<>(access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
+    Set<Integer> shardIds =
+        new TreeSet<>(access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
     if (excluded ? shardIds.add(shardId) : shardIds.remove(shardId)) {
-      updateSettings(access, Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)));
+      updateSettings(
+          access,
+          Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)));
     }
   }
 

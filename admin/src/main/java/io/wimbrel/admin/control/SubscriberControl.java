@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.util.Comparator;
 import java.util.List;
+
 /** Creates and deletes subscribers, and rotates their keys. */
 public final class SubscriberControl {
   /** A subscriber without its secret. */
@@ -22,8 +23,10 @@ public final class SubscriberControl {
 
   public static List<Row> listSubscribers(ClusterAccess access) {
     return access.fetchSnapshot().getSubscribers().stream()
-        .map(subscriber -> new Row(subscriber.getName(), subscriber.getShardId(), subscriber.getAccessKeyId()))
-        .sorted(Comparator.comparing(Row::name)).toList();
+        .map(subscriber ->
+            new Row(subscriber.getName(), subscriber.getShardId(), subscriber.getAccessKeyId()))
+        .sorted(Comparator.comparing(Row::name))
+        .toList();
   }
 
   public static KeyPair createSubscriber(ClusterAccess access, String name) {
@@ -37,14 +40,24 @@ public final class SubscriberControl {
   /** Deletes a subscriber whose bucket is empty. */
   public static void deleteSubscriber(ClusterAccess access, String name) {
     Subscriber subscriber = access.fetchSubscriber(name);
-    var request = ListFilesRequest.newBuilder().setHeader(ClusterAccess.createHeader(subscriber)).setMaxEntries(1);
-    if (access.callShard(subscriber.getShardId(), NamespaceServiceGrpc.getListFilesMethod(), request.build()).getFilesCount() > 0) {
-      throw Status.FAILED_PRECONDITION.withDescription("bucket '" + name + "' is not empty; delete its files first").asRuntimeException();
+    var request =
+        ListFilesRequest.newBuilder()
+            .setHeader(ClusterAccess.createHeader(subscriber))
+            .setMaxEntries(1);
+    if (access
+            .callShard(
+                subscriber.getShardId(), NamespaceServiceGrpc.getListFilesMethod(), request.build())
+            .getFilesCount()
+        > 0) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("bucket '" + name + "' is not empty; delete its files first")
+          .asRuntimeException();
     }
     access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
   }
 
-  private static KeyPair issueKeyPair(ClusterAccess access, MethodDescriptor<Subscriber, Subscriber> method, String name) {
+  private static KeyPair issueKeyPair(
+      ClusterAccess access, MethodDescriptor<Subscriber, Subscriber> method, String name) {
     Subscriber subscriber = access.callCluster(method, Secrets.generateSubscriber(name));
     return new KeyPair(name, subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
   }

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+
 /** Blocking access to the cluster group, the shards and the scheduler. Thread-safe. */
 public final class ClusterAccess {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
@@ -40,15 +41,22 @@ public final class ClusterAccess {
 
   /** Returns the cluster group's current state, read linearizably. */
   public synchronized ClusterSnapshot fetchSnapshot() {
-    var request = PollClusterRequest.newBuilder().setKnownVersion(snapshot.getVersion()).setReturnImmediately(true);
-    snapshot = snapshot.applyUpdate(callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build()));
+    var request =
+        PollClusterRequest.newBuilder()
+            .setKnownVersion(snapshot.getVersion())
+            .setReturnImmediately(true);
+    snapshot =
+        snapshot.applyUpdate(
+            callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build()));
     return snapshot;
   }
 
   public Subscriber fetchSubscriber(String name) {
     Subscriber subscriber = fetchSnapshot().findSubscriber(name);
     if (subscriber == null) {
-      throw Status.NOT_FOUND.withDescription("bucket '" + name + "' does not exist").asRuntimeException();
+      throw Status.NOT_FOUND
+          .withDescription("bucket '" + name + "' does not exist")
+          .asRuntimeException();
     }
     return subscriber;
   }
@@ -67,7 +75,10 @@ public final class ClusterAccess {
   }
 
   public static RequestHeader createHeader(Subscriber subscriber) {
-    return RequestHeader.newBuilder().setShardId(subscriber.getShardId()).setSubscriberId(subscriber.getSubscriberId()).build();
+    return RequestHeader.newBuilder()
+        .setShardId(subscriber.getShardId())
+        .setSubscriberId(subscriber.getSubscriberId())
+        .build();
   }
 
   public <Q, R> R callCluster(MethodDescriptor<Q, R> method, Q request) {
@@ -79,25 +90,32 @@ public final class ClusterAccess {
   }
 
   /** Starts a call to every shard, and returns the futures by shard id. */
-  <Q, R> List<CompletableFuture<R>> startShardCalls(MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+  <Q, R> List<CompletableFuture<R>> startShardCalls(
+      MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
     return IntStream.range(0, getConfig().shardCount())
-        .mapToObj(shardId -> context.metadata().callShard(shardId, method, requestFactory.apply(shardId), timeout))
+        .mapToObj(shardId ->
+            context.metadata().callShard(shardId, method, requestFactory.apply(shardId), timeout))
         .toList();
   }
 
-  <Q, R> List<R> callAllShards(MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+  <Q, R> List<R> callAllShards(
+      MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
     return startShardCalls(method, requestFactory, timeout).stream().map(Rpcs::await).toList();
   }
 
-  <Q, R> CompletableFuture<R> startSchedulerCall(SchedulerLease lease, MethodDescriptor<Q, R> method, Q request) {
+  <Q, R> CompletableFuture<R> startSchedulerCall(
+      SchedulerLease lease, MethodDescriptor<Q, R> method, Q request) {
     if (lease.getHolderAddress().isEmpty()) {
-      return CompletableFuture.failedFuture(Status.UNAVAILABLE.withDescription("no scheduler holds the lease").asRuntimeException());
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE.withDescription("no scheduler holds the lease").asRuntimeException());
     }
     return startNodeCall(Endpoint.parse(lease.getHolderAddress()), Role.SCHEDULER, method, request);
   }
 
-  <Q, R> CompletableFuture<R> startNodeCall(Endpoint node, Role role, MethodDescriptor<Q, R> method, Q request) {
-    return Rpcs.callUnary(context.transport().getChannel(node, role), method, request, NODE_TIMEOUT);
+  <Q, R> CompletableFuture<R> startNodeCall(
+      Endpoint node, Role role, MethodDescriptor<Q, R> method, Q request) {
+    return Rpcs.callUnary(
+        context.transport().getChannel(node, role), method, request, NODE_TIMEOUT);
   }
 
   static ShardRequest createShardRequest(int shardId) {

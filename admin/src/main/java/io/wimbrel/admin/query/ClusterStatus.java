@@ -3,6 +3,7 @@ package io.wimbrel.admin.query;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The answer to "is data at risk, and when will it be safe?".
  *
@@ -12,11 +13,27 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedTimeToSafetyS null when it is unknown or no repair is progressing
  */
 public record ClusterStatus(
-    boolean complete, HealthHistogram healthHistogram, @Nullable Integer worstHealth, long files, long storedBytes,
-    long unsafeChunks, long degradedChunks, long queuedChunks, long startedChunks, long blockedChunks,
-    long unavailableChunks, long repairedChunks, double repairsPerS, @Nullable Double estimatedTimeToSafetyS,
-    long hostsOnline, long hostsOffline, int workers, boolean repairPaused, long repairLimitBytesPerS,
-    Map<String, Long> metadataReadsByPurpose, List<ActiveAlert> alerts) {
+    boolean complete,
+    HealthHistogram healthHistogram,
+    @Nullable Integer worstHealth,
+    long files,
+    long storedBytes,
+    long unsafeChunks,
+    long degradedChunks,
+    long queuedChunks,
+    long startedChunks,
+    long blockedChunks,
+    long unavailableChunks,
+    long repairedChunks,
+    double repairsPerS,
+    @Nullable Double estimatedTimeToSafetyS,
+    long hostsOnline,
+    long hostsOffline,
+    int workers,
+    boolean repairPaused,
+    long repairLimitBytesPerS,
+    Map<String, Long> metadataReadsByPurpose,
+    List<ActiveAlert> alerts) {
 
   /** A condition that needs an operator; name is a section of the runbook. */
   public record ActiveAlert(String name, String message, String runbook) {}

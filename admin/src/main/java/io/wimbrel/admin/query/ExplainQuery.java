@@ -1,10 +1,14 @@
 package io.wimbrel.admin.query;
 
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Explains why the least healthy chunk under a path is, or is not yet, being repaired. */
 public final class ExplainQuery {
   /**
@@ -13,7 +17,8 @@ public final class ExplainQuery {
    * @param path the least healthy file under the requested path
    * @param chunksAhead recoverable chunks in the cluster that are less healthy
    */
-  public record Explanation(String path, int health, String state, String reason, long chunksAhead) {}
+  public record Explanation(
+      String path, int health, String state, String reason, long chunksAhead) {}
 
   record Diagnosis(String state, String reason) {}
 
@@ -26,31 +31,55 @@ public final class ExplainQuery {
     }
     ClusterConfig config = access.getConfig();
     ClusterStatus status = StatusQuery.fetchStatus(access);
-    long chunksAhead = status.healthHistogram().countChunks(config.dataPieces(), Math.min(config.repairThreshold(), file.health() - 1));
-    Diagnosis diagnosis = diagnoseChunk(config, status, file.health(), fetchChunkState(access, file), chunksAhead);
-    return new Explanation(file.path(), file.health(), diagnosis.state(), diagnosis.reason(), chunksAhead);
+    long chunksAhead =
+        status
+            .healthHistogram()
+            .countChunks(
+                config.dataPieces(), Math.min(config.repairThreshold(), file.health() - 1));
+    Diagnosis diagnosis =
+        diagnoseChunk(config, status, file.health(), fetchChunkState(access, file), chunksAhead);
+    return new Explanation(
+        file.path(), file.health(), diagnosis.state(), diagnosis.reason(), chunksAhead);
   }
 
   /** Returns null when no scheduler answers. */
-  private static @Nullable ChunkState fetchChunkState(ClusterAccess access, HealthQuery.Result file) {
+  private static @Nullable ChunkState fetchChunkState(
+      ClusterAccess access, HealthQuery.Result file) {
     if (file.chunks().isEmpty()) {
       return ChunkState.CHUNK_STATE_UNSELECTED;
     }
-    var request = ChunkIndexes.newBuilder().setShardId(access.fetchSubscriber(file.path().split("/", 2)[0]).getShardId()).addChunkIndexes(file.chunks().getFirst().chunkIndex());
+    var request =
+        ChunkIndexes.newBuilder()
+            .setShardId(access.fetchSubscriber(file.path().split("/", 2)[0]).getShardId())
+            .addChunkIndexes(file.chunks().getFirst().chunkIndex());
     try {
-      return Rpcs.await(access.startSchedulerCall(access.fetchSnapshot().getLease(), SchedulerServiceGrpc.getGetChunkStatesMethod(), request.build())).getStates(0);
+      return Rpcs.await(
+              access.startSchedulerCall(
+                  access.fetchSnapshot().getLease(),
+                  SchedulerServiceGrpc.getGetChunkStatesMethod(),
+                  request.build()))
+          .getStates(0);
     } catch (StatusRuntimeException e) {
       return null;
     }
   }
 
-  static Diagnosis diagnoseChunk(ClusterConfig config, ClusterStatus status, int health, @Nullable ChunkState state, long chunksAhead) {
+  static Diagnosis diagnoseChunk(
+      ClusterConfig config,
+      ClusterStatus status,
+      int health,
+      @Nullable ChunkState state,
+      long chunksAhead) {
     if (health < config.dataPieces()) {
-      return new Diagnosis("unavailable", "A repair needs %d live pieces. It starts first when enough hosts return.".formatted(config.dataPieces()));
+      return new Diagnosis(
+          "unavailable",
+          "A repair needs %d live pieces. It starts first when enough hosts return."
+              .formatted(config.dataPieces()));
     } else if (state == ChunkState.CHUNK_STATE_STARTED) {
       return new Diagnosis("started", "A worker is repairing it now.");
     } else if (health > config.repairThreshold()) {
-      return new Diagnosis("healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
+      return new Diagnosis(
+          "healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
     } else if (status.repairPaused()) {
       return new Diagnosis("paused", "Repair is paused. Run 'wimbrel repair resume'.");
     } else if (state == null) {
@@ -58,12 +87,21 @@ public final class ExplainQuery {
     } else if (status.workers() == 0) {
       return new Diagnosis("no_worker", "No worker is connected to the scheduler. Start a worker.");
     } else if (state == ChunkState.CHUNK_STATE_BLOCKED) {
-      return new Diagnosis("blocked", "No host can accept another piece of it. Add hosts or capacity.");
+      return new Diagnosis(
+          "blocked", "No host can accept another piece of it. Add hosts or capacity.");
     } else if (state == ChunkState.CHUNK_STATE_QUEUED) {
-      return new Diagnosis("queued", "It is in the upload heap, and starts after less healthy chunks.");
+      return new Diagnosis(
+          "queued", "It is in the upload heap, and starts after less healthy chunks.");
     }
-    String reason = "%d less healthy chunks start first; the cluster repairs %.0f chunks/s.".formatted(chunksAhead, status.repairsPerS());
-    List<String> alertNames = status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();
-    return new Diagnosis("waiting", alertNames.isEmpty() ? reason : reason + " Active alerts: " + String.join(", ", alertNames) + ".");
+    String reason =
+        "%d less healthy chunks start first; the cluster repairs %.0f chunks/s."
+            .formatted(chunksAhead, status.repairsPerS());
+    List<String> alertNames =
+        status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();
+    return new Diagnosis(
+        "waiting",
+        alertNames.isEmpty()
+            ? reason
+            : reason + " Active alerts: " + String.join(", ", alertNames) + ".");
   }
 }

@@ -5,17 +5,30 @@ import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+
 /** Has every shard recount health from its chunk table and compare it with the cache. */
 public final class FsckQuery {
   /** Totals over all shards. */
-  public record Result(long chunks, long files, long directories, long mismatchCount, List<String> mismatchSamples) {}
+  public record Result(
+      long chunks,
+      long files,
+      long directories,
+      long mismatchCount,
+      List<String> mismatchSamples) {}
 
   private FsckQuery() {}
 
   public static Result checkCluster(ClusterAccess access) {
     // The short call finds every leader, or fails, before the long one waits on it.
-    access.callAllShards(ShardHealthServiceGrpc.getGetShardStatusMethod(), ClusterAccess::createShardRequest, MetadataClient.DEFAULT_TIMEOUT);
-    List<ShardCheck> checks = access.callAllShards(ShardHealthServiceGrpc.getCheckShardMethod(), ClusterAccess::createShardRequest, Duration.ofHours(3));
+    access.callAllShards(
+        ShardHealthServiceGrpc.getGetShardStatusMethod(),
+        ClusterAccess::createShardRequest,
+        MetadataClient.DEFAULT_TIMEOUT);
+    List<ShardCheck> checks =
+        access.callAllShards(
+            ShardHealthServiceGrpc.getCheckShardMethod(),
+            ClusterAccess::createShardRequest,
+            Duration.ofHours(3));
     return new Result(
         checks.stream().mapToLong(ShardCheck::getChunkCount).sum(),
         checks.stream().mapToLong(ShardCheck::getFileCount).sum(),

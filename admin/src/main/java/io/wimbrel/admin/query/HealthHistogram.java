@@ -1,15 +1,17 @@
 package io.wimbrel.admin.query;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonValue;
 
 /** Chunk counts indexed by health. */
 public record HealthHistogram(@JsonValue List<Long> counts) {
   static HealthHistogram sumHistograms(List<List<Long>> histograms, int totalPieces) {
     return new HealthHistogram(
-        IntStream.rangeClosed(0, totalPieces).mapToObj(health -> histograms.stream().mapToLong(counts -> counts.get(health)).sum()).toList());
+        IntStream.rangeClosed(0, totalPieces)
+            .mapToObj(health -> histograms.stream().mapToLong(counts -> counts.get(health)).sum())
+            .toList());
   }
 
   /** Counts the chunks with a health from minimum to maximum, both inclusive. */
@@ -19,6 +21,10 @@ public record HealthHistogram(@JsonValue List<Long> counts) {
 
   /** Returns the least health of any chunk, or null when there are no chunks. */
   @Nullable Integer findWorstHealth() {
-    return IntStream.range(0, counts.size()).filter(health -> counts.get(health) > 0).boxed().findFirst().orElse(null);
+    return IntStream.range(0, counts.size())
+        .filter(health -> counts.get(health) > 0)
+        .boxed()
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
 public final class HealthQuery {
   public static final int MAX_ENTRIES = 100_000;
@@ -29,10 +30,12 @@ public final class HealthQuery {
    * @param hosts the hosts of its live pieces
    * @param pieceHosts the recorded host by piece index, live or not; 0 where none is stored
    */
-  public record Chunk(long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {}
+  public record Chunk(
+      long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {}
 
   /** An entry with its least healthy children or chunks. */
-  public record Result(String path, boolean directory, int health, List<Entry> children, List<Chunk> chunks) {}
+  public record Result(
+      String path, boolean directory, int health, List<Entry> children, List<Chunk> chunks) {}
 
   private HealthQuery() {}
 
@@ -41,18 +44,36 @@ public final class HealthQuery {
     int totalPieces = access.getConfig().totalPieces();
     if (bucketPath.isEmpty()) {
       List<Entry> subscribers = listWorstEntries(access, totalPieces, limit, true);
-      return new Result("", true, subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(), subscribers, List.of());
+      return new Result(
+          "",
+          true,
+          subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(),
+          subscribers,
+          List.of());
     }
     String[] parts = bucketPath.replaceFirst("^s3://", "").split("/", 2);
     Subscriber subscriber = access.fetchSubscriber(parts[0]);
-    var request = PathHealthRequest.newBuilder().setHeader(ClusterAccess.createHeader(subscriber)).setPath(parts.length > 1 ? parts[1] : "").setMaxEntries(requireLimit(limit));
-    PathHealth response = access.callShard(subscriber.getShardId(), ShardHealthServiceGrpc.getGetPathHealthMethod(), request.build());
+    var request =
+        PathHealthRequest.newBuilder()
+            .setHeader(ClusterAccess.createHeader(subscriber))
+            .setPath(parts.length > 1 ? parts[1] : "")
+            .setMaxEntries(requireLimit(limit));
+    PathHealth response =
+        access.callShard(
+            subscriber.getShardId(),
+            ShardHealthServiceGrpc.getGetPathHealthMethod(),
+            request.build());
     if (!response.hasEntry()) {
-      throw Status.NOT_FOUND.withDescription("'" + bucketPath + "' does not exist").asRuntimeException();
+      throw Status.NOT_FOUND
+          .withDescription("'" + bucketPath + "' does not exist")
+          .asRuntimeException();
     }
     ClusterSnapshot snapshot = access.fetchSnapshot();
     Entry entry = convertEntry(snapshot, response.getEntry());
-    return new Result(entry.path(), entry.directory(), entry.health(),
+    return new Result(
+        entry.path(),
+        entry.directory(),
+        entry.health(),
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
         response.getChunksList().stream().map(HealthQuery::convertChunk).toList());
   }
@@ -62,32 +83,65 @@ public final class HealthQuery {
     return listWorstEntries(access, maxHealth, limit, false);
   }
 
-  private static List<Entry> listWorstEntries(ClusterAccess access, int maxHealth, int limit, boolean subscribersOnly) {
-    var request = WorstFilesRequest.newBuilder().setMaxHealth(maxHealth).setMaxEntries(requireLimit(limit)).setSubscribersOnly(subscribersOnly);
-    List<WorstFiles> responses = access.callAllShards(ShardHealthServiceGrpc.getListWorstFilesMethod(), shardId -> request.setShardId(shardId).build(), MetadataClient.DEFAULT_TIMEOUT);
-    return mergeEntries(access.fetchSnapshot(), responses.stream().flatMap(response -> response.getEntriesList().stream()), limit);
+  private static List<Entry> listWorstEntries(
+      ClusterAccess access, int maxHealth, int limit, boolean subscribersOnly) {
+    var request =
+        WorstFilesRequest.newBuilder()
+            .setMaxHealth(maxHealth)
+            .setMaxEntries(requireLimit(limit))
+            .setSubscribersOnly(subscribersOnly);
+    List<WorstFiles> responses =
+        access.callAllShards(
+            ShardHealthServiceGrpc.getListWorstFilesMethod(),
+            shardId -> request.setShardId(shardId).build(),
+            MetadataClient.DEFAULT_TIMEOUT);
+    return mergeEntries(
+        access.fetchSnapshot(),
+        responses.stream().flatMap(response -> response.getEntriesList().stream()),
+        limit);
   }
 
-  static List<Entry> mergeEntries(ClusterSnapshot snapshot, Stream<EntryHealth> entries, int limit) {
-    return entries.map(entry -> convertEntry(snapshot, entry)).sorted(Comparator.comparingInt(Entry::health).thenComparing(Entry::path)).limit(limit).toList();
+  static List<Entry> mergeEntries(
+      ClusterSnapshot snapshot, Stream<EntryHealth> entries, int limit) {
+    return entries
+        .map(entry -> convertEntry(snapshot, entry))
+        .sorted(Comparator.comparingInt(Entry::health).thenComparing(Entry::path))
+        .limit(limit)
+        .toList();
   }
 
   private static int requireLimit(int limit) {
     if (limit < 1 || limit > MAX_ENTRIES) {
-      throw new IllegalArgumentException("limit must be from 1 to " + MAX_ENTRIES + ", but was " + limit);
+      throw new IllegalArgumentException(
+          "limit must be from 1 to " + MAX_ENTRIES + ", but was " + limit);
     }
     return limit;
   }
 
   private static Entry convertEntry(ClusterSnapshot snapshot, EntryHealth entry) {
     Subscriber subscriber = snapshot.findSubscriberById(entry.getSubscriberId());
-    String bucket = subscriber == null ? "(deleted subscriber " + entry.getSubscriberId() + ")" : subscriber.getName();
-    return new Entry(entry.getPath().isEmpty() ? bucket : bucket + "/" + entry.getPath(), entry.getDirectory(), entry.getHealth());
+    String bucket =
+        subscriber == null
+            ? "(deleted subscriber " + entry.getSubscriberId() + ")"
+            : subscriber.getName();
+    return new Entry(
+        entry.getPath().isEmpty() ? bucket : bucket + "/" + entry.getPath(),
+        entry.getDirectory(),
+        entry.getHealth());
   }
 
   private static Chunk convertChunk(FileChunk chunk) {
     ChunkRecord record = chunk.getRecord();
-    List<Integer> liveHosts = IntStream.range(0, record.getHostIdsCount()).filter(pieceIndex -> (chunk.getLiveMask() >>> pieceIndex & 1) != 0).mapToObj(record::getHostIds).toList();
-    return new Chunk(chunk.getFileOffset(), chunk.getChunkIndex(), chunk.getHealth(), liveHosts, record.getHostIdsList());
+    List<Integer> liveHosts =
+        IntStream.range(0, record.getHostIdsCount())
+            .filter(pieceIndex -> (chunk.getLiveMask() >>> pieceIndex & 1) != 0)
+            .mapToObj(record::getHostIds)
+            .toList();
+    return new Chunk(
+        chunk.getFileOffset(),
+        chunk.getChunkIndex(),
+        chunk.getHealth(),
+        liveHosts,
+        record.getHostIdsList());
   }
 }

@@ -7,18 +7,30 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+
 /** Lists hosts with their conditions. The rows contain no secrets. */
 public final class HostQuery {
   private static final int SLOW_LATENCY_MS = 250;
 
   /** A property by which hosts can be filtered. */
   public enum Condition {
-    ONLINE, OFFLINE, SLOW, FULL, FAILING_AUDITS, QUARANTINED, DRAINING, REMOVED;
+    ONLINE,
+    OFFLINE,
+    SLOW,
+    FULL,
+    FAILING_AUDITS,
+    QUARANTINED,
+    DRAINING,
+    REMOVED;
 
     /** Parses the name of a condition, in any letter case. */
     public static Condition parse(String name) {
-      return Stream.of(values()).filter(condition -> condition.name().equalsIgnoreCase(name)).findFirst()
-          .orElseThrow(() -> new IllegalArgumentException("condition must be one of " + List.of(values()) + ", but was '" + name + "'"));
+      return Stream.of(values())
+          .filter(condition -> condition.name().equalsIgnoreCase(name))
+          .findFirst()
+          .orElseThrow(() ->
+              new IllegalArgumentException(
+                  "condition must be one of " + List.of(values()) + ", but was '" + name + "'"));
     }
 
     boolean matchesHost(HostRecord host) {
@@ -42,11 +54,29 @@ public final class HostQuery {
   }
 
   /** One host. */
-  public record Row(int id, String address, String provider, List<Condition> conditions, long capacityBytes, long freeBytes, int latencyMs) {
+  public record Row(
+      int id,
+      String address,
+      String provider,
+      List<Condition> conditions,
+      long capacityBytes,
+      long freeBytes,
+      int latencyMs) {
     public static Row fromRecord(HostRecord host) {
       List<Condition> conditions =
-          host.getStatus().getRemoved() ? List.of(Condition.REMOVED) : Stream.of(Condition.values()).filter(condition -> condition.matchesHost(host)).toList();
-      return new Row(host.getStatus().getHostId(), host.getAddress(), host.getProvider(), conditions, host.getCapacityBytes(), host.getFreeBytes(), host.getProbeLatencyMs());
+          host.getStatus().getRemoved()
+              ? List.of(Condition.REMOVED)
+              : Stream.of(Condition.values())
+                  .filter(condition -> condition.matchesHost(host))
+                  .toList();
+      return new Row(
+          host.getStatus().getHostId(),
+          host.getAddress(),
+          host.getProvider(),
+          conditions,
+          host.getCapacityBytes(),
+          host.getFreeBytes(),
+          host.getProbeLatencyMs());
     }
   }
 
@@ -54,7 +84,11 @@ public final class HostQuery {
 
   /** Lists hosts with any of the conditions; with none given, all that are not removed. */
   public static List<Row> listHosts(ClusterAccess access, Collection<Condition> conditions) {
-    Collection<Condition> filter = conditions.isEmpty() ? List.of(Condition.ONLINE, Condition.OFFLINE) : conditions;
-    return access.fetchSnapshot().getHosts().stream().map(Row::fromRecord).filter(row -> !Collections.disjoint(row.conditions(), filter)).toList();
+    Collection<Condition> filter =
+        conditions.isEmpty() ? List.of(Condition.ONLINE, Condition.OFFLINE) : conditions;
+    return access.fetchSnapshot().getHosts().stream()
+        .map(Row::fromRecord)
+        .filter(row -> !Collections.disjoint(row.conditions(), filter))
+        .toList();
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+
 /** Computes what would happen if hosts failed now. It changes nothing. */
 public final class ImpactQuery {
   private static final int WORST_FILE_COUNT = 20;
@@ -24,37 +25,73 @@ public final class ImpactQuery {
    * @param estimatedRepairBytes downloads and uploads for degradedChunks, at the mean chunk size
    */
   public record Result(
-      int hosts, long pieces, HealthHistogram healthHistogram, long unavailableChunks, long unsafeChunks,
-      long degradedChunks, long estimatedRepairBytes, List<HealthQuery.Entry> worstFiles) {}
+      int hosts,
+      long pieces,
+      HealthHistogram healthHistogram,
+      long unavailableChunks,
+      long unsafeChunks,
+      long degradedChunks,
+      long estimatedRepairBytes,
+      List<HealthQuery.Entry> worstFiles) {}
 
   private ImpactQuery() {}
 
   /** Computes the impact of losing hostIds and every host of providers. */
-  public static Result computeImpact(ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
+  public static Result computeImpact(
+      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
     Set<Integer> selectedIds = selectHosts(access, hostIds, providers);
-    var request = ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
-    List<Impact> impacts = access.callAllShards(ShardHealthServiceGrpc.getComputeImpactMethod(), shardId -> request.setShardId(shardId).build(), Duration.ofMinutes(2));
+    var request =
+        ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
+    List<Impact> impacts =
+        access.callAllShards(
+            ShardHealthServiceGrpc.getComputeImpactMethod(),
+            shardId -> request.setShardId(shardId).build(),
+            Duration.ofMinutes(2));
     ClusterConfig config = access.getConfig();
-    var histogram = HealthHistogram.sumHistograms(impacts.stream().map(Impact::getHealthHistogramList).toList(), config.totalPieces());
+    var histogram =
+        HealthHistogram.sumHistograms(
+            impacts.stream().map(Impact::getHealthHistogramList).toList(), config.totalPieces());
     long storedBytes =
-        access.callAllShards(ShardHealthServiceGrpc.getGetShardStatusMethod(), ClusterAccess::createShardRequest, MetadataClient.DEFAULT_TIMEOUT).stream().mapToLong(ShardStatus::getStoredBytes).sum();
-    double meanPieceBytes = (double) storedBytes / config.dataPieces() / Math.max(1, histogram.countChunks(0, config.totalPieces()));
+        access
+            .callAllShards(
+                ShardHealthServiceGrpc.getGetShardStatusMethod(),
+                ClusterAccess::createShardRequest,
+                MetadataClient.DEFAULT_TIMEOUT)
+            .stream()
+            .mapToLong(ShardStatus::getStoredBytes)
+            .sum();
+    double meanPieceBytes =
+        (double) storedBytes
+            / config.dataPieces()
+            / Math.max(1, histogram.countChunks(0, config.totalPieces()));
     long transferredPieceCount =
         IntStream.rangeClosed(config.dataPieces(), config.repairThreshold())
-            .mapToLong(health -> histogram.counts().get(health) * (config.dataPieces() + config.totalPieces() - health)).sum();
+            .mapToLong(health ->
+                histogram.counts().get(health)
+                    * (config.dataPieces() + config.totalPieces() - health))
+            .sum();
     return new Result(
-        selectedIds.size(), impacts.stream().mapToLong(Impact::getPieceCount).sum(), histogram,
+        selectedIds.size(),
+        impacts.stream().mapToLong(Impact::getPieceCount).sum(),
+        histogram,
         histogram.countChunks(0, config.dataPieces() - 1),
         histogram.countChunks(config.dataPieces(), config.minUploadPieces() - 1),
         histogram.countChunks(config.dataPieces(), config.repairThreshold()),
         Math.round(transferredPieceCount * meanPieceBytes),
-        HealthQuery.mergeEntries(access.fetchSnapshot(), impacts.stream().flatMap(impact -> impact.getWorstFilesList().stream()), WORST_FILE_COUNT));
+        HealthQuery.mergeEntries(
+            access.fetchSnapshot(),
+            impacts.stream().flatMap(impact -> impact.getWorstFilesList().stream()),
+            WORST_FILE_COUNT));
   }
 
-  private static Set<Integer> selectHosts(ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
+  private static Set<Integer> selectHosts(
+      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
     List<HostRecord> hosts = new ArrayList<>(access.fetchHosts(hostIds));
     for (String provider : providers) {
-      if (!hosts.addAll(access.fetchSnapshot().getHosts().stream().filter(host -> host.getProvider().equalsIgnoreCase(provider)).toList())) {
+      if (!hosts.addAll(
+          access.fetchSnapshot().getHosts().stream()
+              .filter(host -> host.getProvider().equalsIgnoreCase(provider))
+              .toList())) {
         throw new IllegalArgumentException("no host has provider '" + provider + "'");
       }
     }

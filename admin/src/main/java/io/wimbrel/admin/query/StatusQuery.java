@@ -1,5 +1,7 @@
 package io.wimbrel.admin.query;
 
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
+import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+
 /** Collects the cluster status. A node that does not answer becomes an alert, not an error. */
 public final class StatusQuery {
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(8);
@@ -31,61 +34,121 @@ public final class StatusQuery {
     ClusterConfig config = access.getConfig();
     ClusterSnapshot snapshot = access.fetchSnapshot();
     List<Alert> alerts = new CopyOnWriteArrayList<>();
-    var nodeCalls = config.metadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
+    var nodeCalls =
+        config.metadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
     var schedulerCall =
-        access.startSchedulerCall(snapshot.getLease(), SchedulerServiceGrpc.getGetSchedulerStatusMethod(), Empty.getDefaultInstance())
+        access
+            .startSchedulerCall(
+                snapshot.getLease(),
+                SchedulerServiceGrpc.getGetSchedulerStatusMethod(),
+                Empty.getDefaultInstance())
             .exceptionally(_ -> SchedulerStatus.getDefaultInstance());
     List<ShardStatus> shards = fetchShards(access, alerts);
     SchedulerStatus scheduler = Rpcs.await(schedulerCall);
     nodeCalls.forEach(call -> alerts.addAll(Rpcs.await(call)));
     alerts.addAll(scheduler.getAlertsList());
     if (scheduler.getTerm() == 0) {
-      alerts.add(createAlert("scheduler_unreachable", "no scheduler leader answers, so no repair starts"));
+      alerts.add(
+          createAlert("scheduler_unreachable", "no scheduler leader answers, so no repair starts"));
     }
 
-    var histogram = HealthHistogram.sumHistograms(shards.stream().map(ShardStatus::getHealthHistogramList).toList(), config.totalPieces());
+    var histogram =
+        HealthHistogram.sumHistograms(
+            shards.stream().map(ShardStatus::getHealthHistogramList).toList(),
+            config.totalPieces());
     long unavailableCount = histogram.countChunks(0, config.dataPieces() - 1);
     long unsafeCount = histogram.countChunks(config.dataPieces(), config.minUploadPieces() - 1);
     if (unavailableCount > 0) {
-      alerts.add(createAlert("chunks_unavailable", unavailableCount + " chunks have fewer than " + config.dataPieces() + " live pieces"));
+      alerts.add(
+          createAlert(
+              "chunks_unavailable",
+              unavailableCount
+                  + " chunks have fewer than "
+                  + config.dataPieces()
+                  + " live pieces"));
     }
     if (unsafeCount > 0) {
-      alerts.add(createAlert("chunks_unsafe", unsafeCount + " recoverable chunks have fewer than " + config.minUploadPieces() + " live pieces"));
+      alerts.add(
+          createAlert(
+              "chunks_unsafe",
+              unsafeCount
+                  + " recoverable chunks have fewer than "
+                  + config.minUploadPieces()
+                  + " live pieces"));
     }
     boolean complete = shards.size() == config.shardCount();
     Map<String, Long> reads = new TreeMap<>();
-    shards.forEach(shard -> shard.getStoreReadsByPurposeMap().forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
+    shards.forEach(shard ->
+        shard
+            .getStoreReadsByPurposeMap()
+            .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return new ClusterStatus(
-        complete, histogram, histogram.findWorstHealth(),
+        complete,
+        histogram,
+        histogram.findWorstHealth(),
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
         shards.stream().mapToLong(ShardStatus::getStoredBytes).sum(),
-        unsafeCount, histogram.countChunks(config.dataPieces(), config.repairThreshold()),
-        scheduler.getQueuedChunks(), scheduler.getStartedChunks(), scheduler.getBlockedChunks(), unavailableCount,
-        shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(), scheduler.getRepairsPerS(),
+        unsafeCount,
+        histogram.countChunks(config.dataPieces(), config.repairThreshold()),
+        scheduler.getQueuedChunks(),
+        scheduler.getStartedChunks(),
+        scheduler.getBlockedChunks(),
+        unavailableCount,
+        shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
+        scheduler.getRepairsPerS(),
         complete ? estimateSeconds(unsafeCount, scheduler.getRepairsPerS()) : null,
-        countHosts(snapshot, true), countHosts(snapshot, false), scheduler.getWorkersCount(),
-        snapshot.getSettings().getRepairPaused(), snapshot.getSettings().getRepairLimitBytesPerS(), reads,
-        alerts.stream().distinct().sorted(Comparator.comparing(Alert::getName).thenComparing(Alert::getMessage))
-            .map(alert -> new ClusterStatus.ActiveAlert(alert.getName(), alert.getMessage(), Runbook.getSection(alert.getName()))).toList());
+        countHosts(snapshot, true),
+        countHosts(snapshot, false),
+        scheduler.getWorkersCount(),
+        snapshot.getSettings().getRepairPaused(),
+        snapshot.getSettings().getRepairLimitBytesPerS(),
+        reads,
+        alerts.stream()
+            .distinct()
+            .sorted(Comparator.comparing(Alert::getName).thenComparing(Alert::getMessage))
+            .map(alert ->
+                new ClusterStatus.ActiveAlert(
+                    alert.getName(), alert.getMessage(), Runbook.getSection(alert.getName())))
+            .toList());
   }
 
   private static List<ShardStatus> fetchShards(ClusterAccess access, List<Alert> alerts) {
-    var calls = access.startShardCalls(ShardHealthServiceGrpc.getGetShardStatusMethod(), ClusterAccess::createShardRequest, SHARD_TIMEOUT);
+    var calls =
+        access.startShardCalls(
+            ShardHealthServiceGrpc.getGetShardStatusMethod(),
+            ClusterAccess::createShardRequest,
+            SHARD_TIMEOUT);
     List<ShardStatus> shards = new ArrayList<>();
     for (int shardId = 0; shardId < calls.size(); shardId++) {
       try {
         shards.add(Rpcs.await(calls.get(shardId)));
       } catch (StatusRuntimeException e) {
-        alerts.add(createAlert("shard_unreachable", "the status omits shard " + shardId + ": " + e.getMessage()));
+        alerts.add(
+            createAlert(
+                "shard_unreachable", "the status omits shard " + shardId + ": " + e.getMessage()));
       }
     }
     return shards;
   }
 
-  private static CompletableFuture<List<Alert>> fetchNodeAlerts(ClusterAccess access, Endpoint node) {
-    return access.startNodeCall(node, Role.METADATA, MetadataNodeServiceGrpc.getListAlertsMethod(), Empty.getDefaultInstance())
-        .handle((list, error) -> error == null ? list.getAlertsList()
-                    : List.of(createAlert("metadata_node_unreachable", "metadata node " + node + " does not answer: " + Rpcs.getStatus(error).getCode())));
+  private static CompletableFuture<List<Alert>> fetchNodeAlerts(
+      ClusterAccess access, Endpoint node) {
+    return access
+        .startNodeCall(
+            node,
+            Role.METADATA,
+            MetadataNodeServiceGrpc.getListAlertsMethod(),
+            Empty.getDefaultInstance())
+        .handle((list, error) ->
+            error == null
+                ? list.getAlertsList()
+                : List.of(
+                    createAlert(
+                        "metadata_node_unreachable",
+                        "metadata node "
+                            + node
+                            + " does not answer: "
+                            + Rpcs.getStatus(error).getCode())));
   }
 
   private static @Nullable Double estimateSeconds(long chunkCount, double repairsPerS) {
@@ -96,7 +159,10 @@ public final class StatusQuery {
   }
 
   private static long countHosts(ClusterSnapshot snapshot, boolean online) {
-    return snapshot.getHosts().stream().map(HostRecord::getStatus).filter(status -> !status.getRemoved() && status.getOnline() == online).count();
+    return snapshot.getHosts().stream()
+        .map(HostRecord::getStatus)
+        .filter(status -> !status.getRemoved() && status.getOnline() == online)
+        .count();
   }
 
   private static Alert createAlert(String name, String message) {

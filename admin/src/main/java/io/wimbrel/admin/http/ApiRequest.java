@@ -1,0 +1,52 @@
+package io.wimbrel.admin.http;
+
+import io.grpc.Status;
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.ExplainQuery;
+import io.wimbrel.admin.query.HealthQuery;
+import io.wimbrel.admin.query.HostQuery;
+import io.wimbrel.admin.query.ImpactQuery;
+import io.wimbrel.admin.query.StatusQuery;
+import io.wimbrel.protocol.config.ClusterConfig;
+import java.util.List;
+import java.util.Map;
+/** Maps an API path and its query parameters to a query. */
+record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
+  private static final int DEFAULT_LIMIT = 100;
+
+  Object runQuery(String path) {
+    return switch (path) {
+      case "/api/v1/status" -> StatusQuery.fetchStatus(access);
+      case "/api/v1/thresholds" -> describeThresholds(access.getConfig());
+      case "/api/v1/health" -> HealthQuery.fetchHealth(access, getText("path"), getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/files" -> HealthQuery.listWorstFiles(access, getInteger("max_health", access.getConfig().totalPieces()), getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
+      case "/api/v1/impact" -> ImpactQuery.computeImpact(access, getValues("host").stream().map(value -> parseInteger("host", value)).toList(), getValues("provider"));
+      case "/api/v1/hosts" -> HostQuery.listHosts(access, getValues("condition").stream().map(HostQuery.Condition::parse).toList());
+      default -> throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
+    };
+  }
+
+  private static Map<String, Integer> describeThresholds(ClusterConfig config) {
+    return Map.of("data_pieces", config.dataPieces(), "min_upload_pieces", config.minUploadPieces(), "repair_threshold", config.repairThreshold());
+  }
+
+  private List<String> getValues(String name) {
+    return parameters.getOrDefault(name, List.of());
+  }
+
+  private String getText(String name) {
+    return getValues(name).stream().findFirst().orElse("");
+  }
+
+  private int getInteger(String name, int defaultValue) {
+    return getValues(name).isEmpty() ? defaultValue : parseInteger(name, getText(name));
+  }
+
+  private static int parseInteger(String name, String value) {
+    if (!value.matches("\\d{1,9}")) {
+      throw new IllegalArgumentException(name + " must be a non-negative integer, but was '" + value + "'");
+    }
+    return Integer.parseInt(value);
+  }
+}

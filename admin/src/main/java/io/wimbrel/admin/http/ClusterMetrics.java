@@ -1,0 +1,48 @@
+package io.wimbrel.admin.http;
+
+import io.wimbrel.admin.query.ClusterStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** Renders the cluster status for Prometheus. No label names a host, subscriber or file. */
+final class ClusterMetrics {
+  private ClusterMetrics() {}
+
+  static String formatMetrics(ClusterStatus status) {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    List<Long> counts = status.healthHistogram().counts();
+    for (int health = 0; health < counts.size(); health++) {
+      addGauge(registry, "chunks", counts.get(health), "health", String.valueOf(health));
+    }
+    addGauge(registry, "worst.health", Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1));
+    addGauge(registry, "unavailable.chunks", status.unavailableChunks());
+    addGauge(registry, "unsafe.chunks", status.unsafeChunks());
+    addGauge(registry, "degraded.chunks", status.degradedChunks());
+    addGauge(registry, "queued.chunks", status.queuedChunks());
+    addGauge(registry, "started.chunks", status.startedChunks());
+    addGauge(registry, "blocked.chunks", status.blockedChunks());
+    addGauge(registry, "files", status.files());
+    addGauge(registry, "stored.bytes", status.storedBytes());
+    addGauge(registry, "workers", status.workers());
+    addGauge(registry, "repair.paused", status.repairPaused() ? 1 : 0);
+    addGauge(registry, "hosts", status.hostsOnline(), "state", "online");
+    addGauge(registry, "hosts", status.hostsOffline(), "state", "offline");
+    if (status.complete()) {
+      // A sum that omits a shard would look like a counter reset.
+      registry.counter("wimbrel.cluster.repaired.chunks").increment((double) status.repairedChunks());
+    }
+    status.alerts().stream()
+        .collect(Collectors.groupingBy(ClusterStatus.ActiveAlert::name, Collectors.counting()))
+        .forEach((name, count) -> addGauge(registry, "alerts", count, "name", name));
+    return registry.scrape();
+  }
+
+  private static void addGauge(MeterRegistry registry, String name, long value, String... tags) {
+    Gauge.builder("wimbrel.cluster." + name, () -> value).tags(tags).register(registry);
+  }
+}
