@@ -1,5 +1,8 @@
 package io.wimbrel.admin;
 
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.wimbrel.admin.http.AdminHandler;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Node;
@@ -7,9 +10,6 @@ import io.wimbrel.protocol.node.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executors;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 
 /** Listens for the admin API and the dashboard: HTTP on loopback, HTTPS on any other address. */
 public final class AdminServer implements Node {
@@ -37,11 +37,13 @@ public final class AdminServer implements Node {
       server.start();
       return new AdminServer(server);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot serve the admin API on " + endpoint + ": " + e.getMessage(), e);
+      throw new UncheckedIOException(
+          "cannot serve the admin API on " + endpoint + ": " + e.getMessage(), e);
     }
   }
 
-  private static HttpServer createServer(NodeContext context, Endpoint endpoint) throws IOException {
+  private static HttpServer createServer(NodeContext context, Endpoint endpoint)
+      throws IOException {
     if (endpoint.isLoopback()) {
       return HttpServer.create(endpoint.toBindAddress(), ACCEPT_QUEUE_SIZE);
     }

@@ -1,10 +1,10 @@
 package io.wimbrel.cli;
 
-import io.wimbrel.protocol.piece.HostListFile;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.admin.control.HostControl;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
+import io.wimbrel.protocol.piece.HostListFile;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.file.Path;
 import java.util.List;

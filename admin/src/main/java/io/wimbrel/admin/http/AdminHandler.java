@@ -1,6 +1,10 @@
 package io.wimbrel.admin.http;
 
+import com.google.common.io.Resources;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import io.grpc.Status;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.Json;
@@ -11,14 +15,10 @@ import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import com.google.common.io.Resources;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.security.MessageDigest;
 
 /** Authenticates and routes admin requests. Only readiness and static assets need no token. */
 public final class AdminHandler implements HttpHandler {
@@ -50,7 +50,9 @@ public final class AdminHandler implements HttpHandler {
       byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
       var headers = exchange.getResponseHeaders();
       headers.set("Content-Type", response.contentType() + "; charset=utf-8");
-      headers.set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
+      headers.set(
+          "Content-Security-Policy",
+          "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
       headers.set("X-Content-Type-Options", "nosniff");
       headers.set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(response.status(), body.length);
@@ -64,19 +66,35 @@ public final class AdminHandler implements HttpHandler {
     if (!exchange.getRequestMethod().equals("GET")) {
       return createError(405, "the method must be GET");
     } else if (asset != null) {
-      String contentType = asset.endsWith(".js") ? "text/javascript" : "text/" + asset.substring(asset.lastIndexOf('.') + 1);
-      return new Response(200, contentType, Resources.toString(Resources.getResource(asset), StandardCharsets.UTF_8));
+      String contentType =
+          asset.endsWith(".js")
+              ? "text/javascript"
+              : "text/" + asset.substring(asset.lastIndexOf('.') + 1);
+      return new Response(
+          200,
+          contentType,
+          Resources.toString(Resources.getResource(asset), StandardCharsets.UTF_8));
     } else if (path.equals("/-/ready")) {
       return checkReadiness();
     } else if (!isAuthorized(exchange)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
-      return createError(401, "send the content of " + Credentials.ADMIN_TOKEN_FILE + " as a bearer token");
+      return createError(
+          401, "send the content of " + Credentials.ADMIN_TOKEN_FILE + " as a bearer token");
     }
     try {
       return switch (path) {
         case "/metrics" -> new Response(200, PROMETHEUS_TEXT, context.metrics().scrape());
-        case "/metrics/cluster" -> new Response(200, PROMETHEUS_TEXT, ClusterMetrics.formatMetrics(StatusQuery.fetchStatus(access)));
-        default -> createJson(200, new ApiRequest(access, new QueryStringDecoder(exchange.getRequestURI()).parameters()).runQuery(path));
+        case "/metrics/cluster" ->
+            new Response(
+                200,
+                PROMETHEUS_TEXT,
+                ClusterMetrics.formatMetrics(StatusQuery.fetchStatus(access)));
+        default ->
+            createJson(
+                200,
+                new ApiRequest(
+                        access, new QueryStringDecoder(exchange.getRequestURI()).parameters())
+                    .runQuery(path));
       };
     } catch (RuntimeException e) {
       Status status = Rpcs.getStatus(e);
@@ -92,16 +110,28 @@ public final class AdminHandler implements HttpHandler {
   }
 
   private Response checkReadiness() {
-    var request = PollClusterRequest.newBuilder().setReturnImmediately(true).setOmitHosts(true).setOmitSubscribers(true);
+    var request =
+        PollClusterRequest.newBuilder()
+            .setReturnImmediately(true)
+            .setOmitHosts(true)
+            .setOmitSubscribers(true);
     return Rpcs.await(
-        context.metadata().callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build(), Duration.ofSeconds(4))
-            .handle((_, error) -> error == null ? new Response(200, TEXT, "ready\n") : new Response(503, TEXT, "the cluster group has no reachable leader\n")));
+        context
+            .metadata()
+            .callCluster(
+                ClusterServiceGrpc.getPollClusterMethod(), request.build(), Duration.ofSeconds(4))
+            .handle((_, error) ->
+                error == null
+                    ? new Response(200, TEXT, "ready\n")
+                    : new Response(503, TEXT, "the cluster group has no reachable leader\n")));
   }
 
   private boolean isAuthorized(HttpExchange exchange) {
-    String header = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    String header =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
     String expectedHeader = "Bearer " + context.credentials().getAdminToken();
-    return MessageDigest.isEqual(header.getBytes(StandardCharsets.UTF_8), expectedHeader.getBytes(StandardCharsets.UTF_8));
+    return MessageDigest.isEqual(
+        header.getBytes(StandardCharsets.UTF_8), expectedHeader.getBytes(StandardCharsets.UTF_8));
   }
 
   private static Response createError(int status, String message) {

@@ -10,6 +10,7 @@ import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
+
 /** Maps an API path and its query parameters to a query. */
 record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
   private static final int DEFAULT_LIMIT = 100;
@@ -18,17 +19,35 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
     return switch (path) {
       case "/api/v1/status" -> StatusQuery.fetchStatus(access);
       case "/api/v1/thresholds" -> describeThresholds(access.getConfig());
-      case "/api/v1/health" -> HealthQuery.fetchHealth(access, getText("path"), getInteger("limit", DEFAULT_LIMIT));
-      case "/api/v1/files" -> HealthQuery.listWorstFiles(access, getInteger("max_health", access.getConfig().totalPieces()), getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/health" ->
+          HealthQuery.fetchHealth(access, getText("path"), getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/files" ->
+          HealthQuery.listWorstFiles(
+              access,
+              getInteger("max_health", access.getConfig().totalPieces()),
+              getInteger("limit", DEFAULT_LIMIT));
       case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
-      case "/api/v1/impact" -> ImpactQuery.computeImpact(access, getValues("host").stream().map(value -> parseInteger("host", value)).toList(), getValues("provider"));
-      case "/api/v1/hosts" -> HostQuery.listHosts(access, getValues("condition").stream().map(HostQuery.Condition::parse).toList());
-      default -> throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
+      case "/api/v1/impact" ->
+          ImpactQuery.computeImpact(
+              access,
+              getValues("host").stream().map(value -> parseInteger("host", value)).toList(),
+              getValues("provider"));
+      case "/api/v1/hosts" ->
+          HostQuery.listHosts(
+              access, getValues("condition").stream().map(HostQuery.Condition::parse).toList());
+      default ->
+          throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
     };
   }
 
   private static Map<String, Integer> describeThresholds(ClusterConfig config) {
-    return Map.of("data_pieces", config.dataPieces(), "min_upload_pieces", config.minUploadPieces(), "repair_threshold", config.repairThreshold());
+    return Map.of(
+        "data_pieces",
+        config.dataPieces(),
+        "min_upload_pieces",
+        config.minUploadPieces(),
+        "repair_threshold",
+        config.repairThreshold());
   }
 
   private List<String> getValues(String name) {
@@ -45,7 +64,8 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
 
   private static int parseInteger(String name, String value) {
     if (!value.matches("\\d{1,9}")) {
-      throw new IllegalArgumentException(name + " must be a non-negative integer, but was '" + value + "'");
+      throw new IllegalArgumentException(
+          name + " must be a non-negative integer, but was '" + value + "'");
     }
     return Integer.parseInt(value);
   }

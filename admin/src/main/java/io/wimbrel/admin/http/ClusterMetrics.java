@@ -1,13 +1,13 @@
 package io.wimbrel.admin.http;
 
-import io.wimbrel.admin.query.ClusterStatus;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.wimbrel.admin.query.ClusterStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Renders the cluster status for Prometheus. No label names a host, subscriber or file. */
 final class ClusterMetrics {
@@ -19,7 +19,10 @@ final class ClusterMetrics {
     for (int health = 0; health < counts.size(); health++) {
       addGauge(registry, "chunks", counts.get(health), "health", String.valueOf(health));
     }
-    addGauge(registry, "worst.health", Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1));
+    addGauge(
+        registry,
+        "worst.health",
+        Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1));
     addGauge(registry, "unavailable.chunks", status.unavailableChunks());
     addGauge(registry, "unsafe.chunks", status.unsafeChunks());
     addGauge(registry, "degraded.chunks", status.degradedChunks());
@@ -34,7 +37,9 @@ final class ClusterMetrics {
     addGauge(registry, "hosts", status.hostsOffline(), "state", "offline");
     if (status.complete()) {
       // A sum that omits a shard would look like a counter reset.
-      registry.counter("wimbrel.cluster.repaired.chunks").increment((double) status.repairedChunks());
+      registry
+          .counter("wimbrel.cluster.repaired.chunks")
+          .increment((double) status.repairedChunks());
     }
     status.alerts().stream()
         .collect(Collectors.groupingBy(ClusterStatus.ActiveAlert::name, Collectors.counting()))

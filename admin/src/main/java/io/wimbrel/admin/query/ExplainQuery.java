@@ -1,11 +1,11 @@
 package io.wimbrel.admin.query;
 
-import io.wimbrel.protocol.v1.ChunkIndexes;
-import io.wimbrel.protocol.v1.ChunkState;
-import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.wimbrel.admin.query;
 
-import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
-import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -12,6 +10,8 @@ import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
+import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
