@@ -27,6 +27,14 @@ public interface ReplicatedStateMachine<R> {
   /** Replaces the state with a snapshot that is ahead of the applied index. */
   void loadSnapshot(Path directory) throws IOException;
 
+  /**
+   * Called on one replica when the group restarts from a backup or from a survivor, and so may have
+   * lost acknowledged commands. Moves every epoch and id allocator beyond the values that those
+   * commands could have issued, and stores logIndex as the applied index. logIndex exceeds every
+   * index of the old log. The other replicas receive the result as a snapshot.
+   */
+  default void markRestored(long logIndex) {}
+
   /** Called once this replica leads in term and has applied every entry of earlier terms. */
   void startLeading(long term);
 

@@ -1,0 +1,108 @@
+package io.wimbrel.metadata.raft;
+
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.v1.RaftStatus;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The Raft replicas of one metadata node. Group 0 is the cluster group; shard s is group s + 1. */
+public final class RaftRuntime implements AutoCloseable {
+  private final NodeContext context;
+  private final AlertRegistry alerts;
+  private final RaftSettings settings;
+  private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
+  private final List<ReplicaSupervisor<?>> supervisors = new CopyOnWriteArrayList<>();
+  // Never shut down, because callbacks arrive after close; its idle daemon threads expire.
+  private final Executor executor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("raft-callback", true));
+
+  public RaftRuntime(NodeContext context, AlertRegistry alerts) {
+    this(context, alerts, RaftSettings.DEFAULT);
+  }
+
+  RaftRuntime(NodeContext context, AlertRegistry alerts, RaftSettings settings) {
+    this.context = context;
+    this.alerts = alerts;
+    this.settings = settings;
+  }
+
+  /** Returns where a restore puts the snapshot from which an empty node creates the group. */
+  public static Path getSeedDirectory(Path dataDirectory, int groupIndex) {
+    return ReplicaPaths.resolvePaths(dataDirectory, groupIndex).seed();
+  }
+
+  /** Returns the services that the node's gRPC server must offer. */
+  public List<BindableService> getServices() {
+    return List.of(new RaftService(this, executor));
+  }
+
+  /** Returns whether this node must start the group: it is placed here, or was and has its data. */
+  public boolean hostsGroup(int groupIndex) {
+    return RaftGroup.computePlacement(context.config().metadataNodes(), groupIndex)
+            .contains(context.listenAddress())
+        || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).record());
+  }
+
+  /** Starts a replica in the background. stateMachine may be called before this method returns. */
+  public <R> ReplicatedLog<R> startGroup(
+      String groupName, int groupIndex, ReplicatedStateMachine<R> stateMachine) {
+    if (!hostsGroup(groupIndex) || replicas.containsKey(groupIndex)) {
+      throw new IllegalArgumentException(
+          "groupIndex %d is already started or not placed on %s"
+              .formatted(groupIndex, context.listenAddress()));
+    }
+    var group = new RaftGroup(groupName, groupIndex, context, settings, executor);
+    if (stateMachine.getAppliedIndex() > 0 && !Files.exists(group.getPaths().record())) {
+      throw new IllegalArgumentException(
+          "%s has state for %s but %s is missing; empty the directory to rejoin"
+              .formatted(context.dataDirectory(), groupName, group.getPaths().record()));
+    }
+    var replica = new RaftReplica<R>(group);
+    replicas.put(groupIndex, replica);
+    supervisors.add(new ReplicaSupervisor<>(replica, stateMachine, alerts));
+    return replica;
+  }
+
+  /** Stops every replica. Afterwards the state machines get no calls, and can be closed. */
+  @Override
+  public void close() {
+    supervisors.forEach(ReplicaSupervisor::requestStop);
+    supervisors.forEach(ReplicaSupervisor::awaitStop);
+    replicas.clear();
+  }
+
+  RaftReplica<?> getReplica(int groupIndex) {
+    RaftReplica<?> replica = replicas.get(groupIndex);
+    if (replica == null) {
+      throw Status.UNAVAILABLE
+          .withDescription(context.name() + " runs no replica of group " + groupIndex)
+          .asRuntimeException();
+    }
+    return replica;
+  }
+
+  RaftStatus getStatus(RaftStatusRequest request) {
+    var status = RaftStatus.newBuilder().setNodeName(context.name());
+    if (!request.hasGroupIndex()) {
+      new TreeMap<>(replicas)
+          .values()
+          .forEach(replica -> status.addReplicas(replica.getStatus(request.getSyncLog())));
+    } else if (hostsGroup(request.getGroupIndex())) {
+      // Failing before startGroup keeps a node with data from being taken for one without.
+      status.addReplicas(getReplica(request.getGroupIndex()).getStatus(request.getSyncLog()));
+    }
+    return status.build();
+  }
+}

@@ -1,0 +1,101 @@
+package io.wimbrel.metadata.raft;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.LogPosition;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides when a starting replica may create its group or take part in it. No I/O. */
+final class StartupRules {
+  private StartupRules() {}
+
+  /**
+   * Returns the initial voters for an empty replica: all placed replicas if the group is new, an
+   * empty list if it must join an existing group, and nothing while that is unknown. A group is new
+   * only if every metadata node answers that it has no data for it.
+   */
+  static Optional<List<String>> chooseInitialVoters(
+      String replicaId, GroupSurvey survey, List<Endpoint> allNodes, List<Endpoint> placement) {
+    for (ReplicaStatus peer : survey.replicas().values()) {
+      if (peer.getInitialVoterIdsList().contains(replicaId)) {
+        return Optional.of(peer.getInitialVoterIdsList());
+      }
+    }
+    if (survey.replicas().values().stream().anyMatch(peer -> peer.getPhase() != Phase.EMPTY)) {
+      return Optional.of(List.of());
+    }
+    if (!survey.respondents().containsAll(allNodes)
+        || !survey.replicas().keySet().containsAll(placement)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        placement.stream().map(survey.replicas()::get).map(ReplicaStatus::getReplicaId).toList());
+  }
+
+  /**
+   * Returns the nodes whose answers the replica at address still needs. Its disk may be an old
+   * copy, so it needs every voter that the most advanced log names. A replica that lost its disk
+   * answers under another id, which does not count.
+   */
+  static List<Endpoint> listMissingNodes(
+      Endpoint address, GroupSurvey survey, List<Endpoint> placement) {
+    List<ReplicaStatus> answers = survey.listOpenReplicas();
+    Optional<ReplicaStatus> mostAdvanced = ReplicaStatuses.findMostAdvanced(answers);
+    if (mostAdvanced.isEmpty()) {
+      return placement;
+    }
+    List<String> voterIds = mostAdvanced.get().getVoterIdsList();
+    List<Endpoint> missing =
+        new ArrayList<>(voterIds.stream().map(ReplicaStatuses::getAddress).distinct().toList());
+    boolean soleVoter = missing.equals(List.of(address));
+    if (soleVoter) {
+      // Only the other nodes can tell whether voters were added after this disk was copied.
+      missing = new ArrayList<>(placement);
+    }
+    for (ReplicaStatus answer : answers) {
+      if (soleVoter || voterIds.contains(answer.getReplicaId())) {
+        missing.remove(ReplicaStatuses.getAddress(answer.getReplicaId()));
+      }
+    }
+    return missing;
+  }
+
+  /** Returns whether replica takes itself for the only voter although a longer log has others. */
+  static boolean isOutdatedSoleVoter(ReplicaStatus replica, Collection<ReplicaStatus> peers) {
+    long lastIndex = replica.getLastPosition().getIndex();
+    return replica.getVoterIdsList().equals(List.of(replica.getReplicaId()))
+        && peers.stream()
+            .anyMatch(peer ->
+                peer.getVoterIdsCount() > 1 && peer.getLastPosition().getIndex() >= lastIndex);
+  }
+
+  /** Returns the maxima of the replicas' terms, log positions and fences. */
+  static RaftFence computeFence(Collection<ReplicaStatus> replicas) {
+    RaftFence fence = RaftFence.getDefaultInstance();
+    for (ReplicaStatus replica : replicas) {
+      var current =
+          RaftFence.newBuilder().setTerm(replica.getTerm()).setPosition(replica.getLastPosition());
+      fence = mergeFences(fence, mergeFences(replica.getFence(), current.build()));
+    }
+    return fence;
+  }
+
+  static RaftFence mergeFences(RaftFence first, RaftFence second) {
+    LogPosition position =
+        Collections.max(
+            List.of(first.getPosition(), second.getPosition()), ReplicaStatuses.POSITION_ORDER);
+    long term = Math.max(first.getTerm(), second.getTerm());
+    return RaftFence.newBuilder().setTerm(term).setPosition(position).build();
+  }
+
+  static boolean allowsVote(RaftFence fence, long term, LogPosition candidatePosition) {
+    return term > fence.getTerm()
+        && ReplicaStatuses.POSITION_ORDER.compare(candidatePosition, fence.getPosition()) >= 0;
+  }
+}

@@ -1,0 +1,224 @@
+package io.wimbrel.metadata.raft;
+
+import static io.wimbrel.metadata.raft.TestGroup.waitUntilAsserted;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.raft.GroupRecovery.Outcome;
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftRuntimeTest {
+  @TempDir Path directory;
+  private TestGroup group;
+
+  @BeforeEach
+  void createGroup() {
+    group = new TestGroup(directory, TestGroup.SETTINGS);
+  }
+
+  @AfterEach
+  void closeGroup() {
+    group.close();
+  }
+
+  @Test
+  void singleNodeKeepsWritesAcrossRestartAndGrowsToThree() {
+    group.configureNodes(0);
+    group.startNodes(0);
+    group.writeValue("first");
+    group.stopNodes(0);
+    group.startNodes(0);
+    group.writeValue("second");
+    group.stopNodes(0);
+    group.configureNodes(0, 1, 2);
+    group.startNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void isolatedLeaderServesNothingAndLeadsAgainAfterReconnecting() {
+    startGroup();
+    ReplicatedLog<Long> oldLeader = group.getMember(0).log();
+    assertUnavailable(group.getMember(1).log().awaitReadIndex());
+    group.isolateNode(0);
+    CompletableFuture<Void> read = oldLeader.awaitReadIndex();
+    assertUnavailable(oldLeader.proposeCommand("unacknowledged".getBytes(UTF_8)));
+    assertUnavailable(read);
+    group.writeValue("second");
+    group.reconnectNode(0);
+    waitUntilAsserted(() -> Rpcs.await(oldLeader.awaitReadIndex()));
+    assertThat(group.getMember(0).state().listValues()).containsOnly("first", "marker", "second");
+  }
+
+  @Test
+  void emptyReplicaInstallsSnapshotUnderNewIdAndSurvivesRestart() throws IOException {
+    startGroup();
+    String oldId = group.getMember(2).getStatus().getReplicaId();
+    eraseNodes(2);
+    // The second snapshot truncates the log.
+    for (int count = 0; count < 2; count++) {
+      long logIndex = writeLargeValue();
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        Path snapshots =
+            ReplicaPaths.resolvePaths(group.getDataDirectory(nodeIndex), 0).snapshots();
+        waitUntilAsserted(() ->
+            assertThat(snapshots.toFile().list())
+                .anyMatch(name ->
+                    name.startsWith("snapshot_") && Long.parseLong(name.substring(9)) >= logIndex));
+      }
+    }
+    group.startNodes(2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+    assertThat(group.getMember(2).state().loadedSnapshotCount).hasPositiveValue();
+    assertThat(group.getMember(2).getStatus().getReplicaId()).isNotEqualTo(oldId);
+    group.stopNodes(0, 1, 2);
+    group.startNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+  }
+
+  @Test
+  void oldDiskAndLaggingReplicaNeverFormMajority() throws IOException {
+    startGroup();
+    group.stopNodes(1);
+    Path oldDisk = directory.resolve("old-disk");
+    FileUtils.copyDirectory(group.getDataDirectory(1).toFile(), oldDisk.toFile());
+    group.startNodes(1);
+    group.awaitConvergence();
+    group.isolateNode(2);
+    group.writeValue("only on nodes 0 and 1");
+    eraseNodes(1);
+    Files.move(oldDisk, group.getDataDirectory(1));
+    group.stopNodes(0);
+    group.reconnectNode(2);
+
+    // Node 0 is down, so node 1 must wait.
+    group.startNodes(1);
+    group.awaitAlert(1, "metadata_replica_waiting");
+    assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.WAITING);
+    assertThat(group.listLeaders()).isEmpty();
+
+    // Node 0 answers the startup check but no Raft message, so only the fences prevent an election.
+    group.isolateNode(0);
+    group.startNodes(0);
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+        .until(() -> group.listLeaders().isEmpty());
+
+    group.reconnectNode(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+  }
+
+  @Test
+  void twoEmptyReplicasWaitForRecovery() throws IOException {
+    startGroup();
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.HAS_LEADER);
+    eraseNodes(0, 1);
+    group.stopNodes(2);
+    group.startNodes(0, 1);
+    group.awaitAlert(0, "metadata_replica_waiting");
+    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.EMPTY);
+    group.startNodes(2);
+    waitUntilAsserted(() ->
+        assertThat(List.of(0, 1, 2))
+            .allMatch(index -> group.getMember(index).getStatus().getPhase() == Phase.WAITING));
+    GroupRecovery.Result result = recoverGroup(2);
+    assertThat(result.outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(result.lostVoterIds()).hasSize(2);
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void replicasThatReturnAfterRecoveryDiscardDivergentEntries() {
+    startGroup();
+    group.isolateNode(2);
+    long lostIndex = group.writeValue("lost with the majority");
+    group.stopNodes(0, 1);
+    group.reconnectNode(2);
+    waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(group.writeValue("second")).isGreaterThan(lostIndex);
+    group.startNodes(0, 1);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void seededNodeCreatesGroupFromItsSnapshot() throws IOException {
+    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(1), 0);
+    Files.createDirectories(seed.getParent());
+    try (var source = new ListStateMachine(directory.resolve("source"))) {
+      source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
+      source.saveSnapshot(seed);
+    }
+    group.startNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("restored");
+  }
+
+  @Test
+  void applyErrorStopsReplicaUntilRestart() {
+    startGroup();
+    group.getMember(0).state().applyFails = true;
+    assertUnavailable(group.getMember(0).log().proposeCommand("second".getBytes(UTF_8)));
+    assertUnavailable(group.getMember(0).log().awaitReadIndex());
+    group.writeValue("second");
+    group.awaitAlert(0, "metadata_replica_failed");
+    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.FAILED);
+    group.stopNodes(0);
+    group.startNodes(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void replicaResumesAfterSnapshotErrorEnds() {
+    startGroup();
+    group.getMember(1).state().snapshotFails = true;
+    writeLargeValue();
+    group.awaitAlert(1, "metadata_replica_failed");
+    group.getMember(1).state().snapshotFails = false;
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+    waitUntilAsserted(() -> assertThat(group.getMember(1).alerts().listAlerts()).isEmpty());
+  }
+
+  private void startGroup() {
+    group.startNodes(0, 1, 2);
+    group.writeValue("first");
+    group.awaitConvergence();
+    waitUntilAsserted(() -> assertThat(group.listLeaders()).containsExactly(0));
+  }
+
+  private long writeLargeValue() {
+    return group.writeValue("large" + " ".repeat((int) TestGroup.SETTINGS.snapshotLogBytes()));
+  }
+
+  private void eraseNodes(int... nodeIndexes) throws IOException {
+    group.stopNodes(nodeIndexes);
+    for (int index : nodeIndexes) {
+      DurableFiles.deleteTree(group.getDataDirectory(index));
+    }
+  }
+
+  private GroupRecovery.Result recoverGroup(int nodeIndex) {
+    return new GroupRecovery(group.getMember(nodeIndex).context(), Duration.ZERO)
+        .recoverGroup(0, false);
+  }
+
+  private static void assertUnavailable(CompletableFuture<?> future) {
+    assertThatThrownBy(() -> Rpcs.await(future)).hasMessageStartingWith("UNAVAILABLE");
+  }
+}
