@@ -54,6 +54,23 @@ final class HealthTree {
     return Minima.getTrue(nodes.getMinima(node));
   }
 
+  /** Returns the true health of every node of one kind, by index. */
+  byte[] copyTrueHealth(int kind) {
+    int indexCount = 0;
+    for (int page = 0; page < nodes.getPageCount(); page++) {
+      int firstNode = page << NodeTable.PAGE_SHIFT;
+      if (nodes.hasPage(page) && NodeTable.getKind(firstNode) == kind) {
+        indexCount = NodeTable.getIndex(firstNode) + NodeTable.PAGE_SIZE;
+      }
+    }
+    byte[] health = new byte[indexCount];
+    for (int index = 0; index < indexCount; index++) {
+      int node = NodeTable.getNode(kind, index);
+      health[index] = nodes.isAttached(node) ? (byte) getTrueHealth(node) : HealthCopy.ABSENT;
+    }
+    return health;
+  }
+
   int getSchedulableMinimum() {
     return Minima.getSchedulable(nodes.getMinima(ROOT_NODE));
   }

@@ -336,6 +336,16 @@ public final class ShardHealth implements AutoCloseable {
     return new ImpactCalculator(chunks, tree).computeImpact(index, hosts, hostIds, maxFiles);
   }
 
+  /** Copies all cached health, so that a recount can be compared with it without the lock. */
+  public synchronized HealthCopy copyHealth() {
+    byte[] chunkHealth = new byte[Math.toIntExact(chunks.getCapacity())];
+    for (int i = 0; i < chunkHealth.length; i++) {
+      chunkHealth[i] = chunks.isPresent(i) ? (byte) chunks.getChunkHealth(i) : HealthCopy.ABSENT;
+    }
+    return new HealthCopy(
+        chunkHealth, tree.copyTrueHealth(NodeTable.FILE), tree.copyTrueHealth(NodeTable.DIRECTORY));
+  }
+
   public synchronized IndexStatistics getIndexStatistics() {
     return index.getStatistics();
   }

@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum ReadPurpose {
   /** Starting or committing a repair; the reads that bounded_reads limits. */
   REPAIR,
+  /** Applying repair commits on a follower. */
+  REPAIR_REPLICATION,
   CLIENT,
   HEALTH_QUERY,
   PIECE_REPORT,

@@ -1,0 +1,162 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.StoredPiece;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Adds, updates and removes chunk records, and changes cached health in the same step. */
+final class ChunkTable {
+  private static final int MAX_SALT_BYTES = 64;
+
+  private final ApplyContext context;
+  private final IndexAllocator chunkIndexes;
+
+  /** The file to which chunks are added; uploadId is empty for a complete file. */
+  record Owner(int subscriberId, String key, String uploadId, int fileIndex) {}
+
+  ChunkTable(ApplyContext context) {
+    this.context = context;
+    chunkIndexes =
+        new IndexAllocator(
+            context.batch, ShardKeys.FREE_CHUNK_INDEXES, context.counters.getChunkIndexesBuilder());
+  }
+
+  /** Validates new chunks and returns their records. Changes nothing. */
+  List<ChunkRecord> createRecords(List<NewChunk> chunks) {
+    return chunks.stream().map(this::createRecord).toList();
+  }
+
+  private ChunkRecord createRecord(NewChunk chunk) {
+    RejectedRequestException.requireRange("chunk length", chunk.getLength(), 1, Integer.MAX_VALUE);
+    RejectedRequestException.requireRange("salt length", chunk.getSalt().size(), 0, MAX_SALT_BYTES);
+    if (!context.acceptsEpoch(chunk.getEpoch())) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "the write epoch must be from %d to %d, but was %d",
+          context.counters.getMinimumEpoch(),
+          context.counters.getWriteEpoch(),
+          chunk.getEpoch());
+    }
+    int[] hostIds = new int[context.config.totalPieces()];
+    var usedHostIds = new IntOpenHashSet(hostIds.length);
+    long pieceMask = 0;
+    for (StoredPiece piece : chunk.getPiecesList()) {
+      int pieceIndex = piece.getPieceIndex();
+      RejectedRequestException.requireRange("piece_index", pieceIndex, 0, hostIds.length - 1);
+      if ((pieceMask & 1L << pieceIndex) != 0 || !usedHostIds.add(piece.getHostId())) {
+        throw new RejectedRequestException(
+            "InvalidArgument",
+            "chunk %016x repeats piece_index %d or host_id %d",
+            chunk.getChunkId(),
+            pieceIndex,
+            piece.getHostId());
+      }
+      pieceMask |= 1L << pieceIndex;
+      // A host that restarted may have an older disk, and its reconciliation may be over.
+      hostIds[pieceIndex] = context.hosts.matchesBootId(piece) ? piece.getHostId() : 0;
+    }
+    var builder =
+        ChunkRecord.newBuilder()
+            .setChunkId(chunk.getChunkId())
+            .setSalt(chunk.getSalt())
+            .setLength(chunk.getLength());
+    for (int hostId : hostIds) {
+      builder.addHostIds(hostId);
+    }
+    ChunkRecord record = builder.build();
+    requireUploadHealth(context.hosts.computeHealth(record));
+    return record;
+  }
+
+  /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */
+  void requireUploadHealth(Extent extent) {
+    for (int chunkIndex : Extents.listChunkIndexes(extent)) {
+      requireUploadHealth(context.health.getChunkHealth(chunkIndex));
+    }
+  }
+
+  private void requireUploadHealth(int health) {
+    if (health < context.config.minUploadPieces()) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "a chunk has %d live pieces, but min_upload_pieces is %d",
+          health,
+          context.config.minUploadPieces());
+    }
+  }
+
+  /** Stores records under new indexes, and returns their extents in order. */
+  List<Extent> addChunks(Owner owner, List<ChunkRecord> records) {
+    List<Extent> extents = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= records.size(); end++) {
+      if (end == records.size()
+          || end - start == Extents.MAX_CHUNK_COUNT
+          || records.get(end - 1).getLength() != records.get(start).getLength()) {
+        extents.add(addExtent(owner.fileIndex(), records.subList(start, end)));
+        start = end;
+      }
+    }
+    if (!records.isEmpty()) {
+      context.traceChange(() -> ShardChanges.describeAddedChunks(owner, extents, records));
+    }
+    return extents;
+  }
+
+  private Extent addExtent(int fileIndex, List<ChunkRecord> records) {
+    int firstIndex = chunkIndexes.allocateExtent(records.size());
+    for (int offset = 0; offset < records.size(); offset++) {
+      ChunkRecord record = records.get(offset);
+      context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, firstIndex + offset), record);
+      context.health.addChunk(firstIndex + offset, fileIndex, HealthInputs.toChunkPieces(record));
+    }
+    Extent extent =
+        Extent.newBuilder()
+            .setFirstChunkIndex(firstIndex)
+            .setChunkCount(records.size())
+            .setChunkLength(records.getFirst().getLength())
+            .setLastChunkLength(records.getLast().getLength())
+            .build();
+    context.counters.setStoredBytes(context.counters.getStoredBytes() + Extents.countBytes(extent));
+    return extent;
+  }
+
+  void removeExtent(Extent extent) {
+    int[] indexes = Extents.listChunkIndexes(extent);
+    List<ChunkRecord> records = context.rows.getChunks(indexes);
+    long[] chunkIds = new long[indexes.length];
+    for (int offset = 0; offset < indexes.length; offset++) {
+      ChunkRecord record = records.get(offset);
+      chunkIds[offset] = record.getChunkId();
+      context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.CHUNKS, indexes[offset]));
+      if (hasMarks(record)) {
+        context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, indexes[offset]));
+      }
+      context.health.removeChunk(indexes[offset], HealthInputs.toChunkPieces(record));
+    }
+    chunkIndexes.freeExtent(indexes[0], indexes.length);
+    context.counters.setStoredBytes(context.counters.getStoredBytes() - Extents.countBytes(extent));
+    context.traceChange(() -> ShardChanges.describeRemovedChunks(indexes, chunkIds));
+    context.listeners.forEach(listener -> listener.handleChunksRemoved(indexes[0], indexes.length));
+  }
+
+  /** Replaces the record before with after. */
+  void updateChunk(int chunkIndex, ChunkRecord before, ChunkRecord after) {
+    context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex), after);
+    if (hasMarks(after) && !hasMarks(before)) {
+      context.batch.putValue(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, chunkIndex), new byte[0]);
+    } else if (hasMarks(before) && !hasMarks(after)) {
+      context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, chunkIndex));
+    }
+    context.health.updateChunk(
+        chunkIndex, HealthInputs.toChunkPieces(before), HealthInputs.toChunkPieces(after));
+  }
+
+  private static boolean hasMarks(ChunkRecord record) {
+    return (record.getUnreadableMask() | record.getVerifiedMask()) != 0;
+  }
+}

@@ -1,0 +1,93 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.metadata.shard.v1.UpdateEpochs;
+import io.wimbrel.metadata.store.ReadPurpose;
+
+/** Routes each committed command to its implementation. */
+final class CommandDispatcher {
+  private final ApplyContext context;
+  private final RequestTable requests;
+  private final FileCommands files;
+  private final UploadCommands uploads;
+  private final PieceCommands pieces;
+
+  CommandDispatcher(ApplyContext context) {
+    this.context = context;
+    var directories = new DirectoryTable(context);
+    var chunks = new ChunkTable(context);
+    requests = new RequestTable(context, RequestTable.CAPACITY);
+    files = new FileCommands(context, directories, chunks);
+    uploads = new UploadCommands(context, directories, chunks, files);
+    pieces = new PieceCommands(context, chunks);
+  }
+
+  /** Applies command. repairPurpose selects a read counter and has no effect on the state. */
+  CommandResult applyCommand(ShardCommand command, long logIndex, ReadPurpose repairPurpose) {
+    // A restore advances the log index beyond every issued version and epoch, so both follow it.
+    context.counters.setLastFileVersion(Math.max(context.counters.getLastFileVersion(), logIndex));
+    long timeMs = command.getProposedAtMs();
+    return switch (command.getOperationCase()) {
+      case PUT_FILES ->
+          requests.applyOnce(
+              command.getPutFiles().getHeader(),
+              result -> result.addAllFileErrors(files.putFiles(command.getPutFiles())));
+      case DELETE_FILES ->
+          requests.applyOnce(
+              command.getDeleteFiles().getHeader(),
+              _ -> files.deleteFiles(command.getDeleteFiles()));
+      case BEGIN_UPLOAD ->
+          requests.applyOnce(
+              command.getBeginUpload().getHeader(),
+              _ -> uploads.beginUpload(command.getBeginUpload(), timeMs));
+      case APPEND_CHUNKS ->
+          requests.applyOnce(
+              command.getAppendChunks().getUpload().getHeader(),
+              _ -> uploads.appendChunks(command.getAppendChunks(), timeMs));
+      case COMPLETE_UPLOAD ->
+          requests.applyOnce(
+              command.getCompleteUpload().getUpload().getHeader(),
+              result -> result.setSavedFile(uploads.completeUpload(command.getCompleteUpload())));
+      case ABORT_UPLOAD ->
+          requests.applyOnce(
+              command.getAbortUpload().getHeader(),
+              _ -> uploads.abortUpload(command.getAbortUpload()));
+      case EXPIRE_UPLOAD ->
+          requests.applyOnce(
+              command.getExpireUpload().getUpload().getHeader(),
+              _ -> uploads.expireUpload(command.getExpireUpload()));
+      case COMMIT_REPAIRS ->
+          new CommandResult.Repairs(
+              pieces.commitRepairs(
+                  command.getCommitRepairs().getCommitsList(), logIndex, repairPurpose));
+      case REPORT_PIECES -> {
+        pieces.reportPieces(command.getReportPieces().getReportsList());
+        yield new CommandResult.Completed();
+      }
+      case UPDATE_HOST_STATUSES -> {
+        pieces.updateHostStatuses(command.getUpdateHostStatuses());
+        yield new CommandResult.Completed();
+      }
+      case UPDATE_EPOCHS -> updateEpochs(command.getUpdateEpochs(), logIndex);
+      case OPERATION_NOT_SET ->
+          throw new IllegalStateException(
+              "log entry " + logIndex + " has a command that this version does not support");
+    };
+  }
+
+  private CommandResult updateEpochs(UpdateEpochs command, long logIndex) {
+    ShardCounters.Builder counters = context.counters;
+    var previous = new CommandResult.Epochs(counters.getWriteEpoch(), counters.getMinimumEpoch());
+    counters.setMinimumEpoch(
+        Math.clamp(command.getMinimumEpoch(), previous.minimumEpoch(), previous.writeEpoch()));
+    if (command.getAdvanceWriteEpoch()) {
+      counters.setWriteEpoch(Math.max(previous.writeEpoch() + 1, logIndex));
+    }
+    var epochs = new CommandResult.Epochs(counters.getWriteEpoch(), counters.getMinimumEpoch());
+    if (!epochs.equals(previous)) {
+      context.traceChange(() -> ShardChanges.describeEpochs(epochs));
+    }
+    return epochs;
+  }
+}

@@ -1,0 +1,169 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Saves and deletes files. */
+final class FileCommands {
+  private static final int MAX_KEY_BYTES = 1024;
+  private static final int MAX_INFO_BYTES = 32 << 10;
+
+  /**
+   * Leaves room below the limits of the health tree for everything that one request can allocate.
+   */
+  private static final int MAX_CHUNK_INDEX = 1_000_000_000;
+
+  private static final int MAX_NODE_INDEX = 500_000_000;
+
+  private final ApplyContext context;
+  private final DirectoryTable directories;
+  private final ChunkTable chunks;
+
+  FileCommands(ApplyContext context, DirectoryTable directories, ChunkTable chunks) {
+    this.context = context;
+    this.directories = directories;
+    this.chunks = chunks;
+  }
+
+  /** Returns one error per file, empty where it was saved. */
+  List<String> putFiles(PutFilesRequest request) {
+    List<String> errors = new ArrayList<>();
+    for (NewFile file : request.getFilesList()) {
+      try {
+        putFile(request.getHeader().getSubscriberId(), file);
+        errors.add("");
+      } catch (RejectedRequestException e) {
+        errors.add(e.getMessage());
+      }
+    }
+    return errors;
+  }
+
+  private void putFile(int subscriberId, NewFile file) {
+    FileInfo info = file.getInfo();
+    validateInfo(info);
+    requireFreeIndexes();
+    FileRow previous = checkCondition(subscriberId, info.getKey(), file.getCondition());
+    List<ChunkRecord> records = chunks.createRecords(file.getChunksList());
+    requireSize(info.getSize(), records.stream().mapToLong(ChunkRecord::getLength).sum());
+
+    int fileIndex = directories.addFileNode(subscriberId, info.getKey());
+    // The new node keeps the directory in existence; the new chunks reuse the freed indexes.
+    removeVersion(subscriberId, previous);
+    var owner = new ChunkTable.Owner(subscriberId, info.getKey(), "", fileIndex);
+    saveFile(
+        owner,
+        info,
+        chunks.addChunks(owner, records),
+        records.stream().mapToLong(ChunkRecord::getChunkId).toArray());
+  }
+
+  void deleteFiles(DeleteFilesRequest request) {
+    int subscriberId = request.getHeader().getSubscriberId();
+    for (String key : request.getKeysList()) {
+      FileRow file = context.rows.findFile(subscriberId, key);
+      if (file != null) {
+        context.batch.deleteKey(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, key));
+        context.traceChange(() -> ShardChanges.describeDeletedFile(subscriberId, file.getInfo()));
+        removeVersion(subscriberId, file);
+      }
+    }
+  }
+
+  /** Returns the key's current version, if any, or rejects the request if condition is not met. */
+  @Nullable FileRow checkCondition(int subscriberId, String key, WriteCondition condition) {
+    FileRow current = context.rows.findFile(subscriberId, key);
+    if (condition.getIfAbsent() && current != null) {
+      throw new RejectedRequestException("PreconditionFailed", "the key already exists");
+    }
+    if (!condition.getIfEtag().isEmpty()) {
+      if (current == null) {
+        throw new RejectedRequestException("NoSuchKey", "the key does not exist");
+      }
+      if (!current.getInfo().getEtag().equals(condition.getIfEtag())) {
+        throw new RejectedRequestException(
+            "PreconditionFailed",
+            "the ETag must be %.128s, but was %s",
+            condition.getIfEtag(),
+            current.getInfo().getEtag());
+      }
+    }
+    return current;
+  }
+
+  /** Removes the chunks and node of a version, if any, whose row the caller replaces or deletes. */
+  void removeVersion(int subscriberId, @Nullable FileRow file) {
+    if (file != null) {
+      file.getExtentsList().forEach(chunks::removeExtent);
+      directories.removeFileNode(subscriberId, file.getInfo().getKey(), file.getFileIndex());
+      context.counters.setFileCount(context.counters.getFileCount() - 1);
+    }
+  }
+
+  /** Makes the owner's key name the extents, under a new version. */
+  FileInfo saveFile(ChunkTable.Owner owner, FileInfo info, List<Extent> extents, long[] chunkIds) {
+    long version = context.counters.getLastFileVersion() + 1;
+    context.counters.setLastFileVersion(version).setFileCount(context.counters.getFileCount() + 1);
+    FileInfo saved = info.toBuilder().setVersion(version).build();
+    context.putRow(
+        ShardKeys.encodePathKey(ShardKeys.FILES, owner.subscriberId(), owner.key()),
+        FileRow.newBuilder()
+            .setInfo(saved)
+            .setFileIndex(owner.fileIndex())
+            .addAllExtents(extents)
+            .build());
+    context.traceChange(
+        () -> ShardChanges.describeSavedFile(owner.subscriberId(), saved, chunkIds));
+    return saved;
+  }
+
+  void requireFreeIndexes() {
+    int chunkIndexCount = context.counters.getChunkIndexesOrBuilder().getNextIndex();
+    int nodeIndexCount =
+        context.counters.getFileIndexesOrBuilder().getNextIndex()
+            + context.counters.getDirectoryIndexesOrBuilder().getNextIndex();
+    if (chunkIndexCount > MAX_CHUNK_INDEX || nodeIndexCount > MAX_NODE_INDEX) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "the shard is full: it uses %d of %d chunk indexes and %d of %d file and directory indexes",
+          chunkIndexCount,
+          MAX_CHUNK_INDEX,
+          nodeIndexCount,
+          MAX_NODE_INDEX);
+    }
+  }
+
+  static void validateInfo(FileInfo info) {
+    int keyBytes = info.getKeyBytes().size();
+    if (keyBytes == 0 || keyBytes > MAX_KEY_BYTES) {
+      throw new RejectedRequestException(
+          keyBytes == 0 ? "InvalidArgument" : "KeyTooLongError",
+          "the key must have from 1 to %d bytes, but had %d",
+          MAX_KEY_BYTES,
+          keyBytes);
+    }
+    if (info.getSerializedSize() > MAX_INFO_BYTES) {
+      throw new RejectedRequestException(
+          "MetadataTooLarge",
+          "the key and attributes must have at most %d bytes, but had %d",
+          MAX_INFO_BYTES,
+          info.getSerializedSize());
+    }
+  }
+
+  static void requireSize(long declaredBytes, long chunkBytes) {
+    if (declaredBytes != chunkBytes) {
+      throw new RejectedRequestException(
+          "IncompleteBody", "size is %d, but the chunks hold %d bytes", declaredBytes, chunkBytes);
+    }
+  }
+}

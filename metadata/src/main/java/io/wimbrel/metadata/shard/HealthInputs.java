@@ -1,0 +1,32 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.health.ChunkPieces;
+import io.wimbrel.health.HostState;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Collection;
+import java.util.List;
+
+/** Converts stored rows to the inputs of {@link ShardHealth}. */
+final class HealthInputs {
+  private HealthInputs() {}
+
+  static ChunkPieces toChunkPieces(ChunkRecord record) {
+    int[] hostIds = new int[record.getHostIdsCount()];
+    for (int pieceIndex = 0; pieceIndex < hostIds.length; pieceIndex++) {
+      hostIds[pieceIndex] = record.getHostIds(pieceIndex);
+    }
+    return new ChunkPieces(hostIds, record.getUnreadableMask(), record.getVerifiedMask());
+  }
+
+  static List<HostState> toHostStates(Collection<HostStatus> statuses) {
+    return statuses.stream()
+        .map(status ->
+            new HostState(
+                status.getHostId(),
+                HostTable.isReachable(status),
+                status.getQuarantined(),
+                HostTable.isDraining(status)))
+        .toList();
+  }
+}

@@ -1,0 +1,146 @@
+package io.wimbrel.metadata.shard;
+
+import com.google.common.primitives.Longs;
+import io.wimbrel.health.ChunkHealth;
+import io.wimbrel.health.HostImpact;
+import io.wimbrel.health.NodeHealth;
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.shard.v1.DirectoryRow;
+import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.shard.v1.NameRow;
+import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.EntryHealth;
+import io.wimbrel.protocol.v1.Impact;
+import io.wimbrel.protocol.v1.ImpactRequest;
+import io.wimbrel.protocol.v1.PathHealth;
+import io.wimbrel.protocol.v1.PathHealthRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
+import io.wimbrel.protocol.v1.WorstFiles;
+import io.wimbrel.protocol.v1.WorstFilesRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Answers health queries. Each holds the shard's lock, so indexes and names agree. */
+final class HealthQueries {
+  private static final int MAX_ENTRIES = 10_000;
+
+  private final ShardStateMachine stateMachine;
+  private final ShardRows rows;
+
+  HealthQueries(ShardStateMachine stateMachine) {
+    this.stateMachine = stateMachine;
+    rows = new ShardRows(stateMachine.getStore(), ReadPurpose.HEALTH_QUERY);
+  }
+
+  ShardStatus getShardStatus(String nodeName) {
+    return stateMachine.callLocked(health -> {
+      ShardCounters counters = rows.readCounters();
+      return ShardStatus.newBuilder()
+          .addAllHealthHistogram(Longs.asList(health.getHistogram()))
+          .setFileCount(counters.getFileCount())
+          .setRepairedChunks(counters.getRepairedChunks())
+          .setHostEventSequence(counters.getHostEventSequence())
+          .setStoredBytes(counters.getStoredBytes())
+          .putAllStoreReadsByPurpose(stateMachine.getStore().getReadCounts())
+          .setLeaderName(nodeName)
+          .build();
+    });
+  }
+
+  /** A path names the file with that key if there is one, unless the path ends with "/". */
+  PathHealth getPathHealth(PathHealthRequest request) {
+    int subscriberId = request.getHeader().getSubscriberId();
+    String path = request.getPath();
+    boolean directoryPath = path.isEmpty() || path.endsWith("/");
+    int maxEntries = limitEntries(request.getMaxEntries());
+    return stateMachine.callLocked(health -> {
+      FileRow file = directoryPath ? null : rows.findFile(subscriberId, path);
+      if (file != null) {
+        return describeFile(health, file, maxEntries);
+      }
+      var response = PathHealth.newBuilder();
+      DirectoryRow directory = rows.findDirectory(subscriberId, directoryPath ? path : path + "/");
+      if (directory != null) {
+        int index = directory.getDirectoryIndex();
+        response
+            .setEntry(describeNode(new NodeHealth(true, index, health.getDirectoryHealth(index))))
+            .addAllChildren(describeNodes(health.listWorstChildren(index, maxEntries)));
+      } else if (path.isEmpty()) {
+        response.setEntry(
+            EntryHealth.newBuilder()
+                .setSubscriberId(subscriberId)
+                .setDirectory(true)
+                .setHealth(stateMachine.getTotalPieces()));
+      }
+      return response.build();
+    });
+  }
+
+  private PathHealth describeFile(ShardHealth health, FileRow file, int maxEntries) {
+    int index = file.getFileIndex();
+    Set<Integer> worstChunks =
+        health.listWorstChunks(index, maxEntries).stream()
+            .map(ChunkHealth::chunkIndex)
+            .collect(Collectors.toSet());
+    return PathHealth.newBuilder()
+        .setEntry(describeNode(new NodeHealth(false, index, health.getFileHealth(index))))
+        .addAllChunks(
+            NamespaceQueries.readFileChunks(
+                rows, stateMachine.getHostTable(), file, 0, maxEntries, worstChunks::contains))
+        .build();
+  }
+
+  WorstFiles listWorstFiles(WorstFilesRequest request) {
+    int maxEntries = limitEntries(request.getMaxEntries());
+    return stateMachine.callLocked(health -> {
+      List<NodeHealth> nodes =
+          request.getSubscribersOnly()
+              ? health.listWorstChildren(ShardHealth.ROOT, maxEntries).stream()
+                  .filter(node -> node.health() <= request.getMaxHealth())
+                  .toList()
+              : health.listWorstFiles(maxEntries, request.getMaxHealth());
+      return WorstFiles.newBuilder().addAllEntries(describeNodes(nodes)).build();
+    });
+  }
+
+  Impact computeImpact(ImpactRequest request) {
+    for (int hostId : request.getHostIdsList()) {
+      if (hostId <= 0) {
+        throw new IllegalArgumentException("host_ids must be positive, but contained " + hostId);
+      }
+    }
+    return stateMachine.callLocked(health -> {
+      HostImpact impact =
+          health.computeImpact(
+              new TreeSet<>(request.getHostIdsList()), limitEntries(request.getMaxFiles()));
+      return Impact.newBuilder()
+          .addAllHealthHistogram(Longs.asList(impact.histogram()))
+          .addAllWorstFiles(describeNodes(impact.worstFiles()))
+          .setPieceCount(impact.pieceCount())
+          .build();
+    });
+  }
+
+  private List<EntryHealth> describeNodes(List<NodeHealth> nodes) {
+    return nodes.stream().map(this::describeNode).toList();
+  }
+
+  /** A node without chunks has nothing to lose, and is shown at total_pieces. */
+  private EntryHealth describeNode(NodeHealth node) {
+    byte[] table = node.directory() ? ShardKeys.DIRECTORY_NAMES : ShardKeys.FILE_NAMES;
+    NameRow name = rows.getRow(ShardKeys.encodeKey(table, node.index()), NameRow.parser());
+    return EntryHealth.newBuilder()
+        .setSubscriberId(name.getSubscriberId())
+        .setPath(name.getPath())
+        .setDirectory(node.directory())
+        .setHealth(Math.min(node.health(), stateMachine.getTotalPieces()))
+        .build();
+  }
+
+  private static int limitEntries(int requestedCount) {
+    return Math.clamp(requestedCount, 0, MAX_ENTRIES);
+  }
+}

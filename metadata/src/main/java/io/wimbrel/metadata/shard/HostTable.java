@@ -1,0 +1,88 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.StoredPiece;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+
+/** The host statuses that a shard has applied, and the definition of a live piece. Immutable. */
+public final class HostTable {
+  public static final HostTable EMPTY = new HostTable(0, new Int2ObjectOpenHashMap<>());
+
+  private final long eventSequence;
+  private final Int2ObjectOpenHashMap<HostStatus> statuses;
+
+  private HostTable(long eventSequence, Int2ObjectOpenHashMap<HostStatus> statuses) {
+    this.eventSequence = eventSequence;
+    this.statuses = statuses;
+  }
+
+  /** Returns a copy with the changed statuses, at newEventSequence. */
+  public HostTable withStatuses(long newEventSequence, List<HostStatus> changedStatuses) {
+    Int2ObjectOpenHashMap<HostStatus> copy = statuses.clone();
+    changedStatuses.forEach(status -> copy.put(status.getHostId(), status));
+    return new HostTable(newEventSequence, copy);
+  }
+
+  public long getEventSequence() {
+    return eventSequence;
+  }
+
+  /** Returns the status of hostId; an unknown host has the default status, which is offline. */
+  public HostStatus getStatus(int hostId) {
+    return statuses.getOrDefault(hostId, HostStatus.getDefaultInstance());
+  }
+
+  /** Returns every status, in no particular order. */
+  public Collection<HostStatus> getStatuses() {
+    return Collections.unmodifiableCollection(statuses.values());
+  }
+
+  public boolean isPieceLive(ChunkRecordOrBuilder record, int pieceIndex) {
+    HostStatus status = getStatus(record.getHostIds(pieceIndex));
+    long bit = 1L << pieceIndex;
+    return (record.getUnreadableMask() & bit) == 0
+        && ((record.getVerifiedMask() & bit) == 0
+            ? HostStatuses.isLive(status)
+            : isReachable(status));
+  }
+
+  /** Returns a mask in which bit i is set when piece i is live. */
+  public long computeLiveMask(ChunkRecord record) {
+    long liveMask = 0;
+    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
+      liveMask |= isPieceLive(record, pieceIndex) ? 1L << pieceIndex : 0;
+    }
+    return liveMask;
+  }
+
+  public int computeHealth(ChunkRecord record) {
+    return Long.bitCount(computeLiveMask(record));
+  }
+
+  /** Returns true when the host is registered and has not restarted since it acknowledged piece. */
+  boolean matchesBootId(StoredPiece piece) {
+    HostStatus status = statuses.get(piece.getHostId());
+    return status != null && status.getBootId() == piece.getBootId();
+  }
+
+  /** Returns true when piece would be live if it were committed now. */
+  boolean isConfirmedLive(StoredPiece piece) {
+    HostStatus status = getStatus(piece.getHostId());
+    return HostStatuses.isLive(status) && status.getBootId() == piece.getBootId();
+  }
+
+  /** Returns true when verified pieces on the host are live, whether or not it is quarantined. */
+  static boolean isReachable(HostStatus status) {
+    return status.getOnline() && !status.getRemoved();
+  }
+
+  static boolean isDraining(HostStatus status) {
+    return status.getDraining() && !status.getRemoved();
+  }
+}

@@ -1,0 +1,185 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.shard.v1.PartRow;
+import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesResponse;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads of files and uploads from one consistent view of the store. */
+final class NamespaceQueries {
+  private static final int MAX_LIST_ENTRIES = 1000;
+  private static final int MAX_LIST_BYTES = 2 << 20;
+  private static final int MAX_CHUNKS_PER_RESPONSE = 4096;
+
+  private NamespaceQueries() {}
+
+  static GetFileResponse getFile(ShardRows rows, HostTable hosts, GetFileRequest request) {
+    RejectedRequestException.requireRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
+    FileRow file = rows.findFile(request.getHeader().getSubscriberId(), request.getKey());
+    if (file == null) {
+      return GetFileResponse.getDefaultInstance();
+    }
+    int maxChunks = Math.min(request.getMaxChunks(), MAX_CHUNKS_PER_RESPONSE);
+    return GetFileResponse.newBuilder()
+        .setInfo(file.getInfo())
+        .addAllChunks(readFileChunks(rows, hosts, file, request.getOffset(), maxChunks, _ -> true))
+        .build();
+  }
+
+  /** Returns, in file order, up to maxChunks selected chunks that end after startOffset. */
+  static List<FileChunk> readFileChunks(
+      ShardRows rows,
+      HostTable hosts,
+      FileRow file,
+      long startOffset,
+      int maxChunks,
+      IntPredicate selected) {
+    List<FileChunk.Builder> chunks = new ArrayList<>();
+    long extentOffset = 0;
+    for (Extent extent : file.getExtentsList()) {
+      long extentEnd = extentOffset + Extents.countBytes(extent);
+      int chunkCount = extentEnd > startOffset ? extent.getChunkCount() : 0;
+      for (int position = 0; position < chunkCount && chunks.size() < maxChunks; position++) {
+        long chunkOffset = extentOffset + (long) position * extent.getChunkLength();
+        long chunkEnd =
+            position == chunkCount - 1 ? extentEnd : chunkOffset + extent.getChunkLength();
+        int chunkIndex = extent.getFirstChunkIndex() + position;
+        if (chunkEnd > startOffset && selected.test(chunkIndex)) {
+          chunks.add(FileChunk.newBuilder().setFileOffset(chunkOffset).setChunkIndex(chunkIndex));
+        }
+      }
+      extentOffset = extentEnd;
+    }
+    List<ChunkRecord> records =
+        rows.getChunks(chunks.stream().mapToInt(FileChunk.Builder::getChunkIndex).toArray());
+    return IntStream.range(0, chunks.size())
+        .mapToObj(index -> {
+          long liveMask = hosts.computeLiveMask(records.get(index));
+          return chunks
+              .get(index)
+              .setRecord(records.get(index))
+              .setLiveMask(liveMask)
+              .setHealth(Long.bitCount(liveMask))
+              .build();
+        })
+        .toList();
+  }
+
+  static ListFilesResponse listFiles(ShardRows rows, ListFilesRequest request) {
+    var listing = new FileListing(request);
+    byte[] prefix = listing.encodeKey(request.getPrefix());
+    listing.seekKey = getGreaterKey(prefix, ShardKeys.getSuccessor(listing.startAfter));
+    while (listing.seekKey != null) {
+      byte[] startKey = listing.seekKey;
+      listing.seekKey = null;
+      rows.scanRows(
+          prefix, startKey, FileRow.parser(), (_, file) -> listing.visitFile(file.getInfo()));
+    }
+    return listing.response.build();
+  }
+
+  /** One page of a listing. It seeks past each common prefix, so its cost follows the page size. */
+  private static final class FileListing {
+    private final ListFilesRequest request;
+    private final ListFilesResponse.Builder response = ListFilesResponse.newBuilder();
+    private final byte[] startAfter;
+    private byte @Nullable [] seekKey;
+    private int responseBytes;
+
+    FileListing(ListFilesRequest request) {
+      this.request = request;
+      startAfter = encodeKey(request.getStartAfter());
+    }
+
+    private byte[] encodeKey(String path) {
+      return ShardKeys.encodePathKey(ShardKeys.FILES, request.getHeader().getSubscriberId(), path);
+    }
+
+    /** Returns false to end the scan, which resumes at seekKey if that is set. */
+    boolean visitFile(FileInfo info) {
+      String commonPrefix = findCommonPrefix(info.getKey());
+      boolean listed =
+          commonPrefix == null || Arrays.compareUnsigned(encodeKey(commonPrefix), startAfter) > 0;
+      int entryCount = response.getFilesCount() + response.getCommonPrefixesCount();
+      if (listed
+          && (entryCount >= Math.min(request.getMaxEntries(), MAX_LIST_ENTRIES)
+              || responseBytes >= MAX_LIST_BYTES)) {
+        response.setTruncated(true);
+        return false;
+      }
+      if (commonPrefix == null) {
+        response.addFiles(info);
+        responseBytes += info.getSerializedSize();
+        return true;
+      }
+      if (listed) {
+        response.addCommonPrefixes(commonPrefix);
+      }
+      seekKey = ShardKeys.getTextPrefixEnd(encodeKey(commonPrefix));
+      return false;
+    }
+
+    private @Nullable String findCommonPrefix(String key) {
+      String delimiter = request.getDelimiter();
+      int index = delimiter.isEmpty() ? -1 : key.indexOf(delimiter, request.getPrefix().length());
+      return index < 0 ? null : key.substring(0, index + delimiter.length());
+    }
+  }
+
+  static UploadInfo getUpload(ShardRows rows, UploadRequest request) {
+    UploadRow upload = rows.requireUpload(request);
+    return upload.getUpload().toBuilder()
+        .addAllParts(rows.readParts(upload).values().stream().map(PartRow::getPart).toList())
+        .build();
+  }
+
+  static ListUploadsResponse listUploads(ShardRows rows, ListUploadsRequest request) {
+    int subscriberId = request.getHeader().getSubscriberId();
+    byte[] prefix = ShardKeys.encodeUploadPrefix(subscriberId, request.getPrefix());
+    byte[] marker =
+        ShardKeys.encodeUploadKey(
+            subscriberId, request.getKeyMarker(), request.getUploadIdMarker());
+    byte[] startKey =
+        request.getUploadIdMarker().isEmpty()
+            ? ShardKeys.getTextPrefixEnd(marker)
+            : ShardKeys.getSuccessor(marker);
+    var response = ListUploadsResponse.newBuilder();
+    rows.scanRows(
+        prefix,
+        getGreaterKey(prefix, startKey),
+        UploadRow.parser(),
+        (_, row) -> {
+          UploadInfo upload = row.getUpload();
+          if (upload.getMultipart()) {
+            if (response.getUploadsCount() >= Math.min(request.getMaxEntries(), MAX_LIST_ENTRIES)) {
+              response.setTruncated(true);
+              return false;
+            }
+            response.addUploads(upload);
+          }
+          return true;
+        });
+    return response.build();
+  }
+
+  private static byte[] getGreaterKey(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(first, second) >= 0 ? first : second;
+  }
+}

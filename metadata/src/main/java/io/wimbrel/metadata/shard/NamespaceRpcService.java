@@ -1,0 +1,123 @@
+package io.wimbrel.metadata.shard;
+
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesResponse;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.ListUploadsResponse;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.PutFilesResponse;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.protocol.v1.WriteEpoch;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Serves files and uploads. Reads run on the handler's thread, after ReadIndex. */
+final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImplBase {
+  private final IntFunction<ShardReplica> replicas;
+
+  NamespaceRpcService(IntFunction<ShardReplica> replicas) {
+    this.replicas = replicas;
+  }
+
+  @Override
+  public void getWriteEpoch(ShardRequest request, StreamObserver<WriteEpoch> observer) {
+    Rpcs.respond(
+        observer,
+        () -> {
+          ShardReplica replica = replicas.apply(request.getShardId());
+          return replica
+              .awaitReadIndex()
+              .thenApply(_ -> WriteEpoch.newBuilder().setEpoch(replica.getWriteEpoch()).build());
+        });
+  }
+
+  @Override
+  public void putFiles(PutFilesRequest request, StreamObserver<PutFilesResponse> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).putFiles(request));
+  }
+
+  @Override
+  public void getFile(GetFileRequest request, StreamObserver<GetFileResponse> observer) {
+    respondWithQuery(
+        request.getHeader(),
+        observer,
+        rows ->
+            NamespaceQueries.getFile(
+                rows, getReplica(request.getHeader()).getHostTable(), request));
+  }
+
+  @Override
+  public void deleteFiles(DeleteFilesRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).deleteFiles(request));
+  }
+
+  @Override
+  public void listFiles(ListFilesRequest request, StreamObserver<ListFilesResponse> observer) {
+    respondWithQuery(
+        request.getHeader(), observer, rows -> NamespaceQueries.listFiles(rows, request));
+  }
+
+  @Override
+  public void beginUpload(BeginUploadRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).beginUpload(request));
+  }
+
+  @Override
+  public void appendChunks(AppendChunksRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getUpload().getHeader()).appendChunks(request));
+  }
+
+  @Override
+  public void completeUpload(CompleteUploadRequest request, StreamObserver<FileInfo> observer) {
+    Rpcs.respond(
+        observer, () -> getReplica(request.getUpload().getHeader()).completeUpload(request));
+  }
+
+  @Override
+  public void abortUpload(UploadRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).abortUpload(request));
+  }
+
+  @Override
+  public void getUpload(UploadRequest request, StreamObserver<UploadInfo> observer) {
+    respondWithQuery(
+        request.getHeader(), observer, rows -> NamespaceQueries.getUpload(rows, request));
+  }
+
+  @Override
+  public void listUploads(
+      ListUploadsRequest request, StreamObserver<ListUploadsResponse> observer) {
+    respondWithQuery(
+        request.getHeader(), observer, rows -> NamespaceQueries.listUploads(rows, request));
+  }
+
+  private ShardReplica getReplica(RequestHeader header) {
+    return replicas.apply(header.getShardId());
+  }
+
+  private <T> void respondWithQuery(
+      RequestHeader header, StreamObserver<T> observer, Function<ShardRows, T> query) {
+    Rpcs.respond(
+        observer,
+        () -> {
+          ShardStateMachine state = getReplica(header).awaitCurrentState();
+          return CompletableFuture.completedFuture(state.queryRows(ReadPurpose.CLIENT, query));
+        });
+  }
+}

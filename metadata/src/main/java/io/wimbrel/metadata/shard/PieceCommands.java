@@ -1,0 +1,166 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.protocol.v1.RepairCommit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that change which pieces are live: repairs, piece reports and host events. */
+final class PieceCommands {
+  private final ApplyContext context;
+  private final ChunkTable chunks;
+
+  /** Replacements not yet traced; consecutive ones share one change. */
+  private List<ShardChanges.Replacement> untracedReplacements = new ArrayList<>();
+
+  PieceCommands(ApplyContext context, ChunkTable chunks) {
+    this.context = context;
+    this.chunks = chunks;
+  }
+
+  /** Reads each distinct chunk once. The map holds null for an index without a record. */
+  private Int2ObjectMap<@Nullable ChunkRecord> readRecords(
+      ReadPurpose purpose, IntStream chunkIndexes) {
+    int[] distinctIndexes = IntOpenHashSet.toSet(chunkIndexes).toIntArray();
+    Arrays.sort(distinctIndexes);
+    List<@Nullable ChunkRecord> found =
+        new ShardRows(context.batch, purpose).findChunks(distinctIndexes);
+    Int2ObjectMap<@Nullable ChunkRecord> records =
+        new Int2ObjectOpenHashMap<>(distinctIndexes.length);
+    for (int position = 0; position < distinctIndexes.length; position++) {
+      records.put(distinctIndexes[position], found.get(position));
+    }
+    return records;
+  }
+
+  List<Shard.RepairResult> commitRepairs(
+      List<RepairCommit> commits, long logIndex, ReadPurpose purpose) {
+    var records = readRecords(purpose, commits.stream().mapToInt(RepairCommit::getChunkIndex));
+    List<Shard.RepairResult> results = new ArrayList<>(commits.size());
+    for (RepairCommit commit : commits) {
+      int chunkIndex = commit.getChunkIndex();
+      ChunkRecord record = records.get(chunkIndex);
+      if (record == null || record.getChunkId() != commit.getChunkId()) {
+        results.add(new Shard.RepairResult(logIndex, Shard.DELETED_HEALTH, 0, false));
+        continue;
+      }
+      for (PieceReport report : commit.getReportsList()) {
+        record = applyReport(chunkIndex, record, report);
+      }
+      ChunkRecord.Builder builder = record.toBuilder();
+      long pieceMask =
+          context.acceptsEpoch(commit.getEpoch())
+              ? ChunkRules.replacePieces(context.hosts, builder, commit.getReplacementsList())
+              : 0;
+      if (pieceMask != 0) {
+        ChunkRecord repaired = builder.build();
+        chunks.updateChunk(chunkIndex, record, repaired);
+        untracedReplacements.add(new ShardChanges.Replacement(chunkIndex, repaired, pieceMask));
+        context.counters.setRepairedChunks(context.counters.getRepairedChunks() + 1);
+        record = repaired;
+      }
+      records.put(chunkIndex, record);
+      results.add(
+          new Shard.RepairResult(
+              logIndex,
+              context.health.getChunkHealth(chunkIndex),
+              Long.bitCount(pieceMask),
+              ChunkRules.hasDrainingHost(context.hosts, record)));
+    }
+    traceReplacements();
+    return results;
+  }
+
+  private void traceReplacements() {
+    if (!untracedReplacements.isEmpty()) {
+      List<ShardChanges.Replacement> replacements = untracedReplacements;
+      untracedReplacements = new ArrayList<>();
+      context.traceChange(() -> ShardChanges.describeReplacements(replacements));
+    }
+  }
+
+  void reportPieces(List<PieceReport> reports) {
+    var records =
+        readRecords(
+            ReadPurpose.PIECE_REPORT, reports.stream().mapToInt(PieceReport::getChunkIndex));
+    for (PieceReport report : reports) {
+      int chunkIndex = report.getChunkIndex();
+      ChunkRecord record = records.get(chunkIndex);
+      if (record != null && record.getChunkId() == report.getChunkId()) {
+        records.put(chunkIndex, applyReport(chunkIndex, record, report));
+      }
+    }
+  }
+
+  /** Returns the chunk's record after the report. */
+  private ChunkRecord applyReport(int chunkIndex, ChunkRecord record, PieceReport report) {
+    return updateMarks(chunkIndex, record, ChunkRules.applyReport(context.hosts, record, report));
+  }
+
+  private ChunkRecord updateMarks(int chunkIndex, ChunkRecord record, ChunkRecord marked) {
+    if (marked.equals(record)) {
+      return record;
+    }
+    chunks.updateChunk(chunkIndex, record, marked);
+    traceReplacements();
+    context.traceChange(() -> ShardChanges.describeMarks(chunkIndex, marked));
+    return marked;
+  }
+
+  void updateHostStatuses(UpdateHostStatuses command) {
+    HostTable previous = context.hosts;
+    long eventSequence = command.getEventSequence();
+    if (eventSequence <= previous.getEventSequence()) {
+      return;
+    }
+    List<HostStatus> statuses =
+        command.getStatusesList().stream()
+            .filter(status ->
+                status.getHostId() > 0 && !status.equals(previous.getStatus(status.getHostId())))
+            .toList();
+    var releasedHostIds = new IntOpenHashSet();
+    for (HostStatus status : statuses) {
+      context.putRow(ShardKeys.encodeKey(ShardKeys.HOSTS, status.getHostId()), status);
+      if (!status.getQuarantined() && previous.getStatus(status.getHostId()).getQuarantined()) {
+        releasedHostIds.add(status.getHostId());
+      }
+    }
+    context.counters.setHostEventSequence(eventSequence);
+    context.health.updateHosts(HealthInputs.toHostStates(statuses));
+    context.hosts = previous.withStatuses(eventSequence, statuses);
+    context.traceChange(() -> ShardChanges.describeHostStatuses(eventSequence, statuses));
+    if (!releasedHostIds.isEmpty()) {
+      clearVerifiedMarks(releasedHostIds);
+    }
+    context.listeners.forEach(listener -> listener.handleHostEvent(statuses));
+  }
+
+  /** A verification holds for one quarantine only, so the next one distrusts every piece again. */
+  private void clearVerifiedMarks(IntSet hostIds) {
+    new ShardRows(context.batch, ReadPurpose.HOST_EVENT)
+        .scanMarkedChunks(
+            0,
+            (chunkIndex, record) -> {
+              long verifiedMask = record.getVerifiedMask();
+              for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
+                if (hostIds.contains(record.getHostIds(pieceIndex))) {
+                  verifiedMask &= ~(1L << pieceIndex);
+                }
+              }
+              updateMarks(
+                  chunkIndex, record, record.toBuilder().setVerifiedMask(verifiedMask).build());
+              return true;
+            });
+  }
+}

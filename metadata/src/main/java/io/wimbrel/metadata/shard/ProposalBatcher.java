@@ -1,0 +1,104 @@
+package io.wimbrel.metadata.shard;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Combines concurrent commands into one log entry. It has no thread or timer: a command is proposed
+ * at once unless the pipeline is full, and otherwise when an earlier entry completes. Thread-safe.
+ */
+final class ProposalBatcher {
+  /** One entry replicates while the previous one is applied. */
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  /** An entry takes no further command once it has this size. */
+  private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final ByteString ENTRY_HEADER =
+      ShardLogEntry.newBuilder()
+          .setFormatVersion(ShardStorage.FORMAT_VERSION)
+          .build()
+          .toByteString();
+
+  /**
+   * encodedCommand is a serialized entry with one command; concatenating such entries merges them.
+   */
+  private record Proposal(ByteString encodedCommand, CompletableFuture<CommandResult> result) {}
+
+  private final ReplicatedLog<ShardResult> log;
+  private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int inFlightCount;
+
+  ProposalBatcher(ReplicatedLog<ShardResult> log) {
+    this.log = log;
+  }
+
+  CompletableFuture<CommandResult> proposeCommand(ShardCommand.Builder command) {
+    var proposal =
+        new Proposal(
+            ShardLogEntry.newBuilder().addCommands(command).build().toByteString(),
+            new CompletableFuture<>());
+    synchronized (this) {
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        return CompletableFuture.failedFuture(
+            Status.UNAVAILABLE
+                .withDescription(
+                    "the shard already has " + queuedBytes + " bytes of queued commands")
+                .asRuntimeException());
+      }
+      queue.add(proposal);
+      queuedBytes += proposal.encodedCommand().size();
+    }
+    proposeQueuedCommands();
+    return proposal.result();
+  }
+
+  private void proposeQueuedCommands() {
+    List<Proposal> batch = takeBatch();
+    if (batch.isEmpty()) {
+      return;
+    }
+    ByteString commands =
+        ByteString.copyFrom(batch.stream().map(Proposal::encodedCommand).toList());
+    var _ =
+        CompletableFuture.completedFuture(ENTRY_HEADER.concat(commands).toByteArray())
+            .thenCompose(log::proposeCommand)
+            .whenComplete((result, error) -> {
+              synchronized (this) {
+                inFlightCount--;
+              }
+              proposeQueuedCommands();
+              for (int index = 0; index < batch.size(); index++) {
+                if (error == null) {
+                  batch.get(index).result().complete(result.getCommandResult(index));
+                } else {
+                  batch.get(index).result().completeExceptionally(error);
+                }
+              }
+            });
+  }
+
+  private synchronized List<Proposal> takeBatch() {
+    if (queue.isEmpty() || inFlightCount == MAX_ENTRIES_IN_FLIGHT) {
+      return List.of();
+    }
+    List<Proposal> batch = new ArrayList<>();
+    long batchBytes = 0;
+    while (!queue.isEmpty() && batchBytes < TARGET_ENTRY_BYTES) {
+      batch.add(queue.remove());
+      batchBytes += batch.getLast().encodedCommand().size();
+    }
+    queuedBytes -= batchBytes;
+    inFlightCount++;
+    return batch;
+  }
+}

@@ -1,0 +1,83 @@
+package io.wimbrel.metadata.shard;
+
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.Impact;
+import io.wimbrel.protocol.v1.ImpactRequest;
+import io.wimbrel.protocol.v1.PathHealth;
+import io.wimbrel.protocol.v1.PathHealthRequest;
+import io.wimbrel.protocol.v1.ReportPiecesRequest;
+import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
+import io.wimbrel.protocol.v1.WorstFiles;
+import io.wimbrel.protocol.v1.WorstFilesRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * Serves health queries and piece reports. Queries run on the handler's thread, after ReadIndex.
+ */
+final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServiceImplBase {
+  private final IntFunction<ShardReplica> replicas;
+  private final String nodeName;
+
+  ShardHealthRpcService(IntFunction<ShardReplica> replicas, String nodeName) {
+    this.replicas = replicas;
+    this.nodeName = nodeName;
+  }
+
+  @Override
+  public void getShardStatus(ShardRequest request, StreamObserver<ShardStatus> observer) {
+    respondWithQuery(
+        request.getShardId(), observer, state -> new HealthQueries(state).getShardStatus(nodeName));
+  }
+
+  @Override
+  public void getPathHealth(PathHealthRequest request, StreamObserver<PathHealth> observer) {
+    respondWithQuery(
+        request.getHeader().getShardId(),
+        observer,
+        state -> new HealthQueries(state).getPathHealth(request));
+  }
+
+  @Override
+  public void listWorstFiles(WorstFilesRequest request, StreamObserver<WorstFiles> observer) {
+    respondWithQuery(
+        request.getShardId(), observer, state -> new HealthQueries(state).listWorstFiles(request));
+  }
+
+  @Override
+  public void computeImpact(ImpactRequest request, StreamObserver<Impact> observer) {
+    respondWithQuery(
+        request.getShardId(), observer, state -> new HealthQueries(state).computeImpact(request));
+  }
+
+  @Override
+  public void checkShard(ShardRequest request, StreamObserver<ShardCheck> observer) {
+    respondWithQuery(request.getShardId(), observer, ShardChecker::checkShard);
+  }
+
+  @Override
+  public void reportPieces(ReportPiecesRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(
+        observer,
+        () ->
+            replicas
+                .apply(request.getShardId())
+                .reportPieces(request.getReportsList())
+                .thenApply(_ -> Empty.getDefaultInstance()));
+  }
+
+  private <T> void respondWithQuery(
+      int shardId, StreamObserver<T> observer, Function<ShardStateMachine, T> query) {
+    Rpcs.respond(
+        observer,
+        () ->
+            CompletableFuture.completedFuture(
+                query.apply(replicas.apply(shardId).awaitCurrentState())));
+  }
+}

@@ -1,0 +1,339 @@
+package io.wimbrel.metadata.shard;
+
+import io.grpc.Status;
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.shard.v1.CommitRepairs;
+import io.wimbrel.metadata.shard.v1.ExpireUpload;
+import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.UpdateEpochs;
+import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
+import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.metadata.shard.v1.WriteResult;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.metadata.store.StoreSnapshot;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.PieceReplacement;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.PutFilesResponse;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.ReportPiecesRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.transfer.RepairResult;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes commands to one shard and reads its state. It starts no thread, so a simulation can
+ * drive it with a fake log. Thread-safe.
+ */
+public final class ShardReplica implements Shard {
+  /** Supplies host statuses that this shard may not have applied yet. */
+  @FunctionalInterface
+  public interface ClusterSource {
+    /** Returns the newest cluster state obtainable for the hosts that acknowledged pieces. */
+    CompletableFuture<ClusterSnapshot> fetchSnapshot(List<StoredPiece> pieces);
+  }
+
+  private static final Duration MULTIPART_IDLE_TIMEOUT = Duration.ofDays(7);
+  private static final Duration SINGLE_PUT_IDLE_TIMEOUT = Duration.ofDays(1);
+  private static final int MAX_EXPIRIES_PER_CALL = 1000;
+
+  private final ShardStateMachine stateMachine;
+  private final ReplicatedLog<ShardResult> log;
+  private final ClusterSource cluster;
+  private final InstantSource clock;
+  private final ProposalBatcher batcher;
+
+  /** The newest host update proposed, which concurrent callers share. Guarded by this. */
+  private CompletableFuture<Void> hostUpdate = CompletableFuture.completedFuture(null);
+
+  private long hostUpdateSequence;
+
+  public ShardReplica(
+      ShardStateMachine stateMachine,
+      ReplicatedLog<ShardResult> log,
+      ClusterSource cluster,
+      InstantSource clock) {
+    this.stateMachine = stateMachine;
+    this.log = log;
+    this.cluster = cluster;
+    this.clock = clock;
+    batcher = new ProposalBatcher(log);
+  }
+
+  @Override
+  public int getShardId() {
+    return stateMachine.getShardId();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return stateMachine.isLeading() && log.isLeader();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return log.awaitReadIndex();
+  }
+
+  @Override
+  public void addListener(ShardListener listener) {
+    stateMachine.addListener(listener);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T callLocked(Function<ShardHealth, T> action) {
+    return stateMachine.callLocked(action);
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return stateMachine.getAppliedIndex();
+  }
+
+  @Override
+  public HostTable getHostTable() {
+    return stateMachine.getHostTable();
+  }
+
+  @Override
+  public long getWriteEpoch() {
+    return stateMachine.getWriteEpoch();
+  }
+
+  /** Returns the records fetched from this replica's store since it was opened, by purpose. */
+  public Map<String, Long> getReadCounts() {
+    return stateMachine.getStore().getReadCounts();
+  }
+
+  @Override
+  public List<@Nullable ChunkRecord> readChunks(ReadPurpose purpose, int[] chunkIndexes) {
+    return new ShardRows(stateMachine.getStore(), purpose).findChunks(chunkIndexes);
+  }
+
+  @Override
+  public void scanChunks(ReadPurpose purpose, int firstChunkIndex, ChunkVisitor visitor) {
+    new ShardRows(stateMachine.getStore(), purpose).scanChunks(firstChunkIndex, visitor);
+  }
+
+  @Override
+  public void scanMarkedChunks(ReadPurpose purpose, int firstChunkIndex, ChunkVisitor visitor) {
+    try (StoreSnapshot snapshot = stateMachine.getStore().openSnapshot()) {
+      new ShardRows(snapshot, purpose).scanMarkedChunks(firstChunkIndex, visitor);
+    }
+  }
+
+  @Override
+  public CompletableFuture<List<RepairResult>> commitRepairs(List<RepairCommit> commits) {
+    var command =
+        ShardCommand.newBuilder()
+            .setCommitRepairs(CommitRepairs.newBuilder().addAllCommits(commits));
+    return synchronizeHostsOf(
+            commits.stream()
+                .flatMap(commit -> commit.getReplacementsList().stream())
+                .map(PieceReplacement::getPiece))
+        .thenCompose(_ -> batcher.proposeCommand(command))
+        .thenApply(result -> ((CommandResult.Repairs) result).results());
+  }
+
+  @Override
+  public CompletableFuture<Void> reportPieces(List<PieceReport> reports) {
+    return batcher
+        .proposeCommand(
+            ShardCommand.newBuilder()
+                .setReportPieces(ReportPiecesRequest.newBuilder().addAllReports(reports)))
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<Long> advanceWriteEpoch() {
+    return updateEpochs(UpdateEpochs.newBuilder().setAdvanceWriteEpoch(true))
+        .thenApply(CommandResult.Epochs::writeEpoch);
+  }
+
+  @Override
+  public CompletableFuture<Long> fenceEpochs(long minimumEpoch) {
+    return updateEpochs(UpdateEpochs.newBuilder().setMinimumEpoch(minimumEpoch))
+        .thenApply(CommandResult.Epochs::minimumEpoch);
+  }
+
+  private CompletableFuture<CommandResult.Epochs> updateEpochs(UpdateEpochs.Builder update) {
+    return batcher
+        .proposeCommand(ShardCommand.newBuilder().setUpdateEpochs(update))
+        .thenApply(CommandResult.Epochs.class::cast);
+  }
+
+  public CompletableFuture<PutFilesResponse> putFiles(PutFilesRequest request) {
+    return proposeWrite(
+            ShardCommand.newBuilder().setPutFiles(request),
+            request.getFilesList().stream().flatMap(file -> file.getChunksList().stream()))
+        .thenApply(result ->
+            PutFilesResponse.newBuilder().addAllErrors(result.getFileErrorsList()).build());
+  }
+
+  public CompletableFuture<Empty> deleteFiles(DeleteFilesRequest request) {
+    return discardResult(
+        proposeWrite(ShardCommand.newBuilder().setDeleteFiles(request), Stream.empty()));
+  }
+
+  public CompletableFuture<Empty> beginUpload(BeginUploadRequest request) {
+    return discardResult(
+        proposeWrite(ShardCommand.newBuilder().setBeginUpload(request), Stream.empty()));
+  }
+
+  public CompletableFuture<Empty> appendChunks(AppendChunksRequest request) {
+    return discardResult(
+        proposeWrite(
+            ShardCommand.newBuilder().setAppendChunks(request), request.getChunksList().stream()));
+  }
+
+  public CompletableFuture<FileInfo> completeUpload(CompleteUploadRequest request) {
+    return proposeWrite(ShardCommand.newBuilder().setCompleteUpload(request), Stream.empty())
+        .thenApply(WriteResult::getSavedFile);
+  }
+
+  public CompletableFuture<Empty> abortUpload(UploadRequest request) {
+    return discardResult(
+        proposeWrite(ShardCommand.newBuilder().setAbortUpload(request), Stream.empty()));
+  }
+
+  /** Aborts uploads that have been idle for their timeout. */
+  CompletableFuture<Void> expireUploads() {
+    long timeMs = clock.millis();
+    List<CompletableFuture<?>> expiries = new ArrayList<>();
+    new ShardRows(stateMachine.getStore(), ReadPurpose.MAINTENANCE)
+        .scanRows(
+            ShardKeys.UPLOADS,
+            ShardKeys.UPLOADS,
+            UploadRow.parser(),
+            (_, row) -> {
+              Duration timeout =
+                  row.getUpload().getMultipart() ? MULTIPART_IDLE_TIMEOUT : SINGLE_PUT_IDLE_TIMEOUT;
+              if (timeMs - row.getActiveAtMs() >= timeout.toMillis()) {
+                expiries.add(proposeExpiry(row));
+              }
+              return expiries.size() < MAX_EXPIRIES_PER_CALL;
+            });
+    return CompletableFuture.allOf(expiries.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<CommandResult> proposeExpiry(UploadRow row) {
+    var upload =
+        UploadRequest.newBuilder()
+            .setHeader(
+                RequestHeader.newBuilder()
+                    .setSubscriberId(row.getSubscriberId())
+                    .setRequestId(Rpcs.newRequestId()))
+            .setKey(row.getUpload().getInfo().getKey())
+            .setUploadId(row.getUpload().getUploadId());
+    return batcher.proposeCommand(
+        ShardCommand.newBuilder()
+            .setExpireUpload(
+                ExpireUpload.newBuilder().setUpload(upload).setActiveAtMs(row.getActiveAtMs())));
+  }
+
+  private CompletableFuture<WriteResult> proposeWrite(
+      ShardCommand.Builder command, Stream<NewChunk> chunks) {
+    return synchronizeHostsOf(chunks.flatMap(chunk -> chunk.getPiecesList().stream()))
+        .thenCompose(_ -> batcher.proposeCommand(command.setProposedAtMs(clock.millis())))
+        .thenApply(commandResult -> {
+          WriteResult result = ((CommandResult.ClientWrite) commandResult).result();
+          if (!result.getError().isEmpty()) {
+            throw RejectedRequestException.createStatusException(result.getError());
+          }
+          return result;
+        });
+  }
+
+  private static CompletableFuture<Empty> discardResult(CompletableFuture<WriteResult> write) {
+    return write.thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** The writer's view of the hosts may be ahead of this shard's, so catch up before judging it. */
+  private CompletableFuture<Void> synchronizeHostsOf(Stream<StoredPiece> pieces) {
+    HostTable hosts = getHostTable();
+    List<StoredPiece> unmatched = pieces.filter(piece -> !hosts.isConfirmedLive(piece)).toList();
+    if (unmatched.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (!log.isLeader()) {
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE
+              .withDescription("this replica is not the leader of shard " + getShardId())
+              .asRuntimeException());
+    }
+    return cluster.fetchSnapshot(unmatched).thenCompose(this::synchronizeHosts);
+  }
+
+  /** Completes once this shard has applied the host events of snapshot. */
+  public CompletableFuture<Void> synchronizeHosts(ClusterSnapshot snapshot) {
+    long appliedSequence = getHostTable().getEventSequence();
+    long eventSequence = snapshot.getHostEventSequence();
+    if (eventSequence <= appliedSequence) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var statuses = new CompletableFuture<List<HostStatus>>();
+    CompletableFuture<Void> update =
+        statuses.thenCompose(changed -> proposeHostStatuses(eventSequence, changed));
+    synchronized (this) {
+      if (!hostUpdate.isDone() && eventSequence <= hostUpdateSequence) {
+        return hostUpdate;
+      }
+      hostUpdate = update;
+      hostUpdateSequence = eventSequence;
+    }
+    statuses.complete(
+        snapshot.getHosts().stream()
+            .map(HostRecord::getStatus)
+            .filter(status -> status.getEventSequence() > appliedSequence)
+            .toList());
+    return update;
+  }
+
+  /**
+   * Replicates statuses, which must hold, once, every host that changed after the applied sequence
+   * and up to eventSequence. A sequence that is not ahead is ignored.
+   */
+  public CompletableFuture<Void> proposeHostStatuses(
+      long eventSequence, List<HostStatus> statuses) {
+    var update =
+        UpdateHostStatuses.newBuilder().setEventSequence(eventSequence).addAllStatuses(statuses);
+    return batcher
+        .proposeCommand(ShardCommand.newBuilder().setUpdateHostStatuses(update))
+        .thenAccept(_ -> {});
+  }
+
+  /** Recounts this replica's health from its tables, and compares it with the cache. */
+  public ShardCheck checkShard() {
+    return ShardChecker.checkShard(stateMachine);
+  }
+
+  /** Blocks until reads of the returned state are linearizable. */
+  ShardStateMachine awaitCurrentState() {
+    Rpcs.await(awaitReadIndex());
+    return stateMachine;
+  }
+}

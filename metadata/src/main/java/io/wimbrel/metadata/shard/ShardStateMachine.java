@@ -1,0 +1,256 @@
+package io.wimbrel.metadata.shard;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import io.wimbrel.metadata.store.MetadataStore;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.metadata.store.StoreSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.EventSink;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one shard. It reads no clock and draws no random number: equal logs give
+ * equal state. After a failure or {@link #close}, calls throw gRPC status UNAVAILABLE.
+ */
+public final class ShardStateMachine implements ReplicatedStateMachine<ShardResult>, AutoCloseable {
+  private final int shardId;
+  private final ClusterConfig config;
+  private final EventSink events;
+  private final ShardStorage storage;
+  private final List<ShardListener> listeners = new CopyOnWriteArrayList<>();
+
+  /** Fair, so that back-to-back batches cannot starve refills and grants. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private volatile ApplyContext context;
+  private CommandDispatcher dispatcher;
+  private volatile long appliedIndex;
+  private volatile long writeEpoch;
+  private volatile boolean leading;
+  private volatile boolean stopped;
+  private long leaderTerm;
+
+  /** Opens or creates the replica's state in directory. */
+  public ShardStateMachine(int shardId, ClusterConfig config, Path directory, EventSink events) {
+    this.shardId = shardId;
+    this.config = config;
+    this.events = events;
+    storage = new ShardStorage(directory, config);
+    loadContext();
+  }
+
+  private void loadContext() {
+    context = new ApplyContext(config, storage.getStore(), storage.getHealth(), listeners);
+    dispatcher = new CommandDispatcher(context);
+    appliedIndex = storage.getStore().getAppliedIndex();
+    writeEpoch = context.counters.getWriteEpoch();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public List<ShardResult> applyEntries(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
+    List<ShardLogEntry> parsedEntries =
+        entries.stream().map(ShardStateMachine::parseEntry).toList();
+    return callLocked(_ -> {
+      try {
+        List<ShardResult> results = new ArrayList<>(entries.size());
+        for (int index = 0; index < entries.size(); index++) {
+          results.add(applyEntry(parsedEntries.get(index), entries.get(index).logIndex()));
+        }
+        commitBatch(entries.getLast().logIndex());
+        return results;
+      } catch (RuntimeException | Error e) {
+        stopAfterFailure(e);
+        throw e;
+      }
+    });
+  }
+
+  private static ShardLogEntry parseEntry(Entry entry) {
+    try {
+      ShardLogEntry parsed = ShardLogEntry.parseFrom(entry.command().duplicate());
+      if (parsed.getFormatVersion() != ShardStorage.FORMAT_VERSION) {
+        throw new IllegalStateException(
+            "format_version of log entry %d must be %d, but was %d"
+                .formatted(
+                    entry.logIndex(), ShardStorage.FORMAT_VERSION, parsed.getFormatVersion()));
+      }
+      return parsed;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("log entry " + entry.logIndex() + " is malformed", e);
+    }
+  }
+
+  private ShardResult applyEntry(ShardLogEntry entry, long logIndex) {
+    ReadPurpose repairPurpose = leading ? ReadPurpose.REPAIR : ReadPurpose.REPAIR_REPLICATION;
+    List<CommandResult> results = new ArrayList<>(entry.getCommandsCount());
+    for (ShardCommand command : entry.getCommandsList()) {
+      results.add(dispatcher.applyCommand(command, logIndex, repairPurpose));
+    }
+    context.recordChanges(events, shardId, logIndex);
+    return new ShardResult(results);
+  }
+
+  private void commitBatch(long logIndex) {
+    context.putRow(ShardKeys.COUNTERS, context.counters.build());
+    context.batch.commitBatch(logIndex);
+    appliedIndex = logIndex;
+    writeEpoch = context.counters.getWriteEpoch();
+    listeners.forEach(listener -> listener.handleBatchApplied(logIndex));
+  }
+
+  /** Cached health may be the cause of the failure, so the next start derives it anew. */
+  private void stopAfterFailure(Throwable failure) {
+    stopped = true;
+    try {
+      storage.discardCheckpoint();
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  /** Does not take the lock: no entry is applied meanwhile, and refills may proceed. */
+  @Override
+  public void saveSnapshot(Path directory) throws IOException {
+    requireRunning();
+    storage.saveSnapshot(directory);
+  }
+
+  @Override
+  public void loadSnapshot(Path directory) throws IOException {
+    lock.lock();
+    try {
+      requireRunning();
+      stopped = true;
+      storage.loadSnapshot(directory);
+      loadContext();
+      stopped = false;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public void startLeading(long term) {
+    runLocked(() -> {
+      leaderTerm = term;
+      leading = true;
+      listeners.forEach(listener -> listener.startLeading(term));
+    });
+  }
+
+  @Override
+  public void stopLeading() {
+    runLocked(() -> {
+      if (leading) {
+        leading = false;
+        listeners.forEach(ShardListener::stopLeading);
+      }
+    });
+  }
+
+  /** Writes a checkpoint, so that the next start replays nothing. Stop the log first. */
+  @Override
+  public void close() {
+    runLocked(() -> {
+      try (storage) {
+        if (!stopped && appliedIndex != storage.getHealth().getCheckpointLogIndex()) {
+          storage.writeCheckpoint();
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("writing the checkpoint of shard " + shardId + " failed", e);
+      } finally {
+        stopped = true;
+      }
+    });
+  }
+
+  void addListener(ShardListener listener) {
+    runLocked(() -> {
+      listeners.add(listener);
+      if (leading) {
+        listener.startLeading(leaderTerm);
+      }
+    });
+  }
+
+  <T extends @Nullable Object> T callLocked(Function<ShardHealth, T> action) {
+    lock.lock();
+    try {
+      requireRunning();
+      return action.apply(storage.getHealth());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Runs query on a consistent view of the store, without the lock. */
+  <T> T queryRows(ReadPurpose purpose, Function<ShardRows, T> query) {
+    try (StoreSnapshot snapshot = getStore().openSnapshot()) {
+      return query.apply(new ShardRows(snapshot, purpose));
+    } catch (RejectedRequestException e) {
+      throw RejectedRequestException.createStatusException(e.getMessage());
+    }
+  }
+
+  private void requireRunning() {
+    if (stopped) {
+      throw Status.UNAVAILABLE
+          .withDescription("this replica of shard " + shardId + " has stopped")
+          .asRuntimeException();
+    }
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  int getTotalPieces() {
+    return config.totalPieces();
+  }
+
+  boolean isLeading() {
+    return leading && !stopped;
+  }
+
+  long getWriteEpoch() {
+    return writeEpoch;
+  }
+
+  HostTable getHostTable() {
+    return context.hosts;
+  }
+
+  MetadataStore getStore() {
+    return storage.getStore();
+  }
+}

@@ -1,0 +1,281 @@
+package io.wimbrel.metadata.shard;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.wimbrel.metadata.shard.v1.ExpireUpload;
+import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.shard.v1.PartRow;
+import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.metadata.shard.v1.UploadRowOrBuilder;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.PartInfo;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Long and multipart uploads. An upload's chunks belong to a hidden file in the key's directory, so
+ * they are indexed and repaired. Completion gives that file the key and moves no chunk.
+ */
+final class UploadCommands {
+  static final int MAX_OPEN_UPLOADS_PER_SUBSCRIBER = 10_000;
+  private static final int MAX_CHUNKS_PER_UPLOAD = 1 << 20;
+  private static final int MAX_PART_NUMBER = 10_000;
+  private static final int MAX_PART_INFO_BYTES = 1024;
+  private static final int MAX_UPLOAD_ID_BYTES = 128;
+
+  private final ApplyContext context;
+  private final DirectoryTable directories;
+  private final ChunkTable chunks;
+  private final FileCommands files;
+
+  UploadCommands(
+      ApplyContext context, DirectoryTable directories, ChunkTable chunks, FileCommands files) {
+    this.context = context;
+    this.directories = directories;
+    this.chunks = chunks;
+    this.files = files;
+  }
+
+  void beginUpload(BeginUploadRequest request, long timeMs) {
+    int subscriberId = request.getHeader().getSubscriberId();
+    UploadInfo info = request.getUpload();
+    FileCommands.validateInfo(info.getInfo());
+    RejectedRequestException.requireRange(
+        "upload_id length", info.getUploadIdBytes().size(), 1, MAX_UPLOAD_ID_BYTES);
+    files.requireFreeIndexes();
+    var upload =
+        UploadRow.newBuilder()
+            .setUpload(info.toBuilder().clearParts())
+            .setSubscriberId(subscriberId)
+            .setActiveAtMs(timeMs);
+    byte[] key = encodeKey(upload);
+    if (context.rows.findRow(key, UploadRow.parser()) != null) {
+      throw new RejectedRequestException(
+          "InvalidArgument", "upload_id %s is already open", info.getUploadId());
+    }
+    int uploadCount = readUploadCount(subscriberId);
+    if (uploadCount >= MAX_OPEN_UPLOADS_PER_SUBSCRIBER) {
+      throw new RejectedRequestException(
+          "InvalidRequest",
+          "the bucket has the maximum of %d open uploads; complete or abort one",
+          uploadCount);
+    }
+    writeUploadCount(subscriberId, uploadCount + 1);
+    context.putRow(
+        key,
+        upload
+            .setFileIndex(directories.addFileNode(subscriberId, info.getInfo().getKey()))
+            .build());
+  }
+
+  void appendChunks(AppendChunksRequest request, long timeMs) {
+    UploadRow.Builder upload = context.rows.requireUpload(request.getUpload()).toBuilder();
+    int fileIndex = upload.getFileIndex();
+    int partNumber = request.getPartNumber();
+    RejectedRequestException.requireRange("part_number", partNumber, 1, MAX_PART_NUMBER);
+    files.requireFreeIndexes();
+    if (upload.getChunkCount() + request.getChunksCount() > MAX_CHUNKS_PER_UPLOAD) {
+      throw new RejectedRequestException(
+          "EntityTooLarge", "an upload may hold at most %d chunks", MAX_CHUNKS_PER_UPLOAD);
+    }
+    byte[] partKey = ShardKeys.encodeKey(ShardKeys.PARTS, fileIndex, partNumber);
+    PartRow previous = context.rows.findRow(partKey, PartRow.parser());
+    if (previous != null && previous.getAttemptId() == request.getAttemptId()) {
+      throw new RejectedRequestException(
+          "InvalidPart",
+          "attempt %016x at part %d is already complete",
+          request.getAttemptId(),
+          partNumber);
+    }
+    List<ChunkRecord> records = chunks.createRecords(request.getChunksList());
+    byte[] attemptPrefix =
+        ShardKeys.encodeAttemptPrefix(fileIndex, partNumber, request.getAttemptId());
+    if (request.hasCompletedPart()) {
+      PartInfo part = request.getCompletedPart();
+      RejectedRequestException.requireRange(
+          "completed_part length", part.getSerializedSize(), 0, MAX_PART_INFO_BYTES);
+      FileCommands.requireSize(
+          part.getSize(),
+          countBytes(readExtents(attemptPrefix))
+              + records.stream().mapToLong(ChunkRecord::getLength).sum());
+      if (previous != null) {
+        byte[] previousPrefix =
+            ShardKeys.encodeAttemptPrefix(fileIndex, partNumber, previous.getAttemptId());
+        upload.setChunkCount(upload.getChunkCount() - releaseExtents(previousPrefix, Set.of()));
+      }
+      context.putRow(
+          partKey,
+          PartRow.newBuilder()
+              .setPart(part.toBuilder().setPartNumber(partNumber))
+              .setAttemptId(request.getAttemptId())
+              .build());
+    }
+    long sequence = upload.getNextExtentSequence();
+    for (Extent extent : chunks.addChunks(getOwner(upload), records)) {
+      context.putRow(Bytes.concat(attemptPrefix, Longs.toByteArray(sequence++)), extent);
+    }
+    upload
+        .setNextExtentSequence(sequence)
+        .setChunkCount(upload.getChunkCount() + records.size())
+        .setActiveAtMs(timeMs);
+    context.putRow(encodeKey(upload), upload.build());
+  }
+
+  FileInfo completeUpload(CompleteUploadRequest request) {
+    UploadRow upload = context.rows.requireUpload(request.getUpload());
+    ChunkTable.Owner owner = getOwner(upload);
+    List<Extent> extents = selectExtents(upload, request.getPartsList());
+    long size = countBytes(extents);
+    if (request.getInfo().getSize() != 0) {
+      FileCommands.requireSize(request.getInfo().getSize(), size);
+    }
+    FileInfo info =
+        upload.getUpload().getInfo().toBuilder()
+            .mergeFrom(request.getInfo())
+            .setKey(owner.key())
+            .setSize(size)
+            .build();
+    FileCommands.validateInfo(info);
+    FileRow previous =
+        files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());
+    extents.forEach(chunks::requireUploadHealth);
+
+    long[] chunkIds =
+        extents.stream()
+            .flatMap(extent -> context.rows.getChunks(Extents.listChunkIndexes(extent)).stream())
+            .mapToLong(ChunkRecord::getChunkId)
+            .toArray();
+    closeUpload(upload, new HashSet<>(extents));
+    files.removeVersion(owner.subscriberId(), previous);
+    return files.saveFile(owner, info, extents, chunkIds);
+  }
+
+  /** Returns the extents of the requested parts, in order. */
+  private List<Extent> selectExtents(UploadRow upload, List<PartInfo> requestedParts) {
+    RejectedRequestException.requireRange("part count", requestedParts.size(), 1, MAX_PART_NUMBER);
+    Map<Integer, PartRow> storedParts = context.rows.readParts(upload);
+    List<Extent> extents = new ArrayList<>();
+    long previousNumber = Long.MIN_VALUE;
+    for (PartInfo requested : requestedParts) {
+      int partNumber = requested.getPartNumber();
+      if (partNumber <= previousNumber) {
+        throw new RejectedRequestException(
+            "InvalidPartOrder",
+            "part numbers must ascend, but %d follows %d",
+            partNumber,
+            previousNumber);
+      }
+      PartRow stored = storedParts.get(partNumber);
+      if (stored == null || !stored.getPart().getEtag().equals(requested.getEtag())) {
+        throw new RejectedRequestException(
+            "InvalidPart",
+            "the upload has no part %d with ETag %.128s",
+            partNumber,
+            requested.getEtag());
+      }
+      extents.addAll(
+          readExtents(
+              ShardKeys.encodeAttemptPrefix(
+                  upload.getFileIndex(), partNumber, stored.getAttemptId())));
+      previousNumber = partNumber;
+    }
+    return extents;
+  }
+
+  void abortUpload(UploadRequest request) {
+    discardUpload(context.rows.requireUpload(request));
+  }
+
+  void expireUpload(ExpireUpload command) {
+    UploadRow upload = context.rows.requireUpload(command.getUpload());
+    if (upload.getActiveAtMs() == command.getActiveAtMs()) {
+      discardUpload(upload);
+    }
+  }
+
+  private void discardUpload(UploadRow upload) {
+    closeUpload(upload, Set.of());
+    ChunkTable.Owner owner = getOwner(upload);
+    directories.removeFileNode(owner.subscriberId(), owner.key(), owner.fileIndex());
+  }
+
+  /** Deletes the upload's rows, and its chunks other than those of retainedExtents. */
+  private void closeUpload(UploadRow upload, Set<Extent> retainedExtents) {
+    releaseExtents(
+        ShardKeys.encodeKey(ShardKeys.PART_EXTENTS, upload.getFileIndex()), retainedExtents);
+    context.rows.forEachRow(
+        ShardKeys.encodeKey(ShardKeys.PARTS, upload.getFileIndex()),
+        PartRow.parser(),
+        (key, _) -> context.batch.deleteKey(key));
+    context.batch.deleteKey(encodeKey(upload));
+    writeUploadCount(upload.getSubscriberId(), readUploadCount(upload.getSubscriberId()) - 1);
+  }
+
+  /** Deletes the extent rows under prefix, and returns the number of chunks removed with them. */
+  private int releaseExtents(byte[] prefix, Set<Extent> retainedExtents) {
+    List<Extent> removedExtents = new ArrayList<>();
+    context.rows.forEachRow(
+        prefix,
+        Extent.parser(),
+        (key, extent) -> {
+          context.batch.deleteKey(key);
+          if (!retainedExtents.contains(extent)) {
+            removedExtents.add(extent);
+          }
+        });
+    removedExtents.forEach(chunks::removeExtent);
+    return removedExtents.stream().mapToInt(Extent::getChunkCount).sum();
+  }
+
+  private List<Extent> readExtents(byte[] attemptPrefix) {
+    List<Extent> extents = new ArrayList<>();
+    context.rows.forEachRow(attemptPrefix, Extent.parser(), (_, extent) -> extents.add(extent));
+    return extents;
+  }
+
+  private int readUploadCount(int subscriberId) {
+    byte[] value =
+        context.batch.getValue(
+            ReadPurpose.CLIENT, ShardKeys.encodeKey(ShardKeys.UPLOAD_COUNTS, subscriberId));
+    return value == null ? 0 : Ints.fromByteArray(value);
+  }
+
+  private void writeUploadCount(int subscriberId, int uploadCount) {
+    byte[] key = ShardKeys.encodeKey(ShardKeys.UPLOAD_COUNTS, subscriberId);
+    if (uploadCount == 0) {
+      context.batch.deleteKey(key);
+    } else {
+      context.batch.putValue(key, Ints.toByteArray(uploadCount));
+    }
+  }
+
+  private static long countBytes(List<Extent> extents) {
+    return extents.stream().mapToLong(Extents::countBytes).sum();
+  }
+
+  private static ChunkTable.Owner getOwner(UploadRowOrBuilder upload) {
+    UploadInfo info = upload.getUpload();
+    return new ChunkTable.Owner(
+        upload.getSubscriberId(),
+        info.getInfo().getKey(),
+        info.getUploadId(),
+        upload.getFileIndex());
+  }
+
+  private static byte[] encodeKey(UploadRowOrBuilder upload) {
+    ChunkTable.Owner owner = getOwner(upload);
+    return ShardKeys.encodeUploadKey(owner.subscriberId(), owner.key(), owner.uploadId());
+  }
+}
