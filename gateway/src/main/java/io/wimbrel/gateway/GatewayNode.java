@@ -1,0 +1,62 @@
+package io.wimbrel.gateway;
+
+import io.wimbrel.gateway.api.S3Handler;
+import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
+import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Node;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.transfer.Transfers;
+
+/** The gateway role: serves S3 over HTTP on loopback, and over TLS on any other address. */
+public final class GatewayNode implements Node {
+  private final ResourceStack resources = new ResourceStack();
+
+  private GatewayNode() {}
+
+  /** Returns once the subscribers and hosts are known and the port accepts requests. */
+  public static GatewayNode start(NodeContext context) {
+    var node = new GatewayNode();
+    try {
+      node.startComponents(context);
+      return node;
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void startComponents(NodeContext context) {
+    ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
+    view.awaitSnapshot();
+    Transfers transfers = resources.addResource(Transfers.open(context, view));
+
+    ClusterConfig config = context.config();
+    var store =
+        new ObjectStore(
+            transfers.getReader(),
+            transfers.getWriter(),
+            config.dataPieces() * config.pieceBytes(),
+            (long) config.gatewayMemoryMib() << 20);
+    var handler =
+        new S3Handler(
+            new ClusterSubscriberDirectory(view),
+            context.metadata()::callShard,
+            store,
+            context.metrics());
+    Endpoint address = context.listenAddress();
+    resources.addResource(
+        new GatewayServer(
+            address.toBindAddress(),
+            address.isLoopback() ? null : context.credentials().createSslContext(),
+            handler));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+}
