@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 final class ApplyContext {
   static final long FIRST_EPOCH = 1;
 
-  final ClusterConfig config;
   final ShardHealth health;
   final StoreBatch batch;
   final ShardRows rows;
@@ -31,12 +30,15 @@ final class ApplyContext {
   /** Volatile because {@link Shard#getHostTable} reads it without the lock. */
   volatile HostTable hosts;
 
+  /** The min_upload_pieces of the current command. */
+  int minUploadPieces;
+
   ApplyContext(
       ClusterConfig config,
       MetadataStore store,
       ShardHealth health,
       List<ShardListener> listeners) {
-    this.config = config;
+
     this.health = health;
     this.listeners = listeners;
     batch = store.createBatch();

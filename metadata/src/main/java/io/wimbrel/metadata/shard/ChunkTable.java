@@ -41,7 +41,7 @@ final class ChunkTable {
           context.counters.getWriteEpoch(),
           chunk.getEpoch());
     }
-    int[] hostIds = new int[context.config.totalPieces()];
+    int[] hostIds = new int[context.counters.getTotalPieces()];
     var usedHostIds = new IntOpenHashSet(hostIds.length);
     long pieceMask = 0;
     for (StoredPiece piece : chunk.getPiecesList()) {
@@ -80,12 +80,12 @@ final class ChunkTable {
   }
 
   private void requireUploadHealth(int health) {
-    if (health < context.config.minUploadPieces()) {
+    if (health < context.minUploadPieces) {
       throw new RejectedRequestException(
           "ServiceUnavailable",
           "a chunk has %d live pieces, but min_upload_pieces is %d",
           health,
-          context.config.minUploadPieces());
+          context.minUploadPieces);
     }
   }
 

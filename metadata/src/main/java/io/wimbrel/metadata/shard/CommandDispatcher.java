@@ -27,6 +27,7 @@ final class CommandDispatcher {
   CommandResult applyCommand(ShardCommand command, long logIndex, ReadPurpose repairPurpose) {
     // A restore advances the log index beyond every issued version and epoch, so both follow it.
     context.counters.setLastFileVersion(Math.max(context.counters.getLastFileVersion(), logIndex));
+    context.minUploadPieces = command.getMinUploadPieces();
     long timeMs = command.getProposedAtMs();
     return switch (command.getOperationCase()) {
       case PUT_FILES ->

@@ -73,7 +73,7 @@ final class HealthQueries {
             EntryHealth.newBuilder()
                 .setSubscriberId(subscriberId)
                 .setDirectory(true)
-                .setHealth(stateMachine.getTotalPieces()));
+                .setHealth(stateMachine.getConfig().totalPieces()));
       }
       return response.build();
     });
@@ -136,7 +136,7 @@ final class HealthQueries {
         .setSubscriberId(name.getSubscriberId())
         .setPath(name.getPath())
         .setDirectory(node.directory())
-        .setHealth(Math.min(node.health(), stateMachine.getTotalPieces()))
+        .setHealth(Math.min(node.health(), stateMachine.getConfig().totalPieces()))
         .build();
   }
 

@@ -52,7 +52,7 @@ final class ShardChecker {
     try (StoreSnapshot snapshot = state.snapshot()) {
       var checker =
           new ShardChecker(
-              new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getTotalPieces());
+              new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getConfig().totalPieces());
       checker.recountChunks();
       checker.recountDirectories();
       return checker.compareWithCache(state);

@@ -258,7 +258,11 @@ public final class ShardReplica implements Shard {
   private CompletableFuture<WriteResult> proposeWrite(
       ShardCommand.Builder command, Stream<NewChunk> chunks) {
     return synchronizeHostsOf(chunks.flatMap(chunk -> chunk.getPiecesList().stream()))
-        .thenCompose(_ -> batcher.proposeCommand(command.setProposedAtMs(clock.millis())))
+        .thenCompose(_ ->
+            batcher.proposeCommand(
+                command
+                    .setProposedAtMs(clock.millis())
+                    .setMinUploadPieces(stateMachine.getConfig().minUploadPieces())))
         .thenApply(commandResult -> {
           WriteResult result = ((CommandResult.ClientWrite) commandResult).result();
           if (!result.getError().isEmpty()) {

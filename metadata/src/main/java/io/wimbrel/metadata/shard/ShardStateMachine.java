@@ -234,8 +234,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     return shardId;
   }
 
-  int getTotalPieces() {
-    return config.totalPieces();
+  ClusterConfig getConfig() {
+    return config;
   }
 
   boolean isLeading() {

@@ -141,12 +141,7 @@ final class UploadCommands {
     if (request.getInfo().getSize() != 0) {
       FileCommands.requireSize(request.getInfo().getSize(), size);
     }
-    FileInfo info =
-        upload.getUpload().getInfo().toBuilder()
-            .mergeFrom(request.getInfo())
-            .setKey(owner.key())
-            .setSize(size)
-            .build();
+    FileInfo info = request.getInfo().toBuilder().setKey(owner.key()).setSize(size).build();
     FileCommands.validateInfo(info);
     FileRow previous =
         files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());

@@ -1,0 +1,258 @@
+package io.wimbrel.metadata.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.wimbrel.metadata.shard.v1.IndexSpace;
+import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.EntryHealth;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesResponse;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.PutFilesResponse;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.WriteCondition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FileCommandsTest extends ShardFixture {
+  @Test
+  void recordsConfirmedHealthOnFileAndEveryAncestor() {
+    shard.putChunk("a/b/complete", 1, 2, 3, 4, 5, 6);
+    shard.putChunk("a/b/partial", 1, 2, 3, 4);
+
+    assertThat(Stream.of("a/b/partial", "a/b", "a/", "").map(shard::getHealth)).containsOnly(4);
+    assertThat(shard.getPathHealth("a/b").getChildrenList())
+        .extracting(EntryHealth::getPath)
+        .containsExactly("a/b/partial", "a/b/complete");
+  }
+
+  @Test
+  void countsPieceOfOfflineHostOnlyAfterItReturns() {
+    NewChunk chunk = shard.createChunk(1, 2, 3, 4, 5);
+    shard.setOnline(false, 5);
+    shard.putFile("a", chunk);
+    assertThat(shard.getHealth("a")).isEqualTo(4);
+
+    shard.setOnline(true, 5);
+    assertThat(shard.getHealth("a")).isEqualTo(5);
+  }
+
+  @Test
+  void keepsPreviousVersionWhenUploadIsRejected() {
+    shard.putChunk("a", 1, 2, 3, 4);
+    GetFileResponse expected = shard.getFile("a");
+    NewChunk beforeRestart = shard.createChunk(6, 7, 8, 9);
+    shard.updateHosts(status -> status.setBootId(2), 9);
+    Map<NewChunk, String> expectedErrors =
+        Map.of(
+            shard.createChunk(1, 2, 3),
+            "3 live pieces, but min_upload_pieces is 4",
+            shard.createChunk(1, 2, 3, 3),
+            "host_id 3",
+            shard.createChunk(1, 2, 3, 99),
+            "3 live pieces",
+            shard.createChunk(1, 2, 3, 4, 5, 6, 7),
+            "piece_index must be from 0 to 5, but was 6",
+            beforeRestart,
+            "3 live pieces");
+
+    expectedErrors.forEach((chunk, error) ->
+        assertThat(
+                shard.tryPutFile(TestShard.createFile("a", shard.createChunk(1, 2, 3, 4), chunk)))
+            .contains(error));
+    assertThat(shard.getFile("a")).isEqualTo(expected);
+    assertThat(shard.assertConsistent().getChunkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void appliesPendingHostEventsBeforeJudgingWrite() {
+    shard.updateCluster(status -> status.setOnline(true).setBootId(7), 1, 50);
+
+    assertThat(shard.putChunk("a", 1, 2, 3, 50).getHealth()).isEqualTo(4);
+  }
+
+  @Test
+  void doesNotResurrectDeletedFileFromRepeatedRequest() {
+    PutFilesRequest request =
+        TestShard.createPutRequest(TestShard.createFile("a", shard.createChunk(1, 2, 3, 4)));
+    PutFilesResponse expected = Rpcs.await(shard.replica.putFiles(request));
+    shard.deleteFile("a");
+
+    assertThat(Rpcs.await(shard.replica.putFiles(request))).isEqualTo(expected);
+    assertThat(shard.getFile("a").hasInfo()).isFalse();
+  }
+
+  @Test
+  void repeatsRejectionAfterConditionBecomesTrue() {
+    shard.putFile("a");
+    PutFilesRequest request =
+        TestShard.createPutRequest(
+            TestShard.createFile("a").setCondition(WriteCondition.newBuilder().setIfAbsent(true)));
+    assertThat(Rpcs.await(shard.replica.putFiles(request)).getErrors(0))
+        .startsWith("PreconditionFailed");
+    shard.deleteFile("a");
+
+    assertThat(Rpcs.await(shard.replica.putFiles(request)).getErrors(0))
+        .startsWith("PreconditionFailed");
+  }
+
+  @Test
+  void evictsOldestRequestIdAtCapacity() {
+    var context =
+        shard.replica.callLocked(health ->
+            new ApplyContext(TestShard.CONFIG, shard.stateMachine.getStore(), health, List.of()));
+    var table = new RequestTable(context, 2);
+    List<RequestHeader> headers = Stream.generate(TestShard::createHeader).limit(3).toList();
+    List<Integer> applied = new ArrayList<>();
+
+    IntStream.of(0, 1, 0, 2, 1, 2, 0)
+        .forEach(index -> table.applyOnce(headers.get(index), _ -> applied.add(index)));
+
+    assertThat(applied).containsExactly(0, 1, 2, 0);
+  }
+
+  @Test
+  void comparesEtagOfConditionalWrite() {
+    Function<String, String> putIfMatch =
+        etag ->
+            shard.tryPutFile(
+                TestShard.createFile("a")
+                    .setCondition(WriteCondition.newBuilder().setIfEtag(etag)));
+    assertThat(putIfMatch.apply("etag")).startsWith("NoSuchKey");
+    shard.putFile("a");
+    long firstVersion = shard.getFile("a").getInfo().getVersion();
+
+    assertThat(putIfMatch.apply("other")).startsWith("PreconditionFailed");
+    assertThat(putIfMatch.apply("etag")).isEmpty();
+    assertThat(shard.getFile("a").getInfo().getVersion()).isGreaterThan(firstVersion);
+  }
+
+  @Test
+  void storesKeysThatCollideAsPaths() {
+    List<String> keys = List.of("/", "/".repeat(1024), "a", "a\0b", "a/", "a/../b", "a//b", "a/b");
+    keys.forEach(key -> shard.putChunk(key, 1, 2, 3, 4));
+
+    assertThat(listAllEntries("", "", 3)).isEqualTo(keys);
+    shard.assertConsistent();
+    keys.forEach(shard::deleteFile);
+    assertThat(shard.assertConsistent()).isEqualTo(ShardCheck.getDefaultInstance());
+    assertThat(shard.tryPutFile(TestShard.createFile("é".repeat(513))))
+        .startsWith("KeyTooLongError")
+        .endsWith("1026");
+  }
+
+  @Test
+  void listsInUtf8OrderWithCommonPrefixesAtEveryPageSize() {
+    Stream.of("a", "a/", "a//b", "a/c", "a0", "b/x/1", "b/x/2", "b/y", "Ａ", "😀/z")
+        .forEach(shard::putFile);
+    var otherSubscriber = TestShard.createPutRequest(TestShard.createFile("other")).toBuilder();
+    otherSubscriber.getHeaderBuilder().setSubscriberId(2);
+    Rpcs.await(shard.replica.putFiles(otherSubscriber.build()));
+
+    for (int pageSize : new int[] {1, 2, 100}) {
+      assertThat(listAllEntries("", "/", pageSize))
+          .containsExactly("a", "a/", "a0", "b/", "Ａ", "😀/");
+      assertThat(listAllEntries("a/", "/", pageSize)).containsExactly("a/", "a//", "a/c");
+      assertThat(listAllEntries("b", "x/", pageSize)).containsExactly("b/x/", "b/y");
+      assertThat(listAllEntries("c", "", pageSize)).isEmpty();
+    }
+  }
+
+  @Test
+  void findsChunkThatContainsEachOffset() {
+    int[] lengths =
+        IntStream.range(0, 150)
+            .map(index -> index == 3 || index == 4 || index == 149 ? 5 + index : 20)
+            .toArray();
+    NewChunk[] chunks =
+        Arrays.stream(lengths)
+            .mapToObj(length -> shard.createChunk(1, 2, 3, 4).toBuilder().setLength(length).build())
+            .toArray(NewChunk[]::new);
+    shard.putFile("a", chunks);
+
+    long offset = 0;
+    for (NewChunk chunk : chunks) {
+      for (long position : new long[] {offset, offset + chunk.getLength() - 1}) {
+        List<FileChunk> found = shard.getFile("a", position, 1).getChunksList();
+        assertThat(found).extracting(FileChunk::getFileOffset).containsExactly(offset);
+        assertThat(found.getFirst().getRecord().getChunkId()).isEqualTo(chunk.getChunkId());
+      }
+      offset += chunk.getLength();
+    }
+    assertThat(shard.getFile("a", offset, 1).getChunksList()).isEmpty();
+  }
+
+  @Test
+  void reusesIndexesAfterOverwrite() {
+    for (int round = 0; round < 20; round++) {
+      shard.putFile("d/a", shard.createChunk(1, 2, 3, 4), shard.createChunk(1, 2, 3, 4));
+    }
+
+    ShardCounters counters = shard.queryRows(ShardRows::readCounters);
+    assertThat(
+            List.of(
+                counters.getChunkIndexes(),
+                counters.getFileIndexes(),
+                counters.getDirectoryIndexes()))
+        .extracting(IndexSpace::getNextIndex)
+        .containsOnly(2);
+  }
+
+  @Test
+  void acceptsOldEpochUntilItIsFenced() {
+    FileChunk repaired = shard.putChunk("repaired", 1, 2, 3, 4);
+    RepairCommit.Builder oldCommit = shard.createCommit(repaired, 4, 5);
+    NewChunk first = shard.createChunk(1, 2, 3, 4);
+    NewChunk second = shard.createChunk(1, 2, 3, 4);
+    long epoch = Rpcs.await(shard.replica.advanceWriteEpoch());
+    shard.putFile("first", first);
+
+    assertThat(Rpcs.await(shard.replica.fenceEpochs(Long.MAX_VALUE))).isEqualTo(epoch);
+    assertThat(Rpcs.await(shard.replica.fenceEpochs(0))).isEqualTo(epoch);
+    assertThat(shard.tryPutFile(TestShard.createFile("second", second))).contains("write epoch");
+    assertThat(shard.commitRepair(oldCommit).replacedPieceCount()).isZero();
+    assertThat(shard.commitRepair(oldCommit.setEpoch(epoch)).replacedPieceCount()).isOne();
+  }
+
+  private List<String> listAllEntries(String prefix, String delimiter, int pageSize) {
+    var request =
+        ListFilesRequest.newBuilder()
+            .setHeader(TestShard.createHeader())
+            .setPrefix(prefix)
+            .setDelimiter(delimiter)
+            .setMaxEntries(pageSize);
+    List<String> entries = new ArrayList<>();
+    while (true) {
+      ListFilesResponse page =
+          shard.queryRows(rows -> NamespaceQueries.listFiles(rows, request.build()));
+      assertThat(page.getFilesCount() + page.getCommonPrefixesCount())
+          .isLessThanOrEqualTo(pageSize);
+      Stream.concat(
+              page.getFilesList().stream().map(FileInfo::getKey),
+              page.getCommonPrefixesList().stream())
+          .sorted(
+              Comparator.comparing(
+                  ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator()))
+          .forEach(entries::add);
+      if (!page.getTruncated()) {
+        return entries;
+      }
+      request.setStartAfter(entries.getLast());
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.wimbrel.metadata.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
+  private final List<ShardLogEntry> entries = new ArrayList<>();
+  private final List<CompletableFuture<ShardResult>> entryResults = new ArrayList<>();
+  private final ProposalBatcher batcher = new ProposalBatcher(this);
+
+  @Test
+  void combinesCommandsQueuedBehindFullPipelineAndRoutesResults() {
+    List<CompletableFuture<CommandResult>> results =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index -> batcher.proposeCommand(ShardCommand.newBuilder().setProposedAtMs(index)))
+            .toList();
+    assertThat(entries).hasSize(2);
+
+    entryResults.getFirst().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
+    assertThat(results.getFirst()).isCompletedExceptionally();
+    assertThat(entries.get(2).getCommandsList())
+        .extracting(ShardCommand::getProposedAtMs)
+        .containsExactly(2L, 3L);
+
+    List<CommandResult> expected =
+        List.of(new CommandResult.Epochs(2, 0), new CommandResult.Epochs(3, 0));
+    entryResults.get(2).complete(new ShardResult(expected));
+    assertThat(results.subList(2, 4)).extracting(CompletableFuture::resultNow).isEqualTo(expected);
+    assertThat(results.get(1)).isNotDone();
+  }
+
+  @Override
+  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+    entries.add(ShardRows.parseRow(ShardLogEntry.parser(), command));
+    entryResults.add(new CompletableFuture<>());
+    return entryResults.getLast();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+}

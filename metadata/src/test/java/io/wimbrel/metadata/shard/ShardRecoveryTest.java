@@ -1,0 +1,116 @@
+package io.wimbrel.metadata.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.node.EventSink;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardRecoveryTest extends ShardFixture {
+  private static final int FILE_COUNT = 100;
+
+  private Path followerDirectory;
+  private Path snapshot;
+
+  @BeforeEach
+  void saveSnapshotAndContinue() throws IOException {
+    followerDirectory = directory.resolve("follower");
+    snapshot = directory.resolve("snapshot");
+    IntStream.range(0, FILE_COUNT).forEach(index -> shard.putChunk("d/" + index, 1, 2, 3, 4, 5));
+    shard.beginUpload("e/hidden", "u", true);
+    shard.uploadPart("e/hidden", "u", 1, shard.createChunk(1, 6, 7, 8));
+    shard.stateMachine.saveSnapshot(snapshot);
+    shard.setOnline(false, 1);
+    shard.deleteFile("d/0");
+  }
+
+  @Test
+  void restartsAfterSnapshotWithoutScanningChunks() throws IOException {
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.stateMachine.loadSnapshot(snapshot);
+    }
+    DurableFiles.deleteTree(snapshot);
+
+    assertThat(restartAndCatchUp()).isLessThan(FILE_COUNT);
+  }
+
+  @Test
+  void returnsToCheckpointWhenStoreIsAheadOfIt() throws IOException {
+    createFollowerWithCheckpointAtSnapshot();
+    try (var follower = new TestShard(followerDirectory)) {
+      assertThat(follower.stateMachine.getAppliedIndex()).isEqualTo(shard.entries.size() - 2);
+    }
+
+    assertThat(restartAndCatchUp()).isLessThan(FILE_COUNT);
+  }
+
+  @Test
+  void rebuildsHealthWhenCheckpointIsDamaged() throws IOException {
+    createFollowerWithCheckpointAtSnapshot();
+    for (Path file : listHealthFiles(followerDirectory.resolve("checkpoint"))) {
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
+
+    assertThat(restartAndCatchUp()).isGreaterThan(FILE_COUNT);
+  }
+
+  @Test
+  void loadsSnapshotThatHasOnlyTheStore() throws IOException {
+    for (Path file : listHealthFiles(snapshot)) {
+      Files.delete(file);
+    }
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.stateMachine.loadSnapshot(snapshot);
+      follower.replayLog(shard);
+
+      assertThat(follower.assertConsistent()).isEqualTo(shard.assertConsistent());
+      assertThat(follower.getHealth("e")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void refusesChangedErasureScheme() {
+    restartAndCatchUp();
+
+    assertThatThrownBy(() ->
+            new ShardStateMachine(
+                0, TestShard.createConfig(7), followerDirectory, EventSink.DISABLED))
+        .hasMessageContaining("must remain 2 and 6");
+  }
+
+  /** Leaves the files of a replica that crashed after its store flushed beyond the snapshot. */
+  private void createFollowerWithCheckpointAtSnapshot() throws IOException {
+    restartAndCatchUp();
+    Path checkpoint = followerDirectory.resolve("checkpoint");
+    DurableFiles.deleteTree(checkpoint);
+    Files.createDirectory(checkpoint);
+    for (Path file : DurableFiles.listDirectory(snapshot)) {
+      Files.copy(file, checkpoint.resolve(file.getFileName()));
+    }
+  }
+
+  /** Asserts that the follower reaches the leader's state, and returns the rows read to open it. */
+  private long restartAndCatchUp() {
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.replayLog(shard);
+      follower.assertConsistent();
+      assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
+      return follower.replica.getReadCounts().get("recovery");
+    }
+  }
+
+  private static List<Path> listHealthFiles(Path directory) throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .filter(file -> file.getFileName().toString().startsWith("health-"))
+        .toList();
+  }
+}

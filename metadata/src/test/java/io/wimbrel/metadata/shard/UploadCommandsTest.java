@@ -1,0 +1,147 @@
+package io.wimbrel.metadata.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.EntryHealth;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.ListUploadsRequest;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.PartInfo;
+import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.UploadInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UploadCommandsTest extends ShardFixture {
+  @Test
+  void repairsHiddenChunksAndRequiresCurrentHealthToComplete() {
+    shard.beginUpload("d/a", "u", true);
+    shard.uploadPart("d/a", "u", 1, shard.createChunk(1, 2, 3, 4));
+    shard.setOnline(false, 1);
+
+    assertThat(shard.getFile("d/a").hasInfo()).isFalse();
+    assertThatThrownBy(() -> shard.completeUpload("d/a", "u", 1))
+        .hasMessageContaining("3 live pieces");
+    int chunkIndex =
+        shard.replica.callLocked(health -> health.popWorstChunks(1, 3)).getFirst().chunkIndex();
+    ChunkRecord record =
+        shard.replica.readChunks(ReadPurpose.REPAIR, new int[] {chunkIndex}).getFirst();
+    shard.commitRepair(
+        shard.createCommit(
+            FileChunk.newBuilder().setChunkIndex(chunkIndex).setRecord(record).build(), 0, 9));
+
+    assertThat(shard.completeUpload("d/a", "u", 1).getSize()).isEqualTo(TestShard.CHUNK_BYTES);
+    assertThat(shard.getHostIds("d/a")).containsExactly(9, 2, 3, 4, 0, 0);
+  }
+
+  @Test
+  void keepsOnlyLastCompleteAttemptOfListedParts() {
+    List<NewChunk> chunks = Stream.generate(() -> shard.createChunk(1, 2, 3, 4)).limit(6).toList();
+    shard.putChunk("a", 1, 2, 3, 4);
+    shard.beginUpload("a", "u", true);
+    shard.uploadPart("a", "u", 300, chunks.get(0));
+    shard.uploadPart("a", "u", 1, chunks.get(1));
+    shard.uploadPart("a", "u", 2, chunks.get(2));
+    shard.uploadPart("a", "u", 1, chunks.get(3), chunks.get(4));
+    shard.appendChunks(TestShard.createAppend("a", "u", 1, 77, chunks.get(5)));
+
+    assertThatThrownBy(() -> shard.completeUpload("a", "u", 2, 1))
+        .hasMessageContaining("InvalidPartOrder");
+    assertThatThrownBy(() -> shard.completeUpload("a", "u", 1, 3))
+        .hasMessageContaining("no part 3");
+    shard.completeUpload("a", "u", 1, 300);
+
+    assertThat(shard.getFile("a").getChunksList())
+        .extracting(chunk -> chunk.getRecord().getChunkId())
+        .containsExactly(
+            chunks.get(3).getChunkId(), chunks.get(4).getChunkId(), chunks.get(0).getChunkId());
+    assertThat(shard.assertConsistent().getChunkCount()).isEqualTo(3);
+  }
+
+  @Test
+  void rejectsPartWhoseChunksDifferFromItsSize() {
+    shard.beginUpload("a", "u", true);
+    var request =
+        TestShard.createAppend("a", "u", 1, 1, shard.createChunk(1, 2, 3, 4))
+            .setCompletedPart(PartInfo.newBuilder().setSize(256));
+
+    assertThatThrownBy(() -> shard.appendChunks(request))
+        .hasMessageContaining("size is 256, but the chunks hold 128 bytes");
+  }
+
+  @Test
+  void removesEverythingOnAbort() {
+    shard.beginUpload("d/a", "u", true);
+    shard.uploadPart("d/a", "u", 1, shard.createChunk(1, 2, 3, 4));
+
+    Rpcs.await(shard.replica.abortUpload(TestShard.createUploadRequest("d/a", "u")));
+
+    assertThatThrownBy(() -> shard.uploadPart("d/a", "u", 1))
+        .hasMessageStartingWith("FAILED_PRECONDITION: NoSuchUpload");
+    assertThat(shard.assertConsistent()).isEqualTo(ShardCheck.getDefaultInstance());
+  }
+
+  @Test
+  void expiresOnlyIdleUploads() {
+    shard.beginUpload("idle", "u", true);
+    shard.beginUpload("active", "u", true);
+    shard.time = shard.time.plus(Duration.ofDays(5));
+    shard.uploadPart("active", "u", 1);
+    shard.beginUpload("single-put", "u", false);
+    shard.time = shard.time.plus(Duration.ofDays(2));
+
+    Rpcs.await(shard.replica.expireUploads());
+
+    assertThat(shard.getPathHealth("").getChildrenList())
+        .extracting(EntryHealth::getPath)
+        .containsExactly("active");
+  }
+
+  @Test
+  void limitsOpenUploadsPerSubscriber() {
+    for (int index = 0; index < UploadCommands.MAX_OPEN_UPLOADS_PER_SUBSCRIBER; index++) {
+      shard.beginUpload("a", "u" + index, true);
+    }
+    assertThatThrownBy(() -> shard.beginUpload("a", "extra", true))
+        .hasMessageContaining("10000 open uploads");
+
+    Rpcs.await(shard.replica.abortUpload(TestShard.createUploadRequest("a", "u0")));
+    shard.beginUpload("a", "extra", true);
+  }
+
+  @Test
+  void listsMultipartUploadsByKeyThenId() {
+    shard.beginUpload("a\0", "1", true);
+    shard.beginUpload("a", "3", true);
+    shard.beginUpload("a", "2", true);
+    shard.beginUpload("ab", "4", false);
+    shard.beginUpload("b", "5", true);
+
+    assertThat(listUploadIds(ListUploadsRequest.newBuilder())).containsExactly("2", "3", "1", "5");
+    assertThat(listUploadIds(ListUploadsRequest.newBuilder().setKeyMarker("a")))
+        .containsExactly("1", "5");
+    assertThat(
+            listUploadIds(
+                ListUploadsRequest.newBuilder()
+                    .setPrefix("a")
+                    .setKeyMarker("a")
+                    .setUploadIdMarker("2")))
+        .containsExactly("3", "1");
+  }
+
+  private List<String> listUploadIds(ListUploadsRequest.Builder request) {
+    request.setHeader(TestShard.createHeader()).setMaxEntries(10);
+    return shard
+        .queryRows(rows -> NamespaceQueries.listUploads(rows, request.build()))
+        .getUploadsList()
+        .stream()
+        .map(UploadInfo::getUploadId)
+        .toList();
+  }
+}
