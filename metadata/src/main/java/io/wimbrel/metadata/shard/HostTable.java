@@ -82,7 +82,7 @@ public final class HostTable {
     return status.getOnline() && !status.getRemoved();
   }
 
-  static boolean isDraining(HostStatus status) {
+  public static boolean isDraining(HostStatus status) {
     return status.getDraining() && !status.getRemoved();
   }
 }

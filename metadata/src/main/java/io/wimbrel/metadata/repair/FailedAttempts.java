@@ -1,0 +1,85 @@
+package io.wimbrel.metadata.repair;
+
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.v1.RepairAttempt;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
+
+/** Counts consecutive failed attempts per chunk, so that a chunk is not retried in a tight loop. */
+final class FailedAttempts {
+  private static final String MISMATCH_ALERT = "chunk_checksum_mismatch";
+  private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
+
+  /** Beyond this the counts restart, which costs only extra attempts. */
+  private static final int MAX_TRACKED_CHUNKS = 100_000;
+
+  private final Int2IntOpenHashMap failureCounts = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap mismatchCounts = new Int2IntOpenHashMap();
+  private final BitSet undecodableChunks = new BitSet();
+  private final int shardId;
+  private final BlockedChunks blocked;
+  private final AlertRegistry alerts;
+  private int undecodableCount;
+
+  FailedAttempts(int shardId, BlockedChunks blocked, AlertRegistry alerts) {
+    this.shardId = shardId;
+    this.blocked = blocked;
+    this.alerts = alerts;
+  }
+
+  /** Records an attempt that committed no piece of a chunk that still needs repair. */
+  void recordFailure(ShardHealth health, RepairAttempt attempt, long nowNanos) {
+    int chunkIndex = attempt.getCommit().getChunkIndex();
+    if (attempt.getChecksumMismatch()) {
+      if (incrementCount(mismatchCounts, chunkIndex) >= MAX_IMMEDIATE_ATTEMPTS) {
+        setUndecodable(health, chunkIndex, true);
+        blocked.removeChunk(health, chunkIndex);
+      }
+    } else if (attempt.getBlocked()
+        || incrementCount(failureCounts, chunkIndex) >= MAX_IMMEDIATE_ATTEMPTS) {
+      blocked.suspendChunkUntilRetry(health, chunkIndex, nowNanos);
+    }
+  }
+
+  /** Forgets a chunk that made progress or was deleted. */
+  void removeChunk(ShardHealth health, int chunkIndex) {
+    failureCounts.remove(chunkIndex);
+    mismatchCounts.remove(chunkIndex);
+    blocked.removeChunk(health, chunkIndex);
+    setUndecodable(health, chunkIndex, false);
+  }
+
+  /** Reverts forced unavailability; the next leader gathers its own evidence. */
+  void clearUndecodableChunks(ShardHealth health) {
+    for (int chunkIndex : undecodableChunks.stream().toArray()) {
+      setUndecodable(health, chunkIndex, false);
+    }
+  }
+
+  private void setUndecodable(ShardHealth health, int chunkIndex, boolean undecodable) {
+    if (undecodableChunks.get(chunkIndex) == undecodable) {
+      return;
+    }
+    undecodableChunks.set(chunkIndex, undecodable);
+    undecodableCount += undecodable ? 1 : -1;
+    health.setForcedUnavailable(chunkIndex, undecodable);
+    String subject = "shard " + shardId;
+    if (undecodableCount == 0) {
+      alerts.clearAlert(MISMATCH_ALERT, subject);
+    } else {
+      alerts.raiseAlert(
+          MISMATCH_ALERT,
+          subject,
+          "Shard %d has %d chunks whose rebuilt pieces repeatedly differ from their checksums; the first has index %d"
+              .formatted(shardId, undecodableCount, undecodableChunks.nextSetBit(0)));
+    }
+  }
+
+  private static int incrementCount(Int2IntOpenHashMap counts, int chunkIndex) {
+    if (counts.size() >= MAX_TRACKED_CHUNKS) {
+      counts.clear();
+    }
+    return counts.addTo(chunkIndex, 1) + 1;
+  }
+}

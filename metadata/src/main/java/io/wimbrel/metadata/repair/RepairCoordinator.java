@@ -1,0 +1,280 @@
+package io.wimbrel.metadata.repair;
+
+import io.grpc.Status;
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.metadata.shard.ShardListener;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BeginRepairsResponse;
+import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PollShardRequest;
+import io.wimbrel.protocol.v1.PollShardResponse;
+import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RepairCommit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the scheduler and the workers for one shard replica while it leads. Thread-safe, and
+ * deterministic given the order of calls and the clock. Calls fail with UNAVAILABLE on a follower.
+ */
+public final class RepairCoordinator {
+  /** Checks, from this process, pieces that a worker could not reach. Must not block. */
+  @FunctionalInterface
+  public interface SourceChecker {
+    void checkSources(int chunkIndex, long chunkId, long suspectMask);
+  }
+
+  /** The state of one Raft term as leader. */
+  private record Leadership(
+      ChunkMarks marks, BlockedChunks blocked, SchedulerSession session, FailedAttempts failures) {}
+
+  private final Shard shard;
+  private final LongSupplier clock;
+  private final AlertRegistry alerts;
+  private final SourceChecker sourceChecker;
+  private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
+  private boolean hostsChanged;
+  private @Nullable Leadership leadership;
+
+  /** Registers with shard. The clock returns monotonic nanoseconds. */
+  public RepairCoordinator(
+      Shard shard, LongSupplier clock, AlertRegistry alerts, SourceChecker sourceChecker) {
+    this.shard = shard;
+    this.clock = clock;
+    this.alerts = alerts;
+    this.sourceChecker = sourceChecker;
+    shard.addListener(new Listener());
+  }
+
+  public PollShardResponse pollShard(PollShardRequest request) {
+    return shard.callLocked(health -> {
+      Leadership current = requireLeadership(health);
+      return request.getTerm() == 0
+          ? PollShardResponse.getDefaultInstance()
+          : current
+              .session()
+              .handlePoll(
+                  health, request, shard.getHostTable().getEventSequence(), clock.getAsLong());
+    });
+  }
+
+  /** Reads one record per chunk, and none for a grant that cached health shows to be obsolete. */
+  public BeginRepairsResponse beginRepairs(BeginRepairsRequest request) {
+    if (request.getChunkIndexesCount() != request.getGrantedHealthsCount()) {
+      throw new IllegalArgumentException(
+          "chunk_indexes has %d entries, but granted_healths has %d"
+              .formatted(request.getChunkIndexesCount(), request.getGrantedHealthsCount()));
+    }
+    // The store is read without the lock, so that a slow read delays neither apply nor polls.
+    int[] readIndexes = shard.callLocked(health -> selectChunksToRead(health, request));
+    List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
+    var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
+    for (int i = 0; i < readIndexes.length; i++) {
+      recordsByIndex.put(readIndexes[i], records.get(i));
+    }
+    List<BegunRepair.Builder> repairs =
+        shard.callLocked(health -> {
+          Leadership current = requireLeadership(health);
+          return request.getChunkIndexesList().stream()
+              .map(index ->
+                  admitRepair(health, current, index, recordsByIndex.get(index.intValue())))
+              .toList();
+        });
+    HostTable hosts = shard.getHostTable();
+    var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
+    repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
+    return response.build();
+  }
+
+  private int[] selectChunksToRead(ShardHealth health, BeginRepairsRequest request) {
+    BlockedChunks blocked = requireLeadership(health).blocked();
+    var indexes = new IntArrayList();
+    for (int i = 0; i < request.getChunkIndexesCount() && !acceptingHosts.isEmpty(); i++) {
+      int chunkIndex = request.getChunkIndexes(i);
+      int chunkHealth = RepairHealths.getWaitingHealth(health, chunkIndex);
+      if (chunkHealth != Healths.NONE
+          && chunkHealth <= request.getGrantedHealths(i)
+          && !blocked.isSuspended(chunkIndex)) {
+        indexes.add(chunkIndex);
+      }
+    }
+    return indexes.toIntArray();
+  }
+
+  private BegunRepair.Builder admitRepair(
+      ShardHealth health, Leadership current, int chunkIndex, @Nullable ChunkRecord record) {
+    var repair =
+        BegunRepair.newBuilder().setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
+    if (repair.getHealth() == Healths.NONE) {
+      return repair;
+    }
+    if (record != null && acceptingHosts.hasTargetFor(record)) {
+      return repair.setRecord(record);
+    }
+    // A record that changed after it was read proves nothing; the chunk is then granted again.
+    if (acceptingHosts.isEmpty()
+        || (record != null
+            && current.marks().containsChunk(chunkIndex)
+            && shard.getHostTable().computeHealth(record) == repair.getHealth())) {
+      current.blocked().suspendChunk(health, chunkIndex);
+    }
+    return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
+  }
+
+  private static BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
+    ChunkRecord record = repair.getRecord();
+    long drainingMask = 0;
+    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
+      drainingMask |=
+          HostTable.isDraining(hosts.getStatus(record.getHostIds(pieceIndex)))
+              ? 1L << pieceIndex
+              : 0;
+    }
+    return repair.setLiveMask(hosts.computeLiveMask(record)).setDrainingMask(drainingMask);
+  }
+
+  /** Replicates the attempts that change a record; the others cost no log entry and no read. */
+  public CompletableFuture<CommitRepairsResponse> commitRepairs(CommitRepairsRequest request) {
+    List<RepairCommit> commits =
+        request.getAttemptsList().stream()
+            .map(RepairAttempt::getCommit)
+            .filter(RepairCoordinator::hasChanges)
+            .toList();
+    CompletableFuture<List<Shard.RepairResult>> committed =
+        commits.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : shard.commitRepairs(commits);
+    return committed.thenApply(
+        results -> shard.callLocked(health -> finishAttempts(health, request, results)));
+  }
+
+  private CommitRepairsResponse finishAttempts(
+      ShardHealth health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
+    FailedAttempts failures = requireLeadership(health).failures();
+    var response = CommitRepairsResponse.newBuilder();
+    var remainingResults = results.iterator();
+    for (RepairAttempt attempt : request.getAttemptsList()) {
+      RepairCommit commit = attempt.getCommit();
+      int replacedCount = hasChanges(commit) ? remainingResults.next().replacedPieceCount() : 0;
+      int chunkIndex = commit.getChunkIndex();
+      if (replacedCount > 0) {
+        failures.removeChunk(health, chunkIndex);
+      } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
+        failures.recordFailure(health, attempt, clock.getAsLong());
+        if (attempt.getTransportErrorMask() != 0) {
+          sourceChecker.checkSources(
+              chunkIndex, commit.getChunkId(), attempt.getTransportErrorMask());
+        }
+      }
+      response
+          .addReplacedPieceCounts(replacedCount)
+          .addHealths(RepairHealths.getWaitingHealth(health, chunkIndex));
+    }
+    return response.build();
+  }
+
+  private static boolean hasChanges(RepairCommit commit) {
+    return commit.getReplacementsCount() > 0 || commit.getReportsCount() > 0;
+  }
+
+  /** Returns those of the chunks that are blocked. */
+  public ChunkIndexes getBlockedChunks(ChunkIndexes chunks) {
+    List<Integer> blockedIndexes =
+        shard.callLocked(health ->
+            chunks.getChunkIndexesList().stream()
+                .filter(requireLeadership(health).blocked()::isBlocked)
+                .toList());
+    return chunks.toBuilder().clearChunkIndexes().addAllChunkIndexes(blockedIndexes).build();
+  }
+
+  /** Returns the leader's state, updated for host events since the last call. */
+  private Leadership requireLeadership(ShardHealth health) {
+    Leadership current = leadership;
+    if (current == null || !shard.isLeader()) {
+      throw Status.UNAVAILABLE
+          .withDescription("not the leader of shard " + shard.getShardId())
+          .asRuntimeException();
+    }
+    if (hostsChanged) {
+      hostsChanged = false;
+      AcceptingHosts previous = acceptingHosts;
+      acceptingHosts = new AcceptingHosts(shard.getHostTable());
+      current.blocked().resetRetryDelay();
+      current.blocked().invalidateMinimum();
+      if (!previous.containsAll(acceptingHosts)) {
+        current.blocked().resumeAll(health);
+      }
+    }
+    return current;
+  }
+
+  private final class Listener implements ShardListener {
+    @Override
+    public void startLeading(long term) {
+      stopLeading();
+      var marks = new ChunkMarks();
+      var blocked = new BlockedChunks(marks, clock.getAsLong());
+      leadership =
+          new Leadership(
+              marks,
+              blocked,
+              new SchedulerSession(term, marks, blocked),
+              new FailedAttempts(shard.getShardId(), blocked, alerts));
+      hostsChanged = true;
+    }
+
+    @Override
+    public void stopLeading() {
+      updateLeadership((health, current) -> {
+        current.failures().clearUndecodableChunks(health);
+        health.clearMarks();
+      });
+      leadership = null;
+    }
+
+    @Override
+    public void handleHostEvent(List<HostStatus> statuses) {
+      hostsChanged = true;
+    }
+
+    @Override
+    public void handleChunksRemoved(int firstChunkIndex, int chunkCount) {
+      updateLeadership((health, current) -> {
+        for (int index = firstChunkIndex; index < firstChunkIndex + chunkCount; index++) {
+          current.marks().removeChunk(index);
+          current.failures().removeChunk(health, index);
+        }
+      });
+    }
+
+    @Override
+    public void handleBatchApplied(long appliedIndex) {
+      updateLeadership((_, current) -> current.blocked().invalidateMinimum());
+    }
+
+    private void updateLeadership(BiConsumer<ShardHealth, Leadership> update) {
+      Leadership current = leadership;
+      if (current != null) {
+        shard.callLocked(health -> {
+          update.accept(health, current);
+          return current;
+        });
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.wimbrel.metadata.repair;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BeginRepairsResponse;
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.PollShardRequest;
+import io.wimbrel.protocol.v1.PollShardResponse;
+import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
+import io.wimbrel.transfer.PieceVerifier;
+import io.wimbrel.transfer.host.HostClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Exposes the {@link RepairCoordinator} of each local shard replica over gRPC. */
+public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepairServiceImplBase {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Map<Integer, RepairCoordinator> coordinators = new HashMap<>();
+
+  /** The verifier and hostClient confirm workers' transport errors. */
+  public ShardRepairService(
+      List<? extends Shard> shards,
+      ClusterView view,
+      AlertRegistry alerts,
+      PieceVerifier verifier,
+      HostClient hostClient) {
+    for (Shard shard : shards) {
+      var confirmer =
+          new SourceConfirmer(
+              shard,
+              hostId -> view.getSnapshot().findHost(hostId),
+              verifier,
+              host -> hostClient.probeHost(host, PROBE_TIMEOUT));
+      coordinators.put(
+          shard.getShardId(), new RepairCoordinator(shard, System::nanoTime, alerts, confirmer));
+    }
+  }
+
+  @Override
+  public void pollShard(PollShardRequest request, StreamObserver<PollShardResponse> observer) {
+    sendResult(observer, () -> getCoordinator(request.getShardId()).pollShard(request));
+  }
+
+  @Override
+  public void beginRepairs(
+      BeginRepairsRequest request, StreamObserver<BeginRepairsResponse> observer) {
+    sendResult(observer, () -> getCoordinator(request.getShardId()).beginRepairs(request));
+  }
+
+  @Override
+  public void commitRepairs(
+      CommitRepairsRequest request, StreamObserver<CommitRepairsResponse> observer) {
+    Rpcs.respond(observer, () -> getCoordinator(request.getShardId()).commitRepairs(request));
+  }
+
+  @Override
+  public void getBlockedChunks(ChunkIndexes request, StreamObserver<ChunkIndexes> observer) {
+    sendResult(observer, () -> getCoordinator(request.getShardId()).getBlockedChunks(request));
+  }
+
+  private RepairCoordinator getCoordinator(int shardId) {
+    RepairCoordinator coordinator = coordinators.get(shardId);
+    if (coordinator == null) {
+      throw Status.UNAVAILABLE
+          .withDescription("this node has no replica of shard " + shardId)
+          .asRuntimeException();
+    }
+    return coordinator;
+  }
+
+  private static <T> void sendResult(StreamObserver<T> observer, Supplier<T> handler) {
+    Rpcs.respond(observer, () -> CompletableFuture.completedFuture(handler.get()));
+  }
+}

@@ -1,0 +1,228 @@
+package io.wimbrel.metadata.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.Alert;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PollShardRequest;
+import io.wimbrel.protocol.v1.PollShardResponse;
+import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.transfer.PieceVerifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepairCoordinatorTest {
+  private final AlertRegistry alerts = new AlertRegistry();
+  private final PollShardRequest.Builder poll =
+      PollShardRequest.newBuilder().setTerm(1).setRefillMaxHealth(Healths.NONE);
+  private ShardFixture fixture;
+  private RepairCoordinator coordinator;
+  private long timeNanos;
+
+  @BeforeEach
+  void openShard(@TempDir Path directory) {
+    fixture = new ShardFixture(directory);
+    coordinator = new RepairCoordinator(fixture.shard, () -> timeNanos, alerts, (_, _, _) -> {});
+  }
+
+  @AfterEach
+  void closeShard() {
+    fixture.close();
+  }
+
+  @Test
+  void cleanRepairTakesTwoReadsAndCountsAsDegradedUntilItCommits() {
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    pollShard(10);
+    assertThat(beginRepair(4).getLiveMask()).isEqualTo(0b1111);
+    assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(4);
+
+    assertThat(commitAttempt(createReplacement(4, 5)).getHealths(0)).isEqualTo(Healths.NONE);
+    assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
+    assertThat(fixture.getRepairReadCount()).isEqualTo(2);
+  }
+
+  @Test
+  void unavailableChunksTakeNoSlotAndComeFirstWhenPiecesReturn() {
+    fixture.putFile("lost", 200, 1, 2);
+    fixture.putFile("degraded", 2, 3, 4, 5);
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
+
+    fixture.updateHosts(status -> status.setOnline(true), 1);
+    assertThat(pollShard(200).getRefill().getHealthsList()).hasSize(200).containsOnly(2);
+  }
+
+  @Test
+  void returnedPiecesCancelQueuedAndGrantedRepairsWithoutARead() {
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    poll.setQueued(pollShard(1).getRefill());
+    fixture.updateHosts(status -> status.setOnline(true), 1);
+
+    assertThat(pollShard(0).getChanged().getHealthsList()).containsExactly(Healths.NONE);
+    assertThat(beginRepair(4).hasRecord()).isFalse();
+    assertThat(fixture.getRepairReadCount()).isZero();
+  }
+
+  @Test
+  void blockedChunkIsNotRereadUntilAHostAcceptsPieces() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    fixture.updateHosts(status -> status.setFull(true), 4, 5, 6);
+    long markId = pollShard(1).getRefill().getMarkIds(0);
+    assertThat(beginRepair(3).getBlocked()).isTrue();
+    poll.addReleasedMarkIds(markId);
+    timeNanos += Duration.ofHours(1).toNanos();
+    fixture.updateHosts(status -> status.setOnline(false), 6);
+    assertThat(pollShard(1).getRefill().getMarkIdsList()).isEmpty();
+
+    fixture.updateHosts(status -> status.setFull(false), 4);
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
+    assertThat(beginRepair(3).hasRecord()).isTrue();
+    assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(3);
+
+    commitAttempt(createReplacement(3, 4));
+    timeNanos += Duration.ofMillis(1).toNanos();
+    assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(Healths.NONE);
+  }
+
+  @Test
+  void lostRefillIsOfferedAgainAndARepeatedPollIsNot() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    PollShardRequest lost = poll.setSequence(1).setRefillCount(5).build();
+    assertThat(coordinator.pollShard(lost)).isEqualTo(coordinator.pollShard(lost));
+
+    assertThat(pollShard(5).getRefill().getChunkIndexesList()).containsExactly(0);
+    assertThat(pollShard(5).getRefill().getChunkIndexesList()).isEmpty();
+  }
+
+  @Test
+  void newSchedulerTermDropsMarksAndFencesTheOldTerm() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    pollShard(1);
+    poll.setTerm(2);
+    assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(3);
+
+    poll.setTerm(1);
+    assertThatThrownBy(() -> pollShard(1)).hasMessageContaining("superseded");
+  }
+
+  @Test
+  void releaseOfADeletedChunkKeepsTheMarkOfItsReusedIndex() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    long deletedMarkId = pollShard(1).getRefill().getMarkIds(0);
+    fixture.deleteFile("a");
+    fixture.putFile("b", 1, 1, 2);
+    assertThat(pollShard(1).getRefill().getChunkIndexesList()).containsExactly(0);
+
+    poll.addReleasedMarkIds(deletedMarkId);
+    assertThat(pollShard(1).getRefill().getChunkIndexesList()).isEmpty();
+  }
+
+  @Test
+  void repeatedChecksumMismatchMakesTheChunkUnavailable() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    for (int i = 0; i < 3; i++) {
+      commitAttempt(RepairAttempt.newBuilder().setChecksumMismatch(true));
+    }
+    assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
+    assertThat(alerts.listAlerts())
+        .extracting(Alert::getName)
+        .containsExactly("chunk_checksum_mismatch");
+
+    fixture.deleteFile("a");
+    assertThat(alerts.listAlerts()).isEmpty();
+  }
+
+  @Test
+  void repeatedFailureDelaysTheRetryWithoutHidingTheChunk() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    for (int i = 0; i < 3; i++) {
+      commitAttempt(RepairAttempt.newBuilder());
+    }
+    PollShardResponse response = pollShard(1);
+    assertThat(response.getRefill().getMarkIdsList()).isEmpty();
+    assertThat(response.getReport().getBlockedMinimum()).isEqualTo(3);
+
+    timeNanos += Duration.ofSeconds(1).toNanos();
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
+  }
+
+  @Test
+  void onlyAHostThatAnswersProbesButFailsReadsLosesItsPiece() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    var confirmer =
+        new SourceConfirmer(
+            fixture.shard,
+            hostId ->
+                HostRecord.newBuilder()
+                    .setStatus(fixture.shard.getHostTable().getStatus(hostId))
+                    .build(),
+            (_, _, pieceIndex, _) ->
+                CompletableFuture.completedFuture(
+                    pieceIndex == 0
+                        ? PieceVerifier.Verdict.VALID
+                        : PieceVerifier.Verdict.TRANSPORT_ERROR),
+            host ->
+                host.getStatus().getHostId() == 3
+                    ? CompletableFuture.failedFuture(new IOException("timeout"))
+                    : CompletableFuture.completedFuture(host));
+
+    confirmer.confirmSuspects(0, 1, 0b111);
+
+    assertThat(beginRepair(3).getRecord().getUnreadableMask()).isEqualTo(0b010);
+  }
+
+  private PollShardResponse pollShard(int refillCount) {
+    PollShardResponse response =
+        coordinator.pollShard(
+            poll.setSequence(poll.getSequence() + 1).setRefillCount(refillCount).build());
+    poll.setAcceptedSequence(poll.getSequence())
+        .setSession(response.getSession())
+        .clearReleasedMarkIds();
+    return response;
+  }
+
+  private BegunRepair beginRepair(int grantedHealth) {
+    return coordinator
+        .beginRepairs(
+            BeginRepairsRequest.newBuilder()
+                .addChunkIndexes(0)
+                .addGrantedHealths(grantedHealth)
+                .build())
+        .getRepairs(0);
+  }
+
+  private RepairAttempt.Builder createReplacement(int pieceIndex, int hostId) {
+    var attempt = RepairAttempt.newBuilder();
+    attempt
+        .getCommitBuilder()
+        .setChunkId(1)
+        .setEpoch(fixture.shard.getWriteEpoch())
+        .addReplacementsBuilder()
+        .getPieceBuilder()
+        .setPieceIndex(pieceIndex)
+        .setHostId(hostId)
+        .setBootId(1);
+    return attempt;
+  }
+
+  private CommitRepairsResponse commitAttempt(RepairAttempt.Builder attempt) {
+    return coordinator
+        .commitRepairs(CommitRepairsRequest.newBuilder().addAttempts(attempt).build())
+        .join();
+  }
+}

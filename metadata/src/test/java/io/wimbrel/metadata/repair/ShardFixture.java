@@ -1,0 +1,130 @@
+package io.wimbrel.metadata.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.shard.ShardReplica;
+import io.wimbrel.metadata.shard.ShardResult;
+import io.wimbrel.metadata.shard.ShardStateMachine;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A real 2-of-5 shard with repair threshold 4 and six hosts, whose log commits at once. */
+final class ShardFixture implements ReplicatedLog<ShardResult>, AutoCloseable {
+  final ShardStateMachine stateMachine;
+  final ShardReplica shard;
+  private long logIndex;
+
+  ShardFixture(Path directory) {
+    ClusterConfig config =
+        ConfigFiles.createConfig(
+            Map.of(
+                "metadata_nodes",
+                List.of("127.0.0.1:1"),
+                "data_pieces",
+                2,
+                "total_pieces",
+                5,
+                "min_upload_pieces",
+                2,
+                "repair_threshold",
+                4));
+    stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED);
+    shard =
+        new ShardReplica(
+            stateMachine,
+            this,
+            _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
+            () -> Instant.EPOCH);
+    stateMachine.startLeading(1);
+    updateHosts(status -> status.setOnline(true).setBootId(1), 1, 2, 3, 4, 5, 6);
+  }
+
+  void updateHosts(UnaryOperator<HostStatus.Builder> change, int... hostIds) {
+    List<HostStatus> statuses =
+        Arrays.stream(hostIds)
+            .mapToObj(hostId ->
+                change
+                    .apply(shard.getHostTable().getStatus(hostId).toBuilder().setHostId(hostId))
+                    .build())
+            .toList();
+    shard.proposeHostStatuses(logIndex + 1, statuses).join();
+  }
+
+  /** Saves a file of chunkCount chunks, with ids from 1, that have their pieces on hostIds. */
+  void putFile(String key, int chunkCount, int... hostIds) {
+    var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
+    for (int i = 0; i < chunkCount; i++) {
+      NewChunk.Builder chunk =
+          file.addChunksBuilder().setChunkId(i + 1).setLength(1).setEpoch(shard.getWriteEpoch());
+      for (int pieceIndex = 0; pieceIndex < hostIds.length; pieceIndex++) {
+        chunk
+            .addPiecesBuilder()
+            .setPieceIndex(pieceIndex)
+            .setHostId(hostIds[pieceIndex])
+            .setBootId(1);
+      }
+    }
+    assertThat(
+            shard
+                .putFiles(
+                    PutFilesRequest.newBuilder().setHeader(createHeader()).addFiles(file).build())
+                .join()
+                .getErrors(0))
+        .isEmpty();
+  }
+
+  void deleteFile(String key) {
+    shard
+        .deleteFiles(DeleteFilesRequest.newBuilder().setHeader(createHeader()).addKeys(key).build())
+        .join();
+  }
+
+  long getRepairReadCount() {
+    return shard.getReadCounts().getOrDefault("repair", 0L);
+  }
+
+  private static RequestHeader createHeader() {
+    return RequestHeader.newBuilder().setSubscriberId(1).setRequestId(Rpcs.newRequestId()).build();
+  }
+
+  @Override
+  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+    var entry = new ReplicatedStateMachine.Entry(++logIndex, ByteBuffer.wrap(command));
+    return CompletableFuture.completedFuture(stateMachine.applyEntries(List.of(entry)).getFirst());
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    stateMachine.close();
+  }
+}

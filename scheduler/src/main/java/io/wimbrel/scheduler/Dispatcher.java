@@ -1,0 +1,195 @@
+package io.wimbrel.scheduler;
+
+import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.ChunkStates;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.ScheduledShardStatus;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.SchedulerStatus;
+import io.wimbrel.protocol.v1.Settings;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * The state of one scheduler term, and the dispatch rule: the head of the upload heap starts only
+ * if it is no healthier than every shard's dispatch limit.
+ */
+final class Dispatcher {
+  private static final long LAG_ALERT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int RATE_SAMPLE_COUNT = 5;
+
+  private record RateSample(long timeNanos, long repairedCount) {}
+
+  private final SchedulerEnvironment environment;
+  private final TermTrace trace;
+  private final List<TrackedShard> shards = new ArrayList<>();
+  private final UploadHeap heap;
+  private final ShardPoller poller;
+  private final BandwidthBudget budget;
+  private final WorkerPool workers;
+  private final DelayedSequence requiredHostEvent;
+  private final DelayedSequence overdueHostEvent;
+  private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
+  private Settings settings;
+  private boolean leaseValid = true;
+
+  Dispatcher(
+      SchedulerEnvironment environment,
+      SchedulerLease lease,
+      long hostEventSequence,
+      Settings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    long nowNanos = environment.getTimeNanos();
+    for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
+      // A shard that never reported to any scheduler may hold a chunk of any health.
+      shards.add(new TrackedShard(shardId, lease.getShardMinimaOrDefault(shardId, 0), nowNanos));
+    }
+    trace = new TermTrace(environment.events(), lease);
+    heap = new UploadHeap(shards.size());
+    poller = new ShardPoller(environment.rpcs(), trace, shards, heap);
+    budget = new BandwidthBudget(nowNanos);
+    workers = new WorkerPool(trace, shards, budget, nowNanos);
+    requiredHostEvent = new DelayedSequence(hostEventSequence, TrackedShard.MAX_STALENESS_NANOS);
+    overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);
+    rateSamples.add(new RateSample(nowNanos, 0));
+    applySettings();
+  }
+
+  long getTerm() {
+    return trace.getTerm();
+  }
+
+  void updateCluster(long hostEventSequence, Settings newSettings) {
+    requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
+    overdueHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
+    if (!newSettings.equals(settings)) {
+      settings = newSettings;
+      applySettings();
+    }
+  }
+
+  private void applySettings() {
+    Set<Integer> excludedIds = Set.copyOf(settings.getExcludedShards().getShardIdsList());
+    shards.forEach(shard -> shard.setExcluded(excludedIds.contains(shard.getShardId())));
+    budget.setLimit(settings.getRepairLimitBytesPerS());
+    trace.recordSettings(settings);
+  }
+
+  void pollGrants(PollGrantsRequest request, Consumer<PollGrantsResponse> responder) {
+    workers.handlePoll(request, responder, environment.getTimeNanos());
+  }
+
+  void runStep(long leaseDeadlineNanos) {
+    long nowNanos = environment.getTimeNanos();
+    leaseValid = leaseDeadlineNanos - nowNanos > 0;
+    workers.handleTimeouts(nowNanos);
+    if (leaseValid && !settings.getRepairPaused()) {
+      grantChunks(nowNanos, leaseDeadlineNanos);
+      poller.sendRefills(nowNanos);
+    } else {
+      poller.discardQueue();
+    }
+    poller.sendHeartbeats(nowNanos);
+    if (nowNanos - rateSamples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
+      rateSamples.addLast(new RateSample(nowNanos, workers.getRepairedCount()));
+      if (rateSamples.size() > RATE_SAMPLE_COUNT) {
+        rateSamples.removeFirst();
+      }
+      trace.recordAlerts(getStatus().getAlertsList());
+    }
+  }
+
+  private void grantChunks(long nowNanos, long leaseDeadlineNanos) {
+    int dispatchLimit = computeDispatchLimit(nowNanos);
+    boolean granted = true;
+    // The clock is read before each batch, because the process can be paused at any point.
+    while (granted && leaseDeadlineNanos - environment.getTimeNanos() > 0) {
+      granted = workers.grantBatch(heap, dispatchLimit, nowNanos);
+    }
+  }
+
+  private int computeDispatchLimit(long nowNanos) {
+    long requiredSequence = requiredHostEvent.getDelayedSequence(nowNanos);
+    int limit = leaseValid && !settings.getRepairPaused() ? Healths.NONE : TrackedShard.NO_DISPATCH;
+    for (TrackedShard shard : shards) {
+      limit = Math.min(limit, shard.getDispatchLimit(nowNanos, requiredSequence));
+    }
+    return limit;
+  }
+
+  void endTerm() {
+    trace.recordTermEnded();
+    workers.rejectHeldRequests();
+  }
+
+  int getReachableShardCount() {
+    return (int) shards.stream().filter(shard -> !shard.isSilent()).count();
+  }
+
+  Map<Integer, Integer> getShardMinima() {
+    return shards.stream()
+        .collect(Collectors.toMap(TrackedShard::getShardId, TrackedShard::getOverallMinimum));
+  }
+
+  SchedulerStatus getStatus() {
+    long nowNanos = environment.getTimeNanos();
+    RateSample oldest = rateSamples.getFirst();
+    long sampledNanos = Math.max(SAMPLE_INTERVAL_NANOS, nowNanos - oldest.timeNanos());
+    var status =
+        SchedulerStatus.newBuilder()
+            .setTerm(getTerm())
+            .setQueuedChunks(heap.getQueuedCount())
+            .setPaused(settings.getRepairPaused())
+            .setMaxDispatchHealth(computeDispatchLimit(nowNanos))
+            .setRepairsPerS(
+                (workers.getRepairedCount() - oldest.repairedCount()) * 1e9 / sampledNanos);
+    for (TrackedShard shard : shards) {
+      status.setBlockedChunks(status.getBlockedChunks() + shard.getReport().getBlockedCount());
+      status.addShards(
+          ScheduledShardStatus.newBuilder()
+              .setShardId(shard.getShardId())
+              .setReport(shard.getReport())
+              .setSilent(shard.isSilent())
+              .setExcluded(shard.isExcluded()));
+    }
+    workers.addStatus(status);
+    return status
+        .addAllAlerts(
+            DispatchAlerts.listAlerts(
+                status, leaseValid, overdueHostEvent.getDelayedSequence(nowNanos)))
+        .build();
+  }
+
+  ChunkStates getChunkStates(ChunkIndexes chunks) {
+    int shardId = chunks.getShardId();
+    if (shardId < 0 || shardId >= shards.size()) {
+      throw new IllegalArgumentException(
+          "shard_id must be from 0 to %d, but was %d".formatted(shards.size() - 1, shardId));
+    }
+    var states = new HashMap<Integer, ChunkState>();
+    chunks
+        .getChunkIndexesList()
+        .forEach(index -> states.put(index, ChunkState.CHUNK_STATE_UNSELECTED));
+    heap.getShardChunks(shardId)
+        .forEach(chunk -> states.replace(chunk.chunkIndex(), ChunkState.CHUNK_STATE_QUEUED));
+    workers
+        .streamStartedChunks()
+        .filter(chunk -> chunk.shardId() == shardId)
+        .forEach(chunk -> states.replace(chunk.chunkIndex(), ChunkState.CHUNK_STATE_STARTED));
+    return ChunkStates.newBuilder()
+        .addAllStates(chunks.getChunkIndexesList().stream().map(states::get).toList())
+        .build();
+  }
+}

@@ -1,0 +1,128 @@
+package io.wimbrel.scheduler;
+
+import io.wimbrel.protocol.v1.MarkedChunks;
+import io.wimbrel.protocol.v1.ShardSession;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queued chunks, least healthy first and then in arrival order, and the capacity reserved for
+ * refills in transit. Together they never exceed {@link #CAPACITY}.
+ */
+final class UploadHeap {
+  static final int CAPACITY = 1000;
+
+  private final TreeSet<SelectedChunk> chunks = new TreeSet<>(UploadHeap::compareChunks);
+  private final List<Long2ObjectLinkedOpenHashMap<SelectedChunk>> chunksByShard = new ArrayList<>();
+  private final int[] reservedCounts;
+  private int totalReservedCount;
+  private long arrivalCount;
+
+  UploadHeap(int shardCount) {
+    reservedCounts = new int[shardCount];
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      chunksByShard.add(new Long2ObjectLinkedOpenHashMap<>());
+    }
+  }
+
+  private static int compareChunks(SelectedChunk left, SelectedChunk right) {
+    return left.health() == right.health()
+        ? Long.compare(left.arrivalNumber(), right.arrivalNumber())
+        : Integer.compare(left.health(), right.health());
+  }
+
+  int getQueuedCount() {
+    return chunks.size();
+  }
+
+  int getFreeCapacity() {
+    return CAPACITY - chunks.size() - totalReservedCount;
+  }
+
+  void reserveCapacity(int shardId, int count) {
+    if (count > getFreeCapacity()) {
+      throw new IllegalStateException(
+          "cannot reserve %d entries; the free capacity is %d".formatted(count, getFreeCapacity()));
+    }
+    reservedCounts[shardId] += count;
+    totalReservedCount += count;
+  }
+
+  void cancelReservation(int shardId) {
+    totalReservedCount -= reservedCounts[shardId];
+    reservedCounts[shardId] = 0;
+  }
+
+  /** Replaces the shard's reservation with the refill. */
+  void addRefill(int shardId, ShardSession session, MarkedChunks refill) {
+    if (refill.getMarkIdsCount() > reservedCounts[shardId]) {
+      throw new IllegalStateException(
+          "shard %d returned %d chunks, but %d were reserved"
+              .formatted(shardId, refill.getMarkIdsCount(), reservedCounts[shardId]));
+    }
+    cancelReservation(shardId);
+    for (int i = 0; i < refill.getMarkIdsCount(); i++) {
+      var chunk =
+          new SelectedChunk(
+              ++arrivalCount,
+              shardId,
+              session,
+              refill.getMarkIds(i),
+              refill.getChunkIndexes(i),
+              refill.getHealths(i));
+      chunks.add(chunk);
+      chunksByShard.get(shardId).put(chunk.markId(), chunk);
+    }
+  }
+
+  boolean hasChunkAtOrBelow(int health) {
+    return !chunks.isEmpty() && chunks.first().health() <= health;
+  }
+
+  /** Removes up to maxCount chunks with health at most maxHealth, least healthy first. */
+  List<SelectedChunk> removeLeastHealthy(int maxCount, int maxHealth) {
+    var removed = new ArrayList<SelectedChunk>();
+    while (removed.size() < maxCount && hasChunkAtOrBelow(maxHealth)) {
+      removed.add(removeFromShardIndex(chunks.removeFirst()));
+    }
+    return removed;
+  }
+
+  /** Removes up to maxCount chunks that are healthier than health, healthiest first. */
+  List<SelectedChunk> removeHealthierThan(int maxCount, int health) {
+    var removed = new ArrayList<SelectedChunk>();
+    while (removed.size() < maxCount && !chunks.isEmpty() && chunks.last().health() > health) {
+      removed.add(removeFromShardIndex(chunks.removeLast()));
+    }
+    return removed;
+  }
+
+  /** Returns the removed chunk, or null if it is not queued. */
+  @Nullable SelectedChunk removeChunk(int shardId, long markId) {
+    SelectedChunk chunk = chunksByShard.get(shardId).remove(markId);
+    if (chunk != null) {
+      chunks.remove(chunk);
+    }
+    return chunk;
+  }
+
+  List<SelectedChunk> removeShardChunks(int shardId) {
+    List<SelectedChunk> removed = List.copyOf(getShardChunks(shardId));
+    removed.forEach(chunk -> removeChunk(shardId, chunk.markId()));
+    return removed;
+  }
+
+  /** Returns a view of the shard's queued chunks. */
+  Collection<SelectedChunk> getShardChunks(int shardId) {
+    return chunksByShard.get(shardId).values();
+  }
+
+  private SelectedChunk removeFromShardIndex(SelectedChunk chunk) {
+    chunksByShard.get(chunk.shardId()).remove(chunk.markId());
+    return chunk;
+  }
+}

@@ -1,0 +1,213 @@
+package io.wimbrel.scheduler;
+
+import io.wimbrel.protocol.v1.Grant;
+import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.SchedulerStatus;
+import io.wimbrel.protocol.v1.WorkerStatus;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The workers that poll this scheduler, their held requests and their started chunks. */
+final class WorkerPool {
+  /** Bounds the scheduler's memory: a started chunk takes about 100 bytes. */
+  private static final int MAX_STARTED_CHUNKS = 250_000;
+
+  private static final long WORKER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int MAX_WAIT_MS = 1000;
+
+  /** Smaller batches would spread chunks more evenly, but multiply the requests to shards. */
+  private static final int MIN_BATCH_SIZE = 32;
+
+  private record StartedChunk(SelectedChunk chunk, long chargedBytes) {}
+
+  private static final class PolledWorker {
+    final Long2ObjectLinkedOpenHashMap<StartedChunk> startedChunks =
+        new Long2ObjectLinkedOpenHashMap<>();
+    PollGrantsRequest request = PollGrantsRequest.getDefaultInstance();
+    long polledNanos;
+
+    /** The grants in the response to request. */
+    List<SelectedChunk> unconfirmedGrants = List.of();
+  }
+
+  private final Map<Long, PolledWorker> workers = new LinkedHashMap<>();
+
+  /** The responders of unanswered requests, oldest first. Each request has a free slot. */
+  private final LinkedHashMap<PolledWorker, Consumer<PollGrantsResponse>> responders =
+      new LinkedHashMap<>();
+
+  private final TermTrace trace;
+  private final List<TrackedShard> shards;
+  private final BandwidthBudget budget;
+  private final PollGrantsResponse emptyResponse;
+  private long nextExpiryNanos;
+  private int startedCount;
+  private long grantedCount;
+  private long repairedCount;
+
+  WorkerPool(TermTrace trace, List<TrackedShard> shards, BandwidthBudget budget, long nowNanos) {
+    this.trace = trace;
+    this.shards = shards;
+    this.budget = budget;
+    emptyResponse = PollGrantsResponse.newBuilder().setTerm(trace.getTerm()).build();
+    nextExpiryNanos = nowNanos;
+  }
+
+  void handlePoll(
+      PollGrantsRequest request, Consumer<PollGrantsResponse> responder, long nowNanos) {
+    PolledWorker worker = workers.computeIfAbsent(request.getWorkerId(), _ -> new PolledWorker());
+    if (request.getSequence() <= worker.request.getSequence()) {
+      // Term 0 keeps the worker from accepting this instead of the response that has its grants.
+      responder.accept(PollGrantsResponse.getDefaultInstance());
+      return;
+    }
+    sendResponse(worker, emptyResponse);
+    endGrants(worker, request.getResultsList());
+    if (request.getAcceptedSequence() != worker.request.getSequence()) {
+      revokeGrants(worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST);
+    }
+    worker.unconfirmedGrants = List.of();
+    worker.request = request.toBuilder().clearResults().build();
+    worker.polledNanos = nowNanos;
+    if (request.getFreeSlots() > 0) {
+      responders.put(worker, responder);
+    } else {
+      responder.accept(emptyResponse);
+    }
+  }
+
+  /** Grants one batch with health at most maxHealth. Returns false when it cannot. */
+  boolean grantBatch(UploadHeap heap, int maxHealth, long nowNanos) {
+    int allowedCount =
+        Math.min(budget.getAllowedGrantCount(nowNanos), MAX_STARTED_CHUNKS - startedCount);
+    if (responders.isEmpty() || allowedCount == 0 || !heap.hasChunkAtOrBelow(maxHealth)) {
+      return false;
+    }
+    PolledWorker worker = responders.sequencedKeySet().getFirst();
+    int batchSize =
+        Math.max(MIN_BATCH_SIZE, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
+    List<SelectedChunk> chunks =
+        heap.removeLeastHealthy(
+            Math.min(Math.min(batchSize, allowedCount), worker.request.getFreeSlots()), maxHealth);
+    trace.recordGranted(worker.request.getWorkerName(), chunks);
+    PollGrantsResponse.Builder response = emptyResponse.toBuilder();
+    for (SelectedChunk chunk : chunks) {
+      worker.startedChunks.put(
+          chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant()));
+      response.addGrants(
+          Grant.newBuilder()
+              .setGrantId(chunk.arrivalNumber())
+              .setShardId(chunk.shardId())
+              .setChunkIndex(chunk.chunkIndex())
+              .setHealth(chunk.health()));
+    }
+    worker.unconfirmedGrants = chunks;
+    startedCount += chunks.size();
+    grantedCount += chunks.size();
+    sendResponse(worker, response.build());
+    return true;
+  }
+
+  /** Answers requests that reached their max_wait_ms, and expires workers that stopped polling. */
+  void handleTimeouts(long nowNanos) {
+    if (nowNanos - nextExpiryNanos < 0) {
+      return;
+    }
+    nextExpiryNanos = nowNanos + EXPIRY_INTERVAL_NANOS;
+    for (var iterator = workers.values().iterator(); iterator.hasNext(); ) {
+      PolledWorker worker = iterator.next();
+      long elapsedNanos = nowNanos - worker.polledNanos;
+      if (TimeUnit.NANOSECONDS.toMillis(elapsedNanos)
+          >= Math.min(MAX_WAIT_MS, worker.request.getMaxWaitMs())) {
+        sendResponse(worker, emptyResponse);
+      }
+      if (elapsedNanos >= WORKER_TIMEOUT_NANOS) {
+        revokeGrants(worker, streamStartedChunks(worker), GrantOutcome.GRANT_OUTCOME_EXPIRED);
+        iterator.remove();
+      }
+    }
+  }
+
+  /** Tells every waiting worker that this scheduler no longer leads. */
+  void rejectHeldRequests() {
+    responders
+        .values()
+        .forEach(responder -> responder.accept(PollGrantsResponse.getDefaultInstance()));
+    responders.clear();
+  }
+
+  long getRepairedCount() {
+    return repairedCount;
+  }
+
+  Stream<SelectedChunk> streamStartedChunks() {
+    return workers.values().stream().flatMap(worker -> streamStartedChunks(worker));
+  }
+
+  private static Stream<SelectedChunk> streamStartedChunks(PolledWorker worker) {
+    return worker.startedChunks.values().stream().map(StartedChunk::chunk);
+  }
+
+  void addStatus(SchedulerStatus.Builder status) {
+    status.setStartedChunks(startedCount).setGrantedChunks(grantedCount);
+    for (PolledWorker worker : workers.values()) {
+      status.addWorkers(
+          WorkerStatus.newBuilder()
+              .setName(worker.request.getWorkerName())
+              .setStartedChunks(worker.startedChunks.size())
+              .setConcurrencyLimit(worker.request.getConcurrencyLimit())
+              .setFailing(worker.request.getFailing()));
+    }
+  }
+
+  private void sendResponse(PolledWorker worker, PollGrantsResponse response) {
+    Consumer<PollGrantsResponse> responder = responders.remove(worker);
+    if (responder != null) {
+      responder.accept(response);
+    }
+  }
+
+  private void revokeGrants(
+      PolledWorker worker, Stream<SelectedChunk> chunks, GrantOutcome outcome) {
+    var result = GrantResult.newBuilder().setTerm(trace.getTerm()).setOutcome(outcome);
+    endGrants(
+        worker, chunks.map(chunk -> result.setGrantId(chunk.arrivalNumber()).build()).toList());
+  }
+
+  /** Ignores results that are repeated, or belong to an expired grant or another term. */
+  private void endGrants(PolledWorker worker, List<GrantResult> results) {
+    var endedResults = new ArrayList<GrantResult>(results.size());
+    for (GrantResult result : results) {
+      StartedChunk started =
+          result.getTerm() == trace.getTerm()
+              ? worker.startedChunks.remove(result.getGrantId())
+              : null;
+      if (started == null) {
+        continue;
+      }
+      TrackedShard shard = shards.get(started.chunk().shardId());
+      // The chunk may have lost pieces since its grant, so its granted health is no lower bound.
+      shard.releaseChunk(
+          started.chunk(), result.hasHealth() ? result.getHealth() : shard.getOverallMinimum());
+      budget.settleGrant(started.chargedBytes(), result.getTransferredBytes());
+      startedCount--;
+      if (result.getOutcome() == GrantOutcome.GRANT_OUTCOME_REPAIRED
+          || result.getOutcome() == GrantOutcome.GRANT_OUTCOME_PARTIAL) {
+        repairedCount++;
+      }
+      endedResults.add(result);
+    }
+    trace.recordGrantsEnded(endedResults);
+  }
+}

@@ -1,0 +1,238 @@
+package io.wimbrel.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.v1.ChunkIndexes;
+import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.Grant;
+import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.LeaseRequest;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.ShardIds;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private final SchedulerFixture fixture = new SchedulerFixture();
+  private final SchedulerFixture.FakeShard first = fixture.shards.get(0);
+  private final SchedulerFixture.FakeShard second = fixture.shards.get(1);
+
+  @Test
+  void grantsInGlobalOrderFromABoundedQueue() {
+    for (int health = 25; health >= 20; health--) {
+      fixture.shards.get(health % 2).addChunks(700, health);
+    }
+    var grants = new ArrayList<Grant>();
+    for (int round = 0; round < 100; round++) {
+      fixture.advanceTime(10);
+      assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isLessThanOrEqualTo(1000);
+      grants.addAll(fixture.pollGrants(150));
+    }
+    assertThat(grants).extracting(Grant::getHealth).hasSize(4200).isSorted();
+  }
+
+  @Test
+  void lessHealthyChunkEvictsFromAFullQueue() {
+    first.addChunks(3000, 28);
+    fixture.advanceTime(500);
+    assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);
+    second.addChunks(100, 11);
+    fixture.advanceTime(200);
+
+    assertThat(fixture.pollGrants(100)).extracting(Grant::getHealth).hasSize(100).containsOnly(11);
+    assertThat(first.marks.cardinality()).isLessThanOrEqualTo(900);
+  }
+
+  @Test
+  void failedChunkGatesDispatchAtOnce() {
+    Grant grant = startWorstChunk();
+    var result =
+        GrantResult.newBuilder()
+            .setTerm(1)
+            .setGrantId(grant.getGrantId())
+            .setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED)
+            .setHealth(12)
+            .build();
+
+    assertThat(fixture.pollGrants(5, result)).isEmpty();
+    fixture.advanceTime(30);
+    assertThat(fixture.pollGrants(2)).extracting(Grant::getHealth).containsExactly(12, 20);
+  }
+
+  @Test
+  void lostGrantReturnsAtItsPriority() {
+    addBacklog();
+    assertThat(fixture.sendPoll(1)).hasSize(1);
+
+    assertThat(fixture.pollGrants(1)).isEmpty();
+    fixture.advanceTime(30);
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(12);
+  }
+
+  @Test
+  void grantsOfASilentWorkerExpire() {
+    startWorstChunk();
+    fixture.advanceTime(5100);
+
+    assertThat(fixture.scheduler.getStatus().getStartedChunks()).isZero();
+    assertThat(fixture.getAlertNames()).containsExactly("no_workers");
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(12);
+  }
+
+  @Test
+  void silentShardHoldsDispatchAtItsLastMinimumUntilExcluded() {
+    second.addChunks(2, 12);
+    addBacklog();
+    first.reachable = false;
+    fixture.advanceTime(3000);
+
+    assertThat(fixture.pollGrants(10))
+        .hasSize(2)
+        .allMatch(grant -> grant.getShardId() == 1 && grant.getHealth() == 12);
+    assertThat(fixture.getAlertNames()).containsExactly("shard_silent");
+    assertThat(fixture.leaseRequests.getLast().getCandidate().getShardMinimaMap())
+        .containsEntry(0, 12);
+
+    fixture.scheduler.updateCluster(
+        0, Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addShardIds(0)).build());
+    assertThat(fixture.pollGrants(10)).hasSize(10);
+  }
+
+  @Test
+  void successorHoldsDispatchAtTheInheritedMinimum() {
+    fixture.leaseResponse.getLeaseBuilder().putShardMinima(0, 15);
+    first.reachable = false;
+    second.addChunks(1, 15);
+    second.addChunks(1, 16);
+    fixture.advanceTime(1000);
+
+    assertThat(fixture.pollGrants(10)).extracting(Grant::getHealth).containsExactly(15);
+  }
+
+  @Test
+  void blockedChunkHoldsHealthierChunks() {
+    second.blockedMinimum = 15;
+    addBacklog();
+
+    assertThat(fixture.pollGrants(10)).extracting(Grant::getHealth).containsExactly(12);
+    assertThat(fixture.getAlertNames()).containsExactly("repair_blocked");
+  }
+
+  @Test
+  void shardBehindOnHostEventsStopsDispatch() {
+    addBacklog();
+    fixture.scheduler.updateCluster(5, Settings.getDefaultInstance());
+    first.hostEventSequence = 5;
+    fixture.advanceTime(3100);
+    assertThat(fixture.pollGrants(1)).isEmpty();
+    assertThat(fixture.getAlertNames()).containsExactly("shard_lagging");
+
+    second.hostEventSequence = 5;
+    fixture.advanceTime(100);
+    assertThat(fixture.pollGrants(1)).hasSize(1);
+  }
+
+  @Test
+  void resumedLeaderGrantsNothingFromItsOldQueue() {
+    addBacklog();
+    fixture.leaseReachable = false;
+    fixture.pauseProcess(65_000);
+    fixture.advanceTime(500);
+
+    assertThat(fixture.pollGrants(10)).isEmpty();
+    assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isZero();
+  }
+
+  @Test
+  void briefPauseRequiresFreshReports() {
+    addBacklog();
+    fixture.pauseProcess(2000);
+    second.addChunks(1, 10);
+
+    assertThat(fixture.pollGrants(1)).isEmpty();
+    fixture.advanceTime(50);
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(10);
+  }
+
+  @Test
+  void deposedShardLeaderCountsAsSilent() {
+    first.shardTerm = 2;
+    addBacklog();
+    first.shardTerm = 1;
+    fixture.advanceTime(500);
+
+    assertThat(fixture.pollGrants(10)).isEmpty();
+    assertThat(fixture.getAlertNames()).containsExactly("shard_silent");
+  }
+
+  @Test
+  void leaderYieldsToAStandbyThatReachesMoreShards() {
+    fixture.leaseResponse.setStandbyReachableShardCount(2);
+    fixture.advanceTime(5000);
+    assertThat(fixture.leaseRequests).noneMatch(LeaseRequest::getRelease);
+
+    first.reachable = false;
+    fixture.advanceTime(4000);
+    assertThat(fixture.leaseRequests).anyMatch(LeaseRequest::getRelease);
+  }
+
+  @Test
+  void pausedRepairGrantsNothing() {
+    addBacklog();
+    fixture.scheduler.updateCluster(0, Settings.newBuilder().setRepairPaused(true).build());
+    assertThat(fixture.pollGrants(1)).isEmpty();
+
+    fixture.scheduler.updateCluster(0, Settings.getDefaultInstance());
+    fixture.advanceTime(50);
+    assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(12);
+  }
+
+  @Test
+  void bandwidthLimitBoundsTransferredBytes() {
+    fixture.scheduler.updateCluster(
+        0, Settings.newBuilder().setRepairLimitBytesPerS(10_000).build());
+    first.addChunks(500, 20);
+    var results = new GrantResult[0];
+    for (int round = 0; round < 1000; round++) {
+      fixture.advanceTime(10);
+      results =
+          fixture.pollGrants(100, results).stream()
+              .map(grant ->
+                  GrantResult.newBuilder()
+                      .setTerm(1)
+                      .setGrantId(grant.getGrantId())
+                      .setHealth(20)
+                      .setTransferredBytes(1000)
+                      .build())
+              .toArray(GrantResult[]::new);
+    }
+    assertThat(fixture.scheduler.getStatus().getGrantedChunks()).isBetween(95L, 101L);
+  }
+
+  @Test
+  void reportsChunkStates() {
+    addBacklog();
+    fixture.pollGrants(2);
+    var chunks =
+        ChunkIndexes.newBuilder().setShardId(1).addAllChunkIndexes(List.of(0, 1, 99)).build();
+
+    assertThat(fixture.scheduler.getChunkStates(chunks).getStatesList())
+        .containsExactly(
+            ChunkState.CHUNK_STATE_STARTED,
+            ChunkState.CHUNK_STATE_QUEUED,
+            ChunkState.CHUNK_STATE_UNSELECTED);
+  }
+
+  private void addBacklog() {
+    first.addChunks(1, 12);
+    second.addChunks(50, 20);
+    fixture.advanceTime(300);
+  }
+
+  private Grant startWorstChunk() {
+    addBacklog();
+    return fixture.pollGrants(1).getFirst();
+  }
+}

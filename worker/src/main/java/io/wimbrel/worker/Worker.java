@@ -1,0 +1,174 @@
+package io.wimbrel.worker;
+
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.GrantsReceivedEvent;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairsFinishedEvent;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker process. It offers the scheduler only slots that it can use at once, so it has no
+ * queue. One poll is outstanding at a time; results are repeated until a poll that carries them is
+ * answered.
+ */
+public final class Worker {
+  private static final long IDLE_STEP_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long BUSY_STEP_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Polls that offer fewer than FULL_BATCH_SIZE slots are at least this far apart. */
+  private static final long BATCH_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final int FULL_BATCH_SIZE = 128;
+  private static final int IDLE_WAIT_MS = 500;
+
+  /** Bounds the delay of results that become ready while the scheduler holds a poll. */
+  private static final int BUSY_WAIT_MS = 100;
+
+  private final WorkerEnvironment environment;
+  private final long workerId;
+  private final String name;
+  private final RepairSlots slots;
+  private final RepairExecutor executor;
+  private final List<GrantResult> newResults = new ArrayList<>();
+  private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
+  private SchedulerLease lease = SchedulerLease.getDefaultInstance();
+  private long sequence;
+  private long acceptedSequence;
+  private boolean pollPending;
+  private long pollSentNanos;
+
+  /** The workerId differs for every instance. */
+  public Worker(WorkerEnvironment environment, long workerId, String name) {
+    this.environment = environment;
+    this.workerId = workerId;
+    this.name = name;
+    ClusterConfig config = environment.config();
+    long maxRepairBytes =
+        environment
+            .operations()
+            .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
+    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes);
+    executor = new RepairExecutor(environment, slots, newResults::add);
+    pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
+  }
+
+  /**
+   * Supplies the current lease. A new term abandons the outstanding poll, but no running repair.
+   */
+  public void updateLease(SchedulerLease newLease) {
+    if (newLease.getTerm() != lease.getTerm()) {
+      pollPending = false;
+    }
+    lease = newLease;
+  }
+
+  /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
+  public long runStep() {
+    long nowNanos = environment.getTimeNanos();
+    executor.runStep(nowNanos);
+    collectResults();
+    long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
+    if (pollPending || lease.getHolderAddress().isEmpty()) {
+      return delayNanos;
+    }
+    int freeCount = slots.getFreeCount(nowNanos);
+    long remainingNanos = getPollIntervalNanos(freeCount) - (nowNanos - pollSentNanos);
+    if (remainingNanos > 0) {
+      return Math.min(delayNanos, remainingNanos);
+    }
+    sendPoll(freeCount, nowNanos);
+    return delayNanos;
+  }
+
+  private long getPollIntervalNanos(int freeCount) {
+    if (acceptedSequence != sequence) {
+      return RETRY_DELAY_NANOS;
+    }
+    // Waiting for a larger batch must not leave a large fraction of the slots idle.
+    if (freeCount >= FULL_BATCH_SIZE || 4 * freeCount > executor.getActiveCount()) {
+      return 0;
+    }
+    return freeCount > 0 || !unacknowledgedResults.isEmpty() ? BATCH_DELAY_NANOS : HEARTBEAT_NANOS;
+  }
+
+  private void collectResults() {
+    if (newResults.isEmpty()) {
+      return;
+    }
+    environment
+        .events()
+        .recordEvent(() -> {
+          var event = RepairsFinishedEvent.newBuilder();
+          newResults.forEach(result ->
+              event
+                  .addTerms(result.getTerm())
+                  .addGrantIds(result.getGrantId())
+                  .addOutcomes(result.getOutcome()));
+          return event.build();
+        });
+    unacknowledgedResults.addAll(newResults);
+    newResults.clear();
+  }
+
+  private void sendPoll(int freeCount, long nowNanos) {
+    PollGrantsRequest request =
+        PollGrantsRequest.newBuilder()
+            .setWorkerId(workerId)
+            .setWorkerName(name)
+            .setSequence(++sequence)
+            .setAcceptedSequence(acceptedSequence)
+            .setFreeSlots(freeCount)
+            .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
+            .addAllResults(unacknowledgedResults)
+            .setConcurrencyLimit(slots.getLimit())
+            .setFailing(slots.isFailing())
+            .build();
+    pollPending = true;
+    pollSentNanos = nowNanos;
+    environment
+        .operations()
+        .pollGrants(
+            lease.getHolderAddress(), request, response -> handlePollResponse(request, response));
+  }
+
+  private void handlePollResponse(
+      PollGrantsRequest request, @Nullable PollGrantsResponse response) {
+    boolean current = pollPending && request.getSequence() == sequence;
+    if (current) {
+      pollPending = false;
+    }
+    if (response == null) {
+      return;
+    }
+    // A response is older than its timeout only after a pause, and its grants are then out of
+    // order.
+    boolean accepted =
+        current
+            && response.getTerm() >= lease.getTerm()
+            && environment.getTimeNanos() - pollSentNanos
+                <= WorkerOperations.POLL_TIMEOUT.toNanos();
+    if (response.getGrantsCount() > 0) {
+      environment
+          .events()
+          .recordEvent(() -> {
+            var event =
+                GrantsReceivedEvent.newBuilder().setTerm(response.getTerm()).setDropped(!accepted);
+            response.getGrantsList().forEach(grant -> event.addGrantIds(grant.getGrantId()));
+            return event.build();
+          });
+    }
+    if (accepted) {
+      acceptedSequence = sequence;
+      unacknowledgedResults.subList(0, request.getResultsCount()).clear();
+      executor.beginGrants(response.getTerm(), response.getGrantsList());
+    }
+  }
+}

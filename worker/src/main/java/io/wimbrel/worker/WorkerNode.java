@@ -1,0 +1,143 @@
+package io.wimbrel.worker;
+
+import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Node;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.repair.ResultCallback;
+import io.wimbrel.protocol.repair.StateMachineLoop;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BeginRepairsResponse;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
+import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
+import io.wimbrel.transfer.ChunkRepairer;
+import io.wimbrel.transfer.RepairRequest;
+import io.wimbrel.transfer.RepairResult;
+import io.wimbrel.transfer.Transfers;
+import io.wimbrel.transfer.host.NettyHostClient;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link Worker} on its own thread, with the system clock and gRPC. */
+public final class WorkerNode implements Node {
+  private final StateMachineLoop loop = new StateMachineLoop();
+  private final ResourceStack resources;
+  private final NodeContext context;
+  private final ClusterView view;
+  private final ChunkRepairer repairer;
+  private Worker worker;
+
+  private WorkerNode(
+      NodeContext context, ClusterView view, ChunkRepairer repairer, ResourceStack resources) {
+    this.context = context;
+    this.view = view;
+    this.repairer = repairer;
+    this.resources = resources;
+    worker = createWorker();
+  }
+
+  /** Starts a worker once the cluster group has answered. */
+  public static WorkerNode start(NodeContext context) {
+    var resources = new ResourceStack();
+    try {
+      ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
+      view.awaitSnapshot();
+      Transfers transfers =
+          resources.addResource(Transfers.open(context, view, NettyHostClient.open(context)));
+      return new WorkerNode(context, view, transfers.getRepairer(), resources).startLoop();
+    } catch (RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Starts a worker that moves pieces with repairer. Several workers may share the arguments. */
+  public static WorkerNode start(NodeContext context, ClusterView view, ChunkRepairer repairer) {
+    return new WorkerNode(context, view, repairer, new ResourceStack()).startLoop();
+  }
+
+  private WorkerNode startLoop() {
+    resources.addResource(loop).startLoop("worker", this::runStep, () -> worker = createWorker());
+    return this;
+  }
+
+  private long runStep() {
+    worker.updateLease(view.getSnapshot().getLease());
+    return worker.runStep();
+  }
+
+  private Worker createWorker() {
+    var environment =
+        new WorkerEnvironment(
+            context.config(), System::nanoTime, new Operations(), context.events());
+    return new Worker(environment, new SecureRandom().nextLong(), context.name());
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private final class Operations implements WorkerOperations {
+    @Override
+    public void pollGrants(
+        String schedulerAddress,
+        PollGrantsRequest request,
+        ResultCallback<PollGrantsResponse> callback) {
+      var channel =
+          context.transport().getChannel(Endpoint.parse(schedulerAddress), Role.SCHEDULER);
+      loop.forwardResult(
+          Rpcs.callUnary(
+              channel, SchedulerServiceGrpc.getPollGrantsMethod(), request, POLL_TIMEOUT),
+          callback);
+    }
+
+    @Override
+    public void beginRepairs(
+        BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+      loop.forwardResult(
+          context
+              .metadata()
+              .callShard(
+                  request.getShardId(),
+                  ShardRepairServiceGrpc.getBeginRepairsMethod(),
+                  request,
+                  BEGIN_TIMEOUT),
+          callback);
+    }
+
+    @Override
+    public void commitRepairs(
+        CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback) {
+      loop.forwardResult(
+          context
+              .metadata()
+              .callShard(
+                  request.getShardId(),
+                  ShardRepairServiceGrpc.getCommitRepairsMethod(),
+                  request,
+                  COMMIT_TIMEOUT),
+          callback);
+    }
+
+    @Override
+    public Runnable transferPieces(
+        RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback) {
+      CompletableFuture<RepairResult> result = repairer.repairChunk(request, progressListener);
+      loop.forwardResult(result, callback);
+      return () -> result.cancel(false);
+    }
+
+    @Override
+    public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+      return repairer.estimateRepairMemoryBytes(chunkLength, rebuiltPieceCount);
+    }
+  }
+}

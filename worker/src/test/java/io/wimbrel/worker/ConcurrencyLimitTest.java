@@ -1,0 +1,40 @@
+package io.wimbrel.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConcurrencyLimitTest {
+  private static final long SERVICE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100, 700})
+  void convergesToAboutTwiceTheSaturatingConcurrency(int saturatingConcurrency) {
+    var limit = new ConcurrencyLimit();
+    var startConcurrencies = new ArrayDeque<Integer>();
+    for (int i = 0; i < 100_000; i++) {
+      while (startConcurrencies.size() < limit.getLimit()) {
+        startConcurrencies.add(startConcurrencies.size() + 1);
+      }
+      int concurrency = startConcurrencies.remove();
+      long durationNanos =
+          Math.max(SERVICE_NANOS, SERVICE_NANOS * concurrency / saturatingConcurrency);
+      limit.recordRepair(concurrency, durationNanos, durationNanos - SERVICE_NANOS);
+    }
+    assertThat(limit.getLimit()).isBetween(saturatingConcurrency, 3 * saturatingConcurrency);
+  }
+
+  @Test
+  void doesNotGrowWhileMostSlotsAreUnused() {
+    var limit = new ConcurrencyLimit();
+    int initialLimit = limit.getLimit();
+    for (int i = 0; i < 10_000; i++) {
+      limit.recordRepair(3, SERVICE_NANOS, 0);
+    }
+    assertThat(limit.getLimit()).isEqualTo(initialLimit);
+  }
+}

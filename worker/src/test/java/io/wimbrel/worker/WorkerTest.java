@@ -1,0 +1,221 @@
+package io.wimbrel.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.repair.ResultCallback;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BeginRepairsResponse;
+import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.Grant;
+import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.transfer.RepairRequest;
+import io.wimbrel.transfer.RepairResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WorkerTest {
+  private record Call<Q, R>(Q request, ResultCallback<R> callback) {}
+
+  private static final class FakeOperations implements WorkerOperations {
+    final ArrayDeque<Call<PollGrantsRequest, PollGrantsResponse>> polls = new ArrayDeque<>();
+    final ArrayDeque<ResultCallback<BeginRepairsResponse>> begins = new ArrayDeque<>();
+    final ArrayDeque<Call<CommitRepairsRequest, CommitRepairsResponse>> commits =
+        new ArrayDeque<>();
+    final ArrayDeque<Call<Runnable, RepairResult>> transfers = new ArrayDeque<>();
+    final List<Integer> cancelledIndexes = new ArrayList<>();
+
+    @Override
+    public void pollGrants(
+        String address, PollGrantsRequest request, ResultCallback<PollGrantsResponse> callback) {
+      polls.add(new Call<>(request, callback));
+    }
+
+    @Override
+    public void beginRepairs(
+        BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+      begins.add(callback);
+    }
+
+    @Override
+    public void commitRepairs(
+        CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback) {
+      commits.add(new Call<>(request, callback));
+    }
+
+    @Override
+    public Runnable transferPieces(
+        RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback) {
+      transfers.add(new Call<>(progressListener, callback));
+      return () -> cancelledIndexes.add(request.chunkIndex());
+    }
+
+    @Override
+    public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+      return 2 << 20;
+    }
+  }
+
+  private final FakeOperations operations = new FakeOperations();
+  private long timeNanos;
+  private final Worker worker = createWorker(20);
+
+  @BeforeEach
+  void sendFirstPoll() {
+    worker.updateLease(SchedulerLease.newBuilder().setTerm(1).setHolderAddress("a:1").build());
+    worker.runStep();
+  }
+
+  @Test
+  void offersOnlySlotsThatItsMemoryCovers() {
+    assertThat(getPoll().getFreeSlots()).isEqualTo(10);
+    grantChunks(7);
+    advanceTime(50);
+    assertThat(getPoll().getFreeSlots()).isEqualTo(3);
+  }
+
+  @Test
+  void rejectsMemoryBelowOneRepair() {
+    assertThatThrownBy(() -> createWorker(1))
+        .hasMessage("worker_memory_mib must be at least 2 to repair one full chunk, but was 1");
+  }
+
+  @Test
+  void batchesCommitsAndRepeatsResultsUntilAnswered() {
+    startTransfers(2);
+    finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
+    var commit = operations.commits.remove();
+    assertThat(commit.request().getAttemptsCount()).isEqualTo(2);
+    commit
+        .callback()
+        .handleResult(
+            CommitRepairsResponse.newBuilder()
+                .addAllReplacedPieceCounts(List.of(10, 1))
+                .addAllHealths(List.of(Healths.NONE, 21))
+                .build());
+    advanceTime(10);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      operations.polls.remove().callback().handleResult(null);
+      advanceTime(100);
+      assertThat(getPoll().getResultsList())
+          .extracting(GrantResult::getOutcome)
+          .containsExactly(GrantOutcome.GRANT_OUTCOME_REPAIRED, GrantOutcome.GRANT_OUTCOME_PARTIAL);
+    }
+    grantChunks(0);
+    advanceTime(100);
+    assertThat(getPoll().getResultsList()).isEmpty();
+  }
+
+  @Test
+  void resumedWorkerDropsGrantsThatItHasNotBegun() {
+    advanceTime(60_000);
+    grantChunks(3);
+    advanceTime(0);
+
+    assertThat(operations.begins).isEmpty();
+    assertThat(getPoll().getAcceptedSequence()).isZero();
+  }
+
+  @Test
+  void dropsGrantsOfASupersededTerm() {
+    worker.updateLease(SchedulerLease.newBuilder().setTerm(2).setHolderAddress("b:1").build());
+    grantChunks(3);
+    assertThat(operations.begins).isEmpty();
+  }
+
+  @Test
+  void cancelsOnlyTransfersWithoutProgress() {
+    startTransfers(2);
+    for (int second = 0; second < 30; second++) {
+      operations.transfers.getFirst().request().run();
+      advanceTime(1000);
+    }
+    assertThat(operations.cancelledIndexes).containsExactly(1);
+  }
+
+  @Test
+  void mostlyFailingWorkerOffersOneSlot() {
+    startTransfers(10);
+    finishTransfers(RepairResult.Outcome.TOO_FEW_SOURCES, 0, 20);
+    operations.commits.remove().callback().handleResult(null);
+    advanceTime(1000);
+
+    assertThat(getPoll().getFailing()).isTrue();
+    assertThat(getPoll().getFreeSlots()).isEqualTo(1);
+  }
+
+  private Worker createWorker(int memoryMib) {
+    ClusterConfig config =
+        ConfigFiles.createConfig(
+            Map.of("metadata_nodes", List.of("127.0.0.1:1"), "worker_memory_mib", memoryMib));
+    return new Worker(
+        new WorkerEnvironment(config, () -> timeNanos, operations, EventSink.DISABLED),
+        1,
+        "worker");
+  }
+
+  private PollGrantsRequest getPoll() {
+    return operations.polls.getFirst().request();
+  }
+
+  private void advanceTime(int durationMs) {
+    timeNanos += TimeUnit.MILLISECONDS.toNanos(durationMs);
+    worker.runStep();
+  }
+
+  private void grantChunks(int count) {
+    var response = PollGrantsResponse.newBuilder().setTerm(1);
+    IntStream.range(0, count)
+        .forEach(i ->
+            response.addGrants(Grant.newBuilder().setGrantId(i).setChunkIndex(i).setHealth(20)));
+    operations.polls.remove().callback().handleResult(response.build());
+  }
+
+  private void startTransfers(int count) {
+    grantChunks(count);
+    var begun = BegunRepair.newBuilder().setRecord(ChunkRecord.getDefaultInstance()).build();
+    operations
+        .begins
+        .remove()
+        .handleResult(
+            BeginRepairsResponse.newBuilder()
+                .addAllRepairs(Collections.nCopies(count, begun))
+                .build());
+  }
+
+  private void finishTransfers(RepairResult.Outcome outcome, int succeededCount, int failedCount) {
+    operations.transfers.forEach(transfer ->
+        transfer
+            .callback()
+            .handleResult(
+                new RepairResult(
+                    outcome,
+                    RepairCommit.getDefaultInstance(),
+                    0,
+                    0,
+                    0,
+                    succeededCount,
+                    failedCount,
+                    0)));
+    advanceTime(50);
+  }
+}
