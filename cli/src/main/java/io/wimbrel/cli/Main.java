@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
       RepairCommand.class,
       HostCommand.class,
       SubscriberCommand.class,
+      MetadataCommand.class,
     })
 public final class Main {
   private Main() {}

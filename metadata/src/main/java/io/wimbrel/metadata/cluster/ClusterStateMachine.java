@@ -151,7 +151,10 @@ public final class ClusterStateMachine
   }
 
   @Override
-  public void startLeading(long term) {
+  public synchronized void markRestored(long logIndex) { tables.markRestored(logIndex); }
+
+@Override
+public void startLeading(long term) {
     leadership = new Leadership(term, System.nanoTime());
   }
 

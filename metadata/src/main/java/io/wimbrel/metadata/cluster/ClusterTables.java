@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.cluster;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import io.wimbrel.metadata.cluster.v1.IdFloors;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ final class ClusterTables {
   private static final byte SUBSCRIBER_TABLE = 's';
   private static final byte SETTINGS_TABLE = 'c';
   private static final byte LEASE_TABLE = 'l';
+  private static final byte ID_FLOOR_TABLE = 'i';
+
+  /** The ids that a restore skips: 28 days of new hosts at the worst churn. */
+  private static final int RESTORE_ID_GAP = 100_000;
 
   private final StoreBatch batch;
   private final NavigableMap<Integer, HostRecord> hosts = new TreeMap<>();
@@ -37,7 +43,8 @@ final class ClusterTables {
   private final ClusterVersion.Builder version = ClusterVersion.newBuilder();
   private Settings settings = Settings.getDefaultInstance();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
-  private long hostTableVersion;
+  private IdFloors idFloors = IdFloors.getDefaultInstance();
+private long hostTableVersion;
   private long subscriberTableVersion;
 
   ClusterTables(MetadataStore store) {
@@ -53,7 +60,8 @@ final class ClusterTables {
         case SUBSCRIBER_TABLE -> indexSubscriber(Subscriber.parseFrom(value));
         case SETTINGS_TABLE -> settings = Settings.parseFrom(value);
         case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
-        default -> throw new InvalidProtocolBufferException("unknown table");
+        case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
+default -> throw new InvalidProtocolBufferException("unknown table");
       }
       return true;
     } catch (InvalidProtocolBufferException e) {
@@ -89,12 +97,23 @@ final class ClusterTables {
 
   // Removed hosts and deleted subscribers keep their records, so ids are never reused.
   int getNextHostId() {
-    return hosts.isEmpty() ? 1 : hosts.lastKey() + 1;
+    return Math.max(idFloors.getHostId(), hosts.isEmpty() ? 1 : hosts.lastKey() + 1);
   }
 
   int getNextSubscriberId() {
-    return subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1;
-  }
+    return Math.max(idFloors.getSubscriberId(), subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1); }
+
+/** Skips the ids that lost commands may have issued, ends the lease, and republishes every record, so that it overrides lost changes that shards and pollers have seen. */
+void markRestored(long logIndex) {
+ idFloors = IdFloors.newBuilder().setHostId(Math.addExact(getNextHostId(), RESTORE_ID_GAP)).setSubscriberId(Math.addExact(getNextSubscriberId(), RESTORE_ID_GAP)).build();
+ writeRecord(ID_FLOOR_TABLE, 0, idFloors);
+ for (HostRecord host : List.copyOf(hosts.values())) {
+  putHost(host.toBuilder().setStatus(host.getStatus().toBuilder().setEventSequence(logIndex)), logIndex);
+ }
+ List.copyOf(subscribers.values()).forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
+ putLease(SchedulerLease.newBuilder().setTerm(logIndex).putAllShardMinima(lease.getShardMinimaMap()).build(), logIndex);
+ commitChanges(logIndex);
+}
 
   /** Stores host. A status whose event sequence is logIndex is a new host event. */
   HostRecord putHost(HostRecord.Builder builder, long logIndex) {

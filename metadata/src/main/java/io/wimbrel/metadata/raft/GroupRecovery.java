@@ -50,7 +50,7 @@ public final class GroupRecovery {
   /** Returns once a rebuilt group has a leader. A group that has one is left unchanged. */
   public Result recoverGroup(int groupIndex, boolean dryRun) {
     GroupSurvey survey = awaitLeader(groupIndex, electionDeadlineNanos);
-    Optional<ReplicaStatus> leader = findLeader(survey);
+    Optional<ReplicaStatus> leader = survey.findLeader();
     if (leader.isPresent()) {
       return new Result(groupIndex, Outcome.HAS_LEADER, leader.get().getReplicaId(), List.of());
     }
@@ -85,8 +85,7 @@ public final class GroupRecovery {
             ReplicaStatuses.getAddress(survivorId),
             RaftServiceGrpc.getRebuildGroupMethod(),
             request));
-    if (findLeader(awaitLeader(groupIndex, System.nanoTime() + REBUILD_TIMEOUT.toNanos()))
-        .isEmpty()) {
+    if (awaitLeader(groupIndex, System.nanoTime() + REBUILD_TIMEOUT.toNanos()).findLeader().isEmpty()) {
       throw new IllegalStateException(
           "group %d has no leader %d minutes after its rebuild from %s"
               .formatted(groupIndex, REBUILD_TIMEOUT.toMinutes(), survivorId));
@@ -98,21 +97,12 @@ public final class GroupRecovery {
     while (true) {
       var survey =
           GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex);
-      if (findLeader(survey).isPresent() || System.nanoTime() - deadlineNanos >= 0) {
+      if (survey.findLeader().isPresent() || System.nanoTime() - deadlineNanos >= 0) {
         return survey;
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
   }
 
-  /** Ignores a leader that has lost its majority and has not stepped down yet. */
-  private static Optional<ReplicaStatus> findLeader(GroupSurvey survey) {
-    List<String> leaderIds =
-        survey.replicas().values().stream().map(ReplicaStatus::getLeaderId).toList();
-    return survey.replicas().values().stream()
-        .filter(ReplicaStatus::getLeader)
-        .filter(leader ->
-            2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
-        .findFirst();
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.raft;
 
+import java.time.Duration;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -38,13 +40,15 @@ final class RaftNode<R> {
   private final PeerStreams streams;
   private final NodeImpl node;
   private final LogManager logManager;
+ private volatile long lastLeaderMessageNanos;
 
   RaftNode(RaftGroup group, ReplicaFile replicaFile, StateMachineDriver<R> driver)
       throws IOException {
     this.group = group;
     this.replicaFile = replicaFile;
     this.driver = driver;
-    var options = new RaftNodeOptions(group);
+    lastLeaderMessageNanos = System.nanoTime() - group.settings().electionTimeout().toNanos();
+var options = new RaftNodeOptions(group);
     options.setFsm(driver);
     options.setInitialConf(createConfiguration(replicaFile.getRecord().getInitialVoterIdsList()));
     streams = options.getStreams();
@@ -75,7 +79,11 @@ final class RaftNode<R> {
     return driver.getLeadingTerm() != 0 && node.isLeader(false);
   }
 
-  boolean hasLeader() {
+  Duration getLeaderSilence() {
+ return node.isLeader(false) ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - lastLeaderMessageNanos);
+}
+
+boolean hasLeader() {
     return node.getLeaderId() != null;
   }
 
@@ -177,7 +185,7 @@ final class RaftNode<R> {
     LogId lastId = logManager.getLastLogId(syncLog);
     status
         .setPhase(isActive() ? Phase.ACTIVE : Phase.WAITING)
-        .setLeader(isLeader())
+        .setLeader(isLeader()).setLeaderSilenceMs(getLeaderSilence().toMillis())
         .setTerm(NodeInternals.getTerm(node))
         .setLeaderId(Objects.toString(node.getLeaderId(), ""))
         .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
@@ -187,7 +195,8 @@ final class RaftNode<R> {
 
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
-    new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
+    if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) { lastLeaderMessageNanos = System.nanoTime(); }
+new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
   }
 
   /** Returns once the log is closed and the state machine gets no more calls. */

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import java.nio.file.Files;
 import io.grpc.Status;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaRecord;
@@ -102,8 +103,7 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
             .setGroupIndex(group.index())
             .setGroupName(group.name())
             .setReplicaId(record.getReplicaId())
-            .setPhase(
-                failed ? Phase.FAILED : record.getInitialized() ? Phase.STARTING : Phase.EMPTY)
+            .setPhase(getClosedPhase(record)).setSeeded(!record.getInitialized() && Files.exists(group.getPaths().seed()))
             .addAllInitialVoterIds(record.getInitialVoterIdsList())
             .setFence(record.getFence())
             .build();
@@ -120,7 +120,12 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
     }
   }
 
-  /** The timeout covers requests that the library drops without a callback while it shuts down. */
+  private Phase getClosedPhase(ReplicaRecord record) {
+ if (!record.getRetiredGroupName().isEmpty()) { return Phase.RETIRED; }
+ return failed ? Phase.FAILED : record.getInitialized() ? Phase.STARTING : Phase.EMPTY;
+}
+
+/** The timeout covers requests that the library drops without a callback while it shuts down. */
   private <T> CompletableFuture<T> callLeader(
       Function<RaftNode<R>, CompletableFuture<T>> call, Duration timeout) {
     RaftNode<R> current = node;

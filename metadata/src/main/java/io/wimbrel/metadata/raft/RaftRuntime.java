@@ -1,5 +1,10 @@
 package io.wimbrel.metadata.raft;
 
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import java.io.IOException;
+import java.util.Optional;
+import java.io.UncheckedIOException;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -36,9 +41,33 @@ public final class RaftRuntime implements AutoCloseable {
     this.context = context;
     this.alerts = alerts;
     this.settings = settings;
-  }
+ for (int groupIndex = 0; groupIndex <= context.config().shardCount(); groupIndex++) { deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex)); }
+}
 
-  /** Returns where a restore puts the snapshot from which an empty node creates the group. */
+private void deleteRetiredReplica(ReplicaPaths paths) {
+ try {
+  String groupName = Files.exists(paths.record()) ? ReplicaFile.readRecord(paths.record()).getRetiredGroupName() : "";
+  if (!groupName.isEmpty()) {
+   // The record goes last, so that the next start completes an interrupted deletion.
+   for (Path path : List.of(getStateDirectory(context.dataDirectory(), groupName), paths.log(), paths.snapshots(), paths.vote(), paths.root())) { DurableFiles.deleteTree(path); }
+  }
+ } catch (IOException e) {
+  throw new UncheckedIOException("cannot open the replica in " + paths.root() + ": " + e.getMessage(), e);
+ }
+}
+
+/** Returns the directory in which a group's state machine must keep all of its files. */
+public static Path getStateDirectory(Path dataDirectory, String groupName) { return dataDirectory.resolve("state", groupName); }
+
+  /** Asks every metadata node, and returns the one that a majority of the group follows. */
+public static Optional<Endpoint> findLeader(NodeContext context, int groupIndex) {
+ return GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex).findLeader().map(leader -> ReplicaStatuses.getAddress(leader.getReplicaId()));
+}
+
+/** Returns the directory with the logs, snapshots and seeds of all groups. */
+public static Path getRaftDirectory(Path dataDirectory) { return dataDirectory.toAbsolutePath().resolve("raft"); }
+
+/** Returns where a restore puts the snapshot from which an empty node creates the group. */
   public static Path getSeedDirectory(Path dataDirectory, int groupIndex) {
     return ReplicaPaths.resolvePaths(dataDirectory, groupIndex).seed();
   }
@@ -52,7 +81,7 @@ public final class RaftRuntime implements AutoCloseable {
   public boolean hostsGroup(int groupIndex) {
     return RaftGroup.computePlacement(context.config().metadataNodes(), groupIndex)
             .contains(context.listenAddress())
-        || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).record());
+        || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).root());
   }
 
   /** Starts a replica in the background. stateMachine may be called before this method returns. */

@@ -70,7 +70,7 @@ final class ReplicaFile {
     updateRecord(builder -> builder.setFence(StartupRules.mergeFences(builder.getFence(), fence)));
   }
 
-  private static ReplicaRecord readRecord(Path file) throws IOException {
+  static ReplicaRecord readRecord(Path file) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
     if (content.remaining() < Integer.BYTES
         || content.getInt() != Hashing.crc32c().hashBytes(content.slice()).asInt()) {

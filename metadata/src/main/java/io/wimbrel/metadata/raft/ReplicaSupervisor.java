@@ -50,7 +50,7 @@ final class ReplicaSupervisor<R> {
   private final Thread thread;
   private CompletableFuture<Void> snapshotResult = CompletableFuture.completedFuture(null);
   private long lastLeaderNanos = System.nanoTime();
-  private boolean firstElectionPending;
+  private boolean earlyElectionAllowed;
 
   ReplicaSupervisor(
       RaftReplica<R> replica, ReplicatedStateMachine<R> stateMachine, AlertRegistry alerts) {
@@ -119,7 +119,7 @@ final class ReplicaSupervisor<R> {
     }
     DurableFiles.deleteTree(group.getPaths().seed());
     var node = new RaftNode<>(group, file, new StateMachineDriver<>(group, stateMachine));
-    firstElectionPending = true;
+    earlyElectionAllowed = true;
     replica.setNode(node);
     replica.setFailed(false);
     // A sole voter has nobody to ask if it was rebuilt just now, or is the only metadata node.
@@ -200,36 +200,41 @@ final class ReplicaSupervisor<R> {
   }
 
   private void maintainNode(RaftNode<R> node) {
+    List<Endpoint> placement = group.getPlacement();
     if (node.hasLeader()) {
-      firstElectionPending = false;
-      lastLeaderNanos = System.nanoTime();
-      alerts.clearAlert(WAITING_ALERT, group.name());
-      alerts.clearAlert(FAILED_ALERT, group.name());
-    } else if (group.getPlacement().contains(context.listenAddress())) {
+      clearAlerts();
+    } else if (!placement.contains(context.listenAddress()) && StartupRules.isPlacementComplete(queryNodes(placement), placement)) {
+      LOGGER.info("Retiring the replica of {}, which has moved to {}", group.name(), placement);
+      file.updateRecord(record -> record.setRetiredGroupName(group.name()));
+      clearAlerts();
+      requestStop();
+      return;
+    } else {
       reportWaiting("a leader among " + node.listVoterIds());
-      if (firstElectionPending) {
-        startFirstElection(node);
-      }
     }
     if (snapshotResult.isDone() && node.needsSnapshot()) {
       snapshotResult = node.saveSnapshot();
     }
+    startEarlyElection(node);
     membership.maintainGroup(node);
   }
 
-  /** When a whole group has just started, its most advanced replica skips the election timeout. */
-  private void startFirstElection(RaftNode<R> node) {
-    Collection<ReplicaStatus> peers = queryVoters(node).replicas().values();
-    if (peers.stream().allMatch(peer -> peer.getPhase() == Phase.ACTIVE)) {
-      firstElectionPending = false;
-      String candidateId =
-          ReplicaStatuses.findMostAdvanced(peers).map(ReplicaStatus::getReplicaId).orElse("");
-      if (candidateId.equals(file.getRecord().getReplicaId())
-          && peers.size() == node.listVoterIds().size()
-          && peers.stream().allMatch(peer -> peer.getLeaderId().isEmpty())) {
-        node.startElection();
-      }
+  /** Skips the election timeout after a start or a leader's crash. It skips the pre-vote too, so it runs once per lost leader. */
+  private void startEarlyElection(RaftNode<R> node) {
+    Duration minSilence = group.settings().electionTimeout().dividedBy(5);
+    if (node.getLeaderSilence().compareTo(minSilence) < 0) {
+      earlyElectionAllowed |= node.hasLeader();
+    } else if (earlyElectionAllowed && StartupRules.chooseEarlyCandidate(queryVoters(node), node.listVoterIds(), minSilence)
+        .equals(Optional.of(file.getRecord().getReplicaId()))) {
+      earlyElectionAllowed = false;
+      node.startElection();
     }
+  }
+
+  private void clearAlerts() {
+    lastLeaderNanos = System.nanoTime();
+    alerts.clearAlert(WAITING_ALERT, group.name());
+    alerts.clearAlert(FAILED_ALERT, group.name());
   }
 
   /** Asks the placed nodes, this replica's voters, and any voters that their answers add. */
@@ -237,8 +242,8 @@ final class ReplicaSupervisor<R> {
     Set<Endpoint> nodes = new LinkedHashSet<>(group.getPlacement());
     nodes.add(context.listenAddress());
     List<String> voterIds = node.listVoterIds();
-    GroupSurvey survey;
-    do {
+    if (voterIds.isEmpty()) { nodes.addAll(context.config().metadataNodes()); }
+GroupSurvey survey; do {
       survey = queryNodes(nodes);
       Optional<ReplicaStatus> mostAdvanced =
           ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas());

@@ -33,7 +33,7 @@ public interface ReplicatedStateMachine<R> {
    * commands could have issued, and stores logIndex as the applied index. logIndex exceeds every
    * index of the old log. The other replicas receive the result as a snapshot.
    */
-  default void markRestored(long logIndex) {}
+  void markRestored(long logIndex);
 
   /** Called once this replica leads in term and has applied every entry of earlier terms. */
   void startLeading(long term);

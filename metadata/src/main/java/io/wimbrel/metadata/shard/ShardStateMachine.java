@@ -151,7 +151,15 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   @Override
-  public void startLeading(long term) {
+  public void markRestored(long logIndex) {
+ runLocked(() -> {
+  context.counters.setWriteEpoch(logIndex).setMinimumEpoch(logIndex);
+  commitBatch(logIndex);
+ });
+}
+
+@Override
+public void startLeading(long term) {
     runLocked(() -> {
       leaderTerm = term;
       leading = true;

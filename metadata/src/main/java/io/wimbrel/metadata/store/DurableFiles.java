@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 
@@ -22,11 +23,11 @@ public final class DurableFiles {
     }
   }
 
-  /** Creates directory and its missing ancestors, and syncs their directory entries. */
+  /** Creates directory and its missing ancestors, and syncs their directory entries. Only the owner has access, because metadata includes host and subscriber keys. */
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      Files.createDirectories(directory);
+      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       syncPath(getParent(directory));
     }
   }

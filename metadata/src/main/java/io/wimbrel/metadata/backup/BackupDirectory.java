@@ -1,0 +1,44 @@
+package io.wimbrel.metadata.backup;
+
+import java.time.format.DateTimeFormatter;
+import io.wimbrel.metadata.store.DurableFiles;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+/** A directory of backup files, each named after the UTC time at which it was started. */
+public record BackupDirectory(Path path) {
+  private static final DateTimeFormatter NAME_FORMAT =
+      DateTimeFormatter.ofPattern("'metadata-'uuuuMMdd'T'HHmmss.SSS'Z.backup'", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final String NAME_PATTERN = "metadata-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup";
+
+  /** Returns the complete backups, oldest first. */
+  public List<Path> listBackups() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of();
+    }
+    return DurableFiles.listDirectory(path).stream().filter(file -> file.getFileName().toString().matches(NAME_PATTERN)).toList();
+  }
+
+  Path getBackupFile(Instant startTime) {
+    return path.resolve(NAME_FORMAT.format(startTime));
+  }
+
+  static Instant getStartTime(Path backupFile) {
+    return NAME_FORMAT.parse(backupFile.getFileName().toString(), Instant::from);
+  }
+
+  Path getPartialFile() {
+    return path.resolve("backup.partial");
+  }
+
+  /** Returns the empty file that a writer locks. Its modification time is that of its creation. */
+  Path createLockFile() throws IOException {
+    DurableFiles.createDirectories(path);
+    Path file = path.resolve("backup.lock");
+    return Files.exists(file) ? file : Files.write(file, new byte[0]);
+  }
+}

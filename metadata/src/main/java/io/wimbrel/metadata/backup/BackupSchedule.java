@@ -1,0 +1,79 @@
+package io.wimbrel.metadata.backup;
+
+import io.wimbrel.metadata.AlertRegistry;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.wimbrel.protocol.node.NodeContext;
+import java.nio.file.Path;
+import io.wimbrel.protocol.node.PeriodicTask;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+/**
+ * Keeps recent backups in a node's backup_directory. The files are the only state, so nodes that
+ * share the directory write one backup per interval between them.
+ */
+public final class BackupSchedule {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupSchedule.class);
+  private static final String FAILED_ALERT = "metadata_backup_failed";
+
+  private final NodeContext context;
+  private final AlertRegistry alerts;
+  private final BackupDirectory directory;
+  private final Duration interval;
+
+  private BackupSchedule(NodeContext context, AlertRegistry alerts) {
+    this.context = context;
+    this.alerts = alerts;
+    directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    interval = Duration.ofSeconds(context.config().backupIntervalS());
+  }
+
+  public static PeriodicTask start(NodeContext context, AlertRegistry alerts) {
+    var checkInterval = Duration.ofSeconds(Math.clamp(context.config().backupIntervalS() / 20, 1, 60));
+    return PeriodicTask.start("metadata-backup", checkInterval, new BackupSchedule(context, alerts)::runCheck);
+  }
+
+  /** The first backup is due one interval after the directory's first use. */
+  static boolean isBackupDue(BackupDirectory directory, Duration interval, Instant now) throws IOException {
+    List<Instant> startTimes = directory.listBackups().stream().map(BackupDirectory::getStartTime).toList();
+    if (startTimes.isEmpty()) {
+      startTimes = List.of(Files.getLastModifiedTime(directory.createLockFile()).toInstant());
+    }
+    // The absolute value keeps a file from a clock that was ahead from suppressing backups.
+    return startTimes.stream().allMatch(time -> Duration.between(time, now).abs().compareTo(interval) >= 0);
+  }
+
+  static void deleteOldBackups(BackupDirectory directory, int retentionCount, Path newBackup) throws IOException {
+    List<Path> others = directory.listBackups().stream().filter(file -> !file.equals(newBackup)).toList();
+    for (Path file : others.subList(0, Math.max(0, others.size() + 1 - retentionCount))) {
+      Files.delete(file);
+    }
+  }
+
+  private void runCheck() {
+    try {
+      if (isBackupDue(directory, interval, Instant.now())) {
+        writeDueBackup();
+      }
+      alerts.clearAlert(FAILED_ALERT, context.name());
+    } catch (IOException | RuntimeException e) {
+      alerts.raiseAlert(FAILED_ALERT, context.name(), "%s cannot write a backup to %s: %s".formatted(context.name(), directory.path(), e));
+    }
+  }
+
+  private void writeDueBackup() throws IOException {
+    try (var lockChannel = FileChannel.open(directory.createLockFile(), StandardOpenOption.WRITE);
+        var _ = lockChannel.lock()) {
+      if (isBackupDue(directory, interval, Instant.now())) {
+        Path file = MetadataBackup.writeBackup(context, directory);
+        LOGGER.info("Wrote {} ({} bytes)", file, Files.size(file));
+        deleteOldBackups(directory, context.config().backupRetentionCount(), file);
+      }
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.wimbrel.metadata.backup;
+
+import java.io.DataOutputStream;
+import io.wimbrel.protocol.v1.Empty;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import com.google.protobuf.Message;
+import java.io.OutputStream;
+/** Writes a backup file: a header, sealed records, and an empty sealed record that marks the end. */
+final class BackupWriter {
+  private final DataOutputStream output;
+  private final BackupCipher cipher;
+
+  BackupWriter(OutputStream stream, byte[] masterKey) throws IOException {
+    output = new DataOutputStream(stream);
+    cipher = BackupCipher.createCipher(masterKey);
+    output.write(cipher.getHeader());
+  }
+
+  void writeRecord(Message record) throws IOException {
+    try {
+      byte[] sealed = cipher.sealRecord(record.toByteArray());
+      output.writeInt(sealed.length);
+      output.write(sealed);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM is unavailable", e);
+    }
+  }
+
+  void writeEnd() throws IOException {
+    writeRecord(Empty.getDefaultInstance());
+    output.flush();
+  }
+}
