@@ -1,31 +1,34 @@
 package io.wimbrel.cli;
 
 import io.wimbrel.metadata.backup.BackupDirectory;
-import io.wimbrel.protocol.config.ClusterConfig;
-import java.util.stream.Collectors;
-import io.wimbrel.protocol.security.Credentials;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.wimbrel.metadata.raft.GroupRecovery;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
-import io.wimbrel.protocol.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.wimbrel.metadata.raft.ReplicaListing;
-import java.util.Set;
+import io.wimbrel.metadata.raft.GroupRecovery;
 import io.wimbrel.metadata.raft.GroupRecovery.Outcome;
+import io.wimbrel.metadata.raft.ReplicaListing;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-@Command(name = "metadata", description = "Inspect, back up, restore or recover the metadata groups.")
+
+@Command(
+    name = "metadata",
+    description = "Inspect, back up, restore or recover the metadata groups.")
 final class MetadataCommand {
   private static final Duration ELECTION_WAIT = Duration.ofSeconds(10);
 
@@ -39,21 +42,44 @@ final class MetadataCommand {
   }
 
   @Command(name = "backup", description = "Write an encrypted backup of all metadata now.")
-  void createBackup(@Mixin ConfigOption cluster, @Mixin OutputOption output,
-      @Option(names = "--output-dir", paramLabel = "DIR", description = "Default: backup_directory.") @Nullable Path outputDirectory)
+  void createBackup(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--output-dir",
+              paramLabel = "DIR",
+              description = "Default: backup_directory.")
+          @Nullable Path outputDirectory)
       throws IOException {
     try (var context = NodeContext.openClient(cluster.readConfig())) {
-      Path directory = Objects.requireNonNullElse(outputDirectory, Path.of(context.config().backupDirectory()));
+      Path directory =
+          Objects.requireNonNullElse(outputDirectory, Path.of(context.config().backupDirectory()));
       Path file = MetadataBackup.createBackup(context, new BackupDirectory(directory));
-      output.printResult(new BackupResult(file.toString(), Files.size(file)),
+      output.printResult(
+          new BackupResult(file.toString(), Files.size(file)),
           result -> "Wrote %s (%s).".formatted(file, TextFormat.formatBytes(result.sizeBytes())));
     }
   }
 
-  @Command(name = "restore", description = "Unpack a backup for one metadata node. All metadata nodes must be stopped and empty.")
-  void restoreBackup(@Mixin ConfigOption cluster, @Mixin OutputOption output,
-      @Option(names = "--data-dir", paramLabel = "DIR", required = true, description = "The data directory of one metadata node.") Path dataDirectory,
-      @Parameters(paramLabel = "BACKUP", arity = "0..1", description = "A backup file, or a directory whose newest backup is used. Default: backup_directory.") @Nullable Path source)
+  @Command(
+      name = "restore",
+      description =
+          "Unpack a backup for one metadata node. All metadata nodes must be stopped and empty.")
+  void restoreBackup(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--data-dir",
+              paramLabel = "DIR",
+              required = true,
+              description = "The data directory of one metadata node.")
+          Path dataDirectory,
+      @Parameters(
+              paramLabel = "BACKUP",
+              arity = "0..1",
+              description =
+                  "A backup file, or a directory whose newest backup is used. Default: backup_directory.")
+          @Nullable Path source)
       throws IOException {
     ClusterConfig config = cluster.readConfig();
     Path file = Objects.requireNonNullElse(source, Path.of(config.backupDirectory()));
@@ -64,42 +90,79 @@ final class MetadataCommand {
       }
       file = backups.getLast();
     }
-    byte[] masterKey = Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
+    byte[] masterKey =
+        Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
     Instant startTime = MetadataRestore.restoreBackup(file, dataDirectory, config, masterKey);
     if (startTime.plusSeconds(config.trashRetentionS()).isBefore(Instant.now())) {
-      output.printProgress("Warning: the backup is older than trash_retention_s, so files deleted since then may be unreadable.");
+      output.printProgress(
+          "Warning: the backup is older than trash_retention_s, so files deleted since then may be unreadable.");
     }
-    output.printMessage(("Restored the backup of %s to %s. Start all metadata nodes, restart the other roles, "
-        + "and register hosts newer than the backup again.").formatted(startTime, dataDirectory));
+    output.printMessage(
+        ("Restored the backup of %s to %s. Start all metadata nodes, restart the other roles, "
+                + "and register hosts newer than the backup again.")
+            .formatted(startTime, dataDirectory));
   }
 
-  @Command(name = "recover", description = "Rebuild each group that has no leader from its most advanced reachable replica. Writes that only unreachable replicas hold are lost.")
-  int recoverGroups(@Mixin ConfigOption cluster, @Mixin OutputOption output,
-      @Option(names = "--dry-run", description = "Show the plan and change nothing.") boolean dryRun) {
+  @Command(
+      name = "recover",
+      description =
+          "Rebuild each group that has no leader from its most advanced reachable replica. Writes that only unreachable replicas hold are lost.")
+  int recoverGroups(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Option(names = "--dry-run", description = "Show the plan and change nothing.")
+          boolean dryRun) {
     try (var context = NodeContext.openClient(cluster.readConfig())) {
       var recovery = new GroupRecovery(context, ELECTION_WAIT);
-      List<GroupRecovery.Result> results = IntStream.rangeClosed(0, context.config().shardCount())
-          .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun)).toList();
-      output.printResult(Map.of("groups", results), _ -> results.stream().map(MetadataCommand::formatRecovery).collect(Collectors.joining("\n")));
+      List<GroupRecovery.Result> results =
+          IntStream.rangeClosed(0, context.config().shardCount())
+              .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))
+              .toList();
+      output.printResult(
+          Map.of("groups", results),
+          _ ->
+              results.stream()
+                  .map(MetadataCommand::formatRecovery)
+                  .collect(Collectors.joining("\n")));
       Set<Outcome> failures = Set.of(Outcome.NO_SURVIVOR, Outcome.REPLICA_STARTING);
-      return results.stream().map(GroupRecovery.Result::outcome).anyMatch(failures::contains) ? 1 : 0;
+      return results.stream().map(GroupRecovery.Result::outcome).anyMatch(failures::contains)
+          ? 1
+          : 0;
     }
   }
 
   private static String formatRecovery(GroupRecovery.Result result) {
-    String source = "from %s, without the voters %s".formatted(result.replicaId(), result.lostVoterIds());
-    return "Group %d: %s.".formatted(result.groupIndex(), switch (result.outcome()) {
-      case HAS_LEADER -> "unchanged, because " + result.replicaId() + " leads it";
-      case NEEDS_REBUILD -> "would be rebuilt " + source;
-      case REBUILT -> "rebuilt " + source;
-      case REPLICA_STARTING -> "a replica is still starting; run the command again later";
-      case NO_SURVIVOR -> "no reachable replica has data; start one, or restore a backup";
-    });
+    String source =
+        "from %s, without the voters %s".formatted(result.replicaId(), result.lostVoterIds());
+    return "Group %d: %s."
+        .formatted(
+            result.groupIndex(),
+            switch (result.outcome()) {
+              case HAS_LEADER -> "unchanged, because " + result.replicaId() + " leads it";
+              case NEEDS_REBUILD -> "would be rebuilt " + source;
+              case REBUILT -> "rebuilt " + source;
+              case REPLICA_STARTING -> "a replica is still starting; run the command again later";
+              case NO_SURVIVOR -> "no reachable replica has data; start one, or restore a backup";
+            });
   }
 
   private static String formatReplicas(ReplicaListing listing) {
-    var text = new StringBuilder(TextFormat.formatTable(List.of("GROUP", "NODE", "PHASE", "ROLE", "TERM", "APPLIED INDEX"), listing.replicas(), row -> List.of(row.group(), row.node(), row.phase(), row.role(), row.term(), row.appliedIndex())));
-    listing.unreachableNodes().forEach(node -> text.append("No answer from ").append(node).append(".\n"));
+    var text =
+        new StringBuilder(
+            TextFormat.formatTable(
+                List.of("GROUP", "NODE", "PHASE", "ROLE", "TERM", "APPLIED INDEX"),
+                listing.replicas(),
+                row ->
+                    List.of(
+                        row.group(),
+                        row.node(),
+                        row.phase(),
+                        row.role(),
+                        row.term(),
+                        row.appliedIndex())));
+    listing
+        .unreachableNodes()
+        .forEach(node -> text.append("No answer from ").append(node).append(".\n"));
     return text.toString();
   }
 }

@@ -1,18 +1,20 @@
 package io.wimbrel.metadata.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
-import java.util.Arrays;
+import io.wimbrel.protocol.security.Secrets;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import io.wimbrel.protocol.security.Secrets;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+
 /** Seals or opens the records of one backup file, in order. The nonce is the record number. */
 final class BackupCipher {
   static final int HEADER_BYTES = 64;
@@ -33,13 +35,24 @@ final class BackupCipher {
   private BackupCipher(byte[] masterKey, byte[] salt) {
     byte[] derived;
     try {
-      derived = KDF.getInstance("HKDF-SHA256").deriveData(HKDFParameterSpec.ofExtract().addIKM(masterKey).addSalt(salt)
-          .thenExpand("wimbrel metadata backup".getBytes(UTF_8), KEY_BYTES + KEY_CHECK_BYTES));
+      derived =
+          KDF.getInstance("HKDF-SHA256")
+              .deriveData(
+                  HKDFParameterSpec.ofExtract()
+                      .addIKM(masterKey)
+                      .addSalt(salt)
+                      .thenExpand(
+                          "wimbrel metadata backup".getBytes(UTF_8), KEY_BYTES + KEY_CHECK_BYTES));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HKDF-SHA256 is unavailable", e);
     }
     key = new SecretKeySpec(derived, 0, KEY_BYTES, "AES");
-    ByteBuffer.wrap(header).put(MAGIC).putInt(FORMAT_VERSION).put(salt).put(derived, KEY_BYTES, KEY_CHECK_BYTES).putInt(computeChecksum(header));
+    ByteBuffer.wrap(header)
+        .put(MAGIC)
+        .putInt(FORMAT_VERSION)
+        .put(salt)
+        .put(derived, KEY_BYTES, KEY_CHECK_BYTES)
+        .putInt(computeChecksum(header));
   }
 
   static BackupCipher createCipher(byte[] masterKey) {
@@ -48,7 +61,8 @@ final class BackupCipher {
 
   /** Throws IllegalArgumentException that distinguishes a damaged header from a wrong key. */
   static BackupCipher parseHeader(byte[] masterKey, byte[] header) {
-    if (header.length < HEADER_BYTES || !Arrays.equals(MAGIC, Arrays.copyOf(header, MAGIC.length))) {
+    if (header.length < HEADER_BYTES
+        || !Arrays.equals(MAGIC, Arrays.copyOf(header, MAGIC.length))) {
       throw new IllegalArgumentException("it does not start with the header of a metadata backup");
     }
     ByteBuffer fields = ByteBuffer.wrap(header).position(MAGIC.length);
@@ -57,7 +71,8 @@ final class BackupCipher {
     }
     int version = fields.getInt();
     if (version != FORMAT_VERSION) {
-      throw new IllegalArgumentException("its format version must be %d, but was %d".formatted(FORMAT_VERSION, version));
+      throw new IllegalArgumentException(
+          "its format version must be %d, but was %d".formatted(FORMAT_VERSION, version));
     }
     byte[] salt = new byte[SALT_BYTES];
     fields.get(salt);
@@ -80,9 +95,11 @@ final class BackupCipher {
     return transformRecord(Cipher.DECRYPT_MODE, ciphertext);
   }
 
-  private static int computeChecksum(byte[] header) { return Hashing.crc32c().hashBytes(header, 0, CHECKSUM_OFFSET).asInt(); }
+  private static int computeChecksum(byte[] header) {
+    return Hashing.crc32c().hashBytes(header, 0, CHECKSUM_OFFSET).asInt();
+  }
 
-private byte[] transformRecord(int mode, byte[] input) throws GeneralSecurityException {
+  private byte[] transformRecord(int mode, byte[] input) throws GeneralSecurityException {
     byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putLong(recordNumber++).array();
     var cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));

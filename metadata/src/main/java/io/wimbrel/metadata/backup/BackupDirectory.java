@@ -1,18 +1,20 @@
 package io.wimbrel.metadata.backup;
 
-import java.time.format.DateTimeFormatter;
 import io.wimbrel.metadata.store.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.nio.file.Path;
-import java.time.ZoneOffset;
+
 /** A directory of backup files, each named after the UTC time at which it was started. */
 public record BackupDirectory(Path path) {
   private static final DateTimeFormatter NAME_FORMAT =
-      DateTimeFormatter.ofPattern("'metadata-'uuuuMMdd'T'HHmmss.SSS'Z.backup'", Locale.ROOT).withZone(ZoneOffset.UTC);
+      DateTimeFormatter.ofPattern("'metadata-'uuuuMMdd'T'HHmmss.SSS'Z.backup'", Locale.ROOT)
+          .withZone(ZoneOffset.UTC);
   private static final String NAME_PATTERN = "metadata-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup";
 
   /** Returns the complete backups, oldest first. */
@@ -20,7 +22,9 @@ public record BackupDirectory(Path path) {
     if (!Files.isDirectory(path)) {
       return List.of();
     }
-    return DurableFiles.listDirectory(path).stream().filter(file -> file.getFileName().toString().matches(NAME_PATTERN)).toList();
+    return DurableFiles.listDirectory(path).stream()
+        .filter(file -> file.getFileName().toString().matches(NAME_PATTERN))
+        .toList();
   }
 
   Path getBackupFile(Instant startTime) {

@@ -2,9 +2,10 @@ package io.wimbrel.metadata.backup;
 
 import java.io.DataInputStream;
 import java.io.EOFException;
-import java.security.GeneralSecurityException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.GeneralSecurityException;
+
 /** Reads what {@link BackupWriter} wrote. Invalid content throws IllegalArgumentException. */
 final class BackupReader {
   private static final int MAX_RECORD_BYTES = 4 << 20;
@@ -23,7 +24,8 @@ final class BackupReader {
     try {
       int length = input.readInt();
       if (length < 0 || length > MAX_RECORD_BYTES) {
-        throw new IllegalArgumentException("it is damaged: the record at byte %d has length %d".formatted(offset, length));
+        throw new IllegalArgumentException(
+            "it is damaged: the record at byte %d has length %d".formatted(offset, length));
       }
       byte[] sealed = new byte[length];
       input.readFully(sealed);
@@ -31,9 +33,11 @@ final class BackupReader {
       offset += Integer.BYTES + length;
       return record;
     } catch (EOFException e) {
-      throw new IllegalArgumentException("it is damaged: it is truncated in the record at byte " + offset, e);
+      throw new IllegalArgumentException(
+          "it is damaged: it is truncated in the record at byte " + offset, e);
     } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("it is damaged: the record at byte " + offset + " fails authentication", e);
+      throw new IllegalArgumentException(
+          "it is damaged: the record at byte " + offset + " fails authentication", e);
     }
   }
 }

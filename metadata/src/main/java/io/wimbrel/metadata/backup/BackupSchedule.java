@@ -1,18 +1,19 @@
 package io.wimbrel.metadata.backup;
 
 import io.wimbrel.metadata.AlertRegistry;
-import java.time.Duration;
-import java.nio.file.Files;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.wimbrel.protocol.node.NodeContext;
-import java.nio.file.Path;
-import io.wimbrel.protocol.node.PeriodicTask;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
+
 /**
  * Keeps recent backups in a node's backup_directory. The files are the only state, so nodes that
  * share the directory write one backup per interval between them.
@@ -34,22 +35,29 @@ public final class BackupSchedule {
   }
 
   public static PeriodicTask start(NodeContext context, AlertRegistry alerts) {
-    var checkInterval = Duration.ofSeconds(Math.clamp(context.config().backupIntervalS() / 20, 1, 60));
-    return PeriodicTask.start("metadata-backup", checkInterval, new BackupSchedule(context, alerts)::runCheck);
+    var checkInterval =
+        Duration.ofSeconds(Math.clamp(context.config().backupIntervalS() / 20, 1, 60));
+    return PeriodicTask.start(
+        "metadata-backup", checkInterval, new BackupSchedule(context, alerts)::runCheck);
   }
 
   /** The first backup is due one interval after the directory's first use. */
-  static boolean isBackupDue(BackupDirectory directory, Duration interval, Instant now) throws IOException {
-    List<Instant> startTimes = directory.listBackups().stream().map(BackupDirectory::getStartTime).toList();
+  static boolean isBackupDue(BackupDirectory directory, Duration interval, Instant now)
+      throws IOException {
+    List<Instant> startTimes =
+        directory.listBackups().stream().map(BackupDirectory::getStartTime).toList();
     if (startTimes.isEmpty()) {
       startTimes = List.of(Files.getLastModifiedTime(directory.createLockFile()).toInstant());
     }
     // The absolute value keeps a file from a clock that was ahead from suppressing backups.
-    return startTimes.stream().allMatch(time -> Duration.between(time, now).abs().compareTo(interval) >= 0);
+    return startTimes.stream()
+        .allMatch(time -> Duration.between(time, now).abs().compareTo(interval) >= 0);
   }
 
-  static void deleteOldBackups(BackupDirectory directory, int retentionCount, Path newBackup) throws IOException {
-    List<Path> others = directory.listBackups().stream().filter(file -> !file.equals(newBackup)).toList();
+  static void deleteOldBackups(BackupDirectory directory, int retentionCount, Path newBackup)
+      throws IOException {
+    List<Path> others =
+        directory.listBackups().stream().filter(file -> !file.equals(newBackup)).toList();
     for (Path file : others.subList(0, Math.max(0, others.size() + 1 - retentionCount))) {
       Files.delete(file);
     }
@@ -62,7 +70,10 @@ public final class BackupSchedule {
       }
       alerts.clearAlert(FAILED_ALERT, context.name());
     } catch (IOException | RuntimeException e) {
-      alerts.raiseAlert(FAILED_ALERT, context.name(), "%s cannot write a backup to %s: %s".formatted(context.name(), directory.path(), e));
+      alerts.raiseAlert(
+          FAILED_ALERT,
+          context.name(),
+          "%s cannot write a backup to %s: %s".formatted(context.name(), directory.path(), e));
     }
   }
 

@@ -1,12 +1,15 @@
 package io.wimbrel.metadata.backup;
 
-import java.io.DataOutputStream;
-import io.wimbrel.protocol.v1.Empty;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
 import com.google.protobuf.Message;
+import io.wimbrel.protocol.v1.Empty;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
-/** Writes a backup file: a header, sealed records, and an empty sealed record that marks the end. */
+import java.security.GeneralSecurityException;
+
+/**
+ * Writes a backup file: a header, sealed records, and an empty sealed record that marks the end.
+ */
 final class BackupWriter {
   private final DataOutputStream output;
   private final BackupCipher cipher;

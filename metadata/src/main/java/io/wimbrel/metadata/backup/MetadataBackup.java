@@ -1,31 +1,32 @@
 package io.wimbrel.metadata.backup;
 
-import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.metadata.store.DurableFiles;
-import java.time.Duration;
-import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.v1.ExportSnapshotRequest;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import io.wimbrel.protocol.node.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.wimbrel.metadata.raft.RaftRuntime;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.v1.SnapshotBlock;
-import java.nio.file.StandardOpenOption;
 import io.grpc.Status;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import io.wimbrel.metadata.backup.v1.BackupBlock;
-import io.wimbrel.metadata.backup.v1.BackupManifest;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.wimbrel.metadata.backup.v1.BackupBlock;
+import io.wimbrel.metadata.backup.v1.BackupManifest;
+import io.wimbrel.metadata.raft.RaftRuntime;
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.ExportSnapshotRequest;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.SnapshotBlock;
+import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
 /** Copies a snapshot of every group from its leader into one file, while the cluster runs. */
 public final class MetadataBackup {
   private static final Duration BLOCK_TIMEOUT = Duration.ofMinutes(1);
@@ -35,7 +36,8 @@ public final class MetadataBackup {
   private MetadataBackup() {}
 
   /** Returns a new backup that includes every write acknowledged before the call. */
-  public static Path createBackup(NodeContext context, BackupDirectory directory) throws IOException {
+  public static Path createBackup(NodeContext context, BackupDirectory directory)
+      throws IOException {
     try (var lockChannel = FileChannel.open(directory.createLockFile(), StandardOpenOption.WRITE);
         var _ = lockChannel.lock()) {
       return writeBackup(context, directory);
@@ -56,8 +58,10 @@ public final class MetadataBackup {
     Instant startTime = Instant.now();
     Path partialFile = directory.getPartialFile();
     Files.deleteIfExists(partialFile);
-    try (var channel = FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      var writer = new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
+    try (var channel =
+        FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      var writer =
+          new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
       writer.writeRecord(createManifest(context.config(), startTime));
       // The cluster group comes last, so that it has every host and subscriber that a shard names.
       for (int groupIndex = context.config().shardCount(); groupIndex >= 0; groupIndex--) {
@@ -76,7 +80,8 @@ public final class MetadataBackup {
   }
 
   /** Retries until the first block arrives; a later failure fails the backup. */
-  private static void copyGroup(NodeContext context, int groupIndex, BackupWriter writer) throws IOException, InterruptedException {
+  private static void copyGroup(NodeContext context, int groupIndex, BackupWriter writer)
+      throws IOException, InterruptedException {
     var request = ExportSnapshotRequest.newBuilder().setGroupIndex(groupIndex).build();
     long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
     String problem = "it has no leader";
@@ -84,11 +89,19 @@ public final class MetadataBackup {
     while (!started && System.nanoTime() - deadlineNanos < 0) {
       Optional<Endpoint> leader = RaftRuntime.findLeader(context, groupIndex);
       if (leader.isPresent()) {
-        var call = RaftServiceGrpc.newBlockingV2Stub(context.transport().getChannel(leader.get(), Role.METADATA)).exportSnapshot(request);
+        var call =
+            RaftServiceGrpc.newBlockingV2Stub(
+                    context.transport().getChannel(leader.get(), Role.METADATA))
+                .exportSnapshot(request);
         try {
           for (SnapshotBlock block = readBlock(call); block != null; block = readBlock(call)) {
             started = true;
-            writer.writeRecord(BackupBlock.newBuilder().setGroupIndex(groupIndex).setFileName(block.getFileName()).setData(block.getData()).build());
+            writer.writeRecord(
+                BackupBlock.newBuilder()
+                    .setGroupIndex(groupIndex)
+                    .setFileName(block.getFileName())
+                    .setData(block.getData())
+                    .build());
           }
           return;
         } catch (StatusException | TimeoutException e) {
@@ -99,7 +112,9 @@ public final class MetadataBackup {
       }
       Thread.sleep(RETRY_DELAY);
     }
-    throw Status.UNAVAILABLE.withDescription("cannot back up metadata group " + groupIndex + ": " + problem).asRuntimeException();
+    throw Status.UNAVAILABLE
+        .withDescription("cannot back up metadata group " + groupIndex + ": " + problem)
+        .asRuntimeException();
   }
 
   private static @Nullable SnapshotBlock readBlock(BlockingClientCall<?, SnapshotBlock> call)

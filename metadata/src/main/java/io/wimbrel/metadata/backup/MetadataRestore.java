@@ -1,16 +1,17 @@
 package io.wimbrel.metadata.backup;
 
-import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.metadata.store.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
-import java.nio.file.Path;
-import io.wimbrel.metadata.raft.RaftRuntime;
-import java.nio.file.StandardOpenOption;
 import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
+import io.wimbrel.metadata.raft.RaftRuntime;
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.config.ClusterConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+
 /** Unpacks a backup into the empty data directory of a stopped metadata node. */
 public final class MetadataRestore {
   private MetadataRestore() {}
@@ -19,10 +20,13 @@ public final class MetadataRestore {
    * Returns the backup's start time. The node sees the files only once the whole backup has been
    * authenticated. Throws IllegalArgumentException for a backup or directory that cannot be used.
    */
-  public static Instant restoreBackup(Path backupFile, Path dataDirectory, ClusterConfig config, byte[] masterKey) throws IOException {
+  public static Instant restoreBackup(
+      Path backupFile, Path dataDirectory, ClusterConfig config, byte[] masterKey)
+      throws IOException {
     Path raftDirectory = RaftRuntime.getRaftDirectory(dataDirectory);
     if (Files.exists(raftDirectory)) {
-      throw new IllegalArgumentException(dataDirectory + " already holds metadata; restore needs an empty data directory");
+      throw new IllegalArgumentException(
+          dataDirectory + " already holds metadata; restore needs an empty data directory");
     }
     if (!Files.isRegularFile(backupFile)) {
       throw new IllegalArgumentException("backup " + backupFile + " is not a file");
@@ -33,11 +37,15 @@ public final class MetadataRestore {
       var reader = new BackupReader(input, masterKey);
       var manifest = BackupManifest.parseFrom(reader.readRecord());
       Instant startTime = Instant.ofEpochMilli(manifest.getCreatedAtMs());
-      MetadataBackup.createManifest(config, startTime).getRequiredConfigMap().forEach((key, value) -> {
-        if (manifest.getRequiredConfigOrThrow(key) != value) {
-          throw new IllegalArgumentException("it needs %s %d, but the configuration has %d".formatted(key, manifest.getRequiredConfigOrThrow(key), value));
-        }
-      });
+      MetadataBackup.createManifest(config, startTime)
+          .getRequiredConfigMap()
+          .forEach((key, value) -> {
+            if (manifest.getRequiredConfigOrThrow(key) != value) {
+              throw new IllegalArgumentException(
+                  "it needs %s %d, but the configuration has %d"
+                      .formatted(key, manifest.getRequiredConfigOrThrow(key), value));
+            }
+          });
       for (byte[] record = reader.readRecord(); record.length > 0; record = reader.readRecord()) {
         appendBlock(staging, BackupBlock.parseFrom(record));
       }
@@ -55,10 +63,15 @@ public final class MetadataRestore {
 
   private static void appendBlock(Path staging, BackupBlock block) throws IOException {
     if (!block.getFileName().matches("\\w[\\w.-]*")) {
-      throw new IllegalArgumentException("it has the invalid file name '" + block.getFileName() + "'");
+      throw new IllegalArgumentException(
+          "it has the invalid file name '" + block.getFileName() + "'");
     }
     Path directory = RaftRuntime.getSeedDirectory(staging, block.getGroupIndex());
     DurableFiles.createDirectories(directory);
-    Files.write(directory.resolve(block.getFileName()), block.getData().toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    Files.write(
+        directory.resolve(block.getFileName()),
+        block.getData().toByteArray(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
   }
 }

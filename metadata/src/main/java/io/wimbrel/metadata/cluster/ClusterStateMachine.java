@@ -151,10 +151,12 @@ public final class ClusterStateMachine
   }
 
   @Override
-  public synchronized void markRestored(long logIndex) { tables.markRestored(logIndex); }
+  public synchronized void markRestored(long logIndex) {
+    tables.markRestored(logIndex);
+  }
 
-@Override
-public void startLeading(long term) {
+  @Override
+  public void startLeading(long term) {
     leadership = new Leadership(term, System.nanoTime());
   }
 

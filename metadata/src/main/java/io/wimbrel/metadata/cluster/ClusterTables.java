@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.cluster;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreBatch;
@@ -17,8 +17,8 @@ import io.wimbrel.protocol.v1.Subscriber;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
-import io.wimbrel.metadata.cluster.v1.IdFloors;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class ClusterTables {
   private Settings settings = Settings.getDefaultInstance();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private IdFloors idFloors = IdFloors.getDefaultInstance();
-private long hostTableVersion;
+  private long hostTableVersion;
   private long subscriberTableVersion;
 
   ClusterTables(MetadataStore store) {
@@ -61,7 +61,7 @@ private long hostTableVersion;
         case SETTINGS_TABLE -> settings = Settings.parseFrom(value);
         case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
-default -> throw new InvalidProtocolBufferException("unknown table");
+        default -> throw new InvalidProtocolBufferException("unknown table");
       }
       return true;
     } catch (InvalidProtocolBufferException e) {
@@ -101,19 +101,36 @@ default -> throw new InvalidProtocolBufferException("unknown table");
   }
 
   int getNextSubscriberId() {
-    return Math.max(idFloors.getSubscriberId(), subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1); }
+    return Math.max(
+        idFloors.getSubscriberId(), subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1);
+  }
 
-/** Skips the ids that lost commands may have issued, ends the lease, and republishes every record, so that it overrides lost changes that shards and pollers have seen. */
-void markRestored(long logIndex) {
- idFloors = IdFloors.newBuilder().setHostId(Math.addExact(getNextHostId(), RESTORE_ID_GAP)).setSubscriberId(Math.addExact(getNextSubscriberId(), RESTORE_ID_GAP)).build();
- writeRecord(ID_FLOOR_TABLE, 0, idFloors);
- for (HostRecord host : List.copyOf(hosts.values())) {
-  putHost(host.toBuilder().setStatus(host.getStatus().toBuilder().setEventSequence(logIndex)), logIndex);
- }
- List.copyOf(subscribers.values()).forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
- putLease(SchedulerLease.newBuilder().setTerm(logIndex).putAllShardMinima(lease.getShardMinimaMap()).build(), logIndex);
- commitChanges(logIndex);
-}
+  /**
+   * Skips the ids that lost commands may have issued, ends the lease, and republishes every record,
+   * so that it overrides lost changes that shards and pollers have seen.
+   */
+  void markRestored(long logIndex) {
+    idFloors =
+        IdFloors.newBuilder()
+            .setHostId(Math.addExact(getNextHostId(), RESTORE_ID_GAP))
+            .setSubscriberId(Math.addExact(getNextSubscriberId(), RESTORE_ID_GAP))
+            .build();
+    writeRecord(ID_FLOOR_TABLE, 0, idFloors);
+    for (HostRecord host : List.copyOf(hosts.values())) {
+      putHost(
+          host.toBuilder().setStatus(host.getStatus().toBuilder().setEventSequence(logIndex)),
+          logIndex);
+    }
+    List.copyOf(subscribers.values())
+        .forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
+    putLease(
+        SchedulerLease.newBuilder()
+            .setTerm(logIndex)
+            .putAllShardMinima(lease.getShardMinimaMap())
+            .build(),
+        logIndex);
+    commitChanges(logIndex);
+  }
 
   /** Stores host. A status whose event sequence is logIndex is a new host event. */
   HostRecord putHost(HostRecord.Builder builder, long logIndex) {

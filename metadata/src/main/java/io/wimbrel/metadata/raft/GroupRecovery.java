@@ -9,7 +9,6 @@ import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,7 +84,9 @@ public final class GroupRecovery {
             ReplicaStatuses.getAddress(survivorId),
             RaftServiceGrpc.getRebuildGroupMethod(),
             request));
-    if (awaitLeader(groupIndex, System.nanoTime() + REBUILD_TIMEOUT.toNanos()).findLeader().isEmpty()) {
+    if (awaitLeader(groupIndex, System.nanoTime() + REBUILD_TIMEOUT.toNanos())
+        .findLeader()
+        .isEmpty()) {
       throw new IllegalStateException(
           "group %d has no leader %d minutes after its rebuild from %s"
               .formatted(groupIndex, REBUILD_TIMEOUT.toMinutes(), survivorId));
@@ -103,6 +104,4 @@ public final class GroupRecovery {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
   }
-
-  
 }

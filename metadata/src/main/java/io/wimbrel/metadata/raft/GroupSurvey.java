@@ -1,9 +1,8 @@
 package io.wimbrel.metadata.raft;
 
-import java.util.Collections;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import io.grpc.MethodDescriptor;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.RpcTransport;
@@ -14,6 +13,7 @@ import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,34 +29,42 @@ import java.util.concurrent.CompletableFuture;
  * @param timedOutNodes the nodes that neither answered nor refused the connection
  * @param replicas the replicas by node, in the order in which the nodes were listed
  */
-record GroupSurvey(Set<Endpoint> respondents, Set<Endpoint> timedOutNodes, Map<Endpoint, ReplicaStatus> replicas) {
+record GroupSurvey(
+    Set<Endpoint> respondents, Set<Endpoint> timedOutNodes, Map<Endpoint, ReplicaStatus> replicas) {
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks the nodes in parallel. Reported log positions are synced. */
   static GroupSurvey queryNodes(
       RpcTransport transport, Collection<Endpoint> nodes, int groupIndex) {
     var request = RaftStatusRequest.newBuilder().setGroupIndex(groupIndex).setSyncLog(true).build();
-    
+
     var survey = new GroupSurvey(new HashSet<>(), new HashSet<>(), new LinkedHashMap<>());
-    requestStatuses(transport, nodes, request).forEach((node, call) -> {
-      try {
-        Rpcs.await(call).getReplicasList().forEach(replica -> survey.replicas.put(node, replica));
-        survey.respondents.add(node);
-      } catch (StatusRuntimeException e) {
-        if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
-          survey.timedOutNodes.add(node);
-        }
-      }
-    });
+    requestStatuses(transport, nodes, request)
+        .forEach((node, call) -> {
+          try {
+            Rpcs.await(call)
+                .getReplicasList()
+                .forEach(replica -> survey.replicas.put(node, replica));
+            survey.respondents.add(node);
+          } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+              survey.timedOutNodes.add(node);
+            }
+          }
+        });
     return survey;
   }
 
-  static Map<Endpoint, CompletableFuture<RaftStatus>> requestStatuses(RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
-Map<Endpoint, CompletableFuture<RaftStatus>> calls = new LinkedHashMap<>();
-for (Endpoint node : nodes) { calls.put(node, callNode(transport, node, RaftServiceGrpc.getGetRaftStatusMethod(), request)); }
-return calls; }
+  static Map<Endpoint, CompletableFuture<RaftStatus>> requestStatuses(
+      RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
+    Map<Endpoint, CompletableFuture<RaftStatus>> calls = new LinkedHashMap<>();
+    for (Endpoint node : nodes) {
+      calls.put(node, callNode(transport, node, RaftServiceGrpc.getGetRaftStatusMethod(), request));
+    }
+    return calls;
+  }
 
-static <Q, R> CompletableFuture<R> callNode(
+  static <Q, R> CompletableFuture<R> callNode(
       RpcTransport transport, Endpoint node, MethodDescriptor<Q, R> method, Q request) {
     return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, RPC_TIMEOUT);
   }
@@ -66,11 +74,12 @@ static <Q, R> CompletableFuture<R> callNode(
     List<String> leaderIds = replicas.values().stream().map(ReplicaStatus::getLeaderId).toList();
     return replicas.values().stream()
         .filter(ReplicaStatus::getLeader)
-        .filter(leader -> 2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
+        .filter(leader ->
+            2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
         .findFirst();
   }
 
-List<ReplicaStatus> listOpenReplicas() {
+  List<ReplicaStatus> listOpenReplicas() {
     return replicas.values().stream().filter(ReplicaStatuses::isLogOpen).toList();
   }
 }

@@ -1,7 +1,5 @@
 package io.wimbrel.metadata.raft;
 
-import java.time.Duration;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -11,6 +9,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -22,6 +21,7 @@ import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ final class RaftNode<R> {
   private final PeerStreams streams;
   private final NodeImpl node;
   private final LogManager logManager;
- private volatile long lastLeaderMessageNanos;
+  private volatile long lastLeaderMessageNanos;
 
   RaftNode(RaftGroup group, ReplicaFile replicaFile, StateMachineDriver<R> driver)
       throws IOException {
@@ -48,7 +48,7 @@ final class RaftNode<R> {
     this.replicaFile = replicaFile;
     this.driver = driver;
     lastLeaderMessageNanos = System.nanoTime() - group.settings().electionTimeout().toNanos();
-var options = new RaftNodeOptions(group);
+    var options = new RaftNodeOptions(group);
     options.setFsm(driver);
     options.setInitialConf(createConfiguration(replicaFile.getRecord().getInitialVoterIdsList()));
     streams = options.getStreams();
@@ -80,10 +80,12 @@ var options = new RaftNodeOptions(group);
   }
 
   Duration getLeaderSilence() {
- return node.isLeader(false) ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - lastLeaderMessageNanos);
-}
+    return node.isLeader(false)
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - lastLeaderMessageNanos);
+  }
 
-boolean hasLeader() {
+  boolean hasLeader() {
     return node.getLeaderId() != null;
   }
 
@@ -185,7 +187,8 @@ boolean hasLeader() {
     LogId lastId = logManager.getLastLogId(syncLog);
     status
         .setPhase(isActive() ? Phase.ACTIVE : Phase.WAITING)
-        .setLeader(isLeader()).setLeaderSilenceMs(getLeaderSilence().toMillis())
+        .setLeader(isLeader())
+        .setLeaderSilenceMs(getLeaderSilence().toMillis())
         .setTerm(NodeInternals.getTerm(node))
         .setLeaderId(Objects.toString(node.getLeaderId(), ""))
         .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
@@ -195,8 +198,10 @@ boolean hasLeader() {
 
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
-    if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) { lastLeaderMessageNanos = System.nanoTime(); }
-new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
+    if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) {
+      lastLeaderMessageNanos = System.nanoTime();
+    }
+    new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
   }
 
   /** Returns once the log is closed and the state machine gets no more calls. */

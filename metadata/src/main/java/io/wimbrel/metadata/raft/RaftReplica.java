@@ -1,11 +1,11 @@
 package io.wimbrel.metadata.raft;
 
-import java.nio.file.Files;
 import io.grpc.Status;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaRecord;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -103,7 +103,8 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
             .setGroupIndex(group.index())
             .setGroupName(group.name())
             .setReplicaId(record.getReplicaId())
-            .setPhase(getClosedPhase(record)).setSeeded(!record.getInitialized() && Files.exists(group.getPaths().seed()))
+            .setPhase(getClosedPhase(record))
+            .setSeeded(!record.getInitialized() && Files.exists(group.getPaths().seed()))
             .addAllInitialVoterIds(record.getInitialVoterIdsList())
             .setFence(record.getFence())
             .build();
@@ -121,11 +122,13 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
   }
 
   private Phase getClosedPhase(ReplicaRecord record) {
- if (!record.getRetiredGroupName().isEmpty()) { return Phase.RETIRED; }
- return failed ? Phase.FAILED : record.getInitialized() ? Phase.STARTING : Phase.EMPTY;
-}
+    if (!record.getRetiredGroupName().isEmpty()) {
+      return Phase.RETIRED;
+    }
+    return failed ? Phase.FAILED : record.getInitialized() ? Phase.STARTING : Phase.EMPTY;
+  }
 
-/** The timeout covers requests that the library drops without a callback while it shuts down. */
+  /** The timeout covers requests that the library drops without a callback while it shuts down. */
   private <T> CompletableFuture<T> callLeader(
       Function<RaftNode<R>, CompletableFuture<T>> call, Duration timeout) {
     RaftNode<R> current = node;

@@ -1,21 +1,21 @@
 package io.wimbrel.metadata.raft;
 
-import io.wimbrel.metadata.store.DurableFiles;
-import io.wimbrel.protocol.config.Endpoint;
-import java.io.IOException;
-import java.util.Optional;
-import java.io.UncheckedIOException;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,33 +41,53 @@ public final class RaftRuntime implements AutoCloseable {
     this.context = context;
     this.alerts = alerts;
     this.settings = settings;
- for (int groupIndex = 0; groupIndex <= context.config().shardCount(); groupIndex++) { deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex)); }
-}
-
-private void deleteRetiredReplica(ReplicaPaths paths) {
- try {
-  String groupName = Files.exists(paths.record()) ? ReplicaFile.readRecord(paths.record()).getRetiredGroupName() : "";
-  if (!groupName.isEmpty()) {
-   // The record goes last, so that the next start completes an interrupted deletion.
-   for (Path path : List.of(getStateDirectory(context.dataDirectory(), groupName), paths.log(), paths.snapshots(), paths.vote(), paths.root())) { DurableFiles.deleteTree(path); }
+    for (int groupIndex = 0; groupIndex <= context.config().shardCount(); groupIndex++) {
+      deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex));
+    }
   }
- } catch (IOException e) {
-  throw new UncheckedIOException("cannot open the replica in " + paths.root() + ": " + e.getMessage(), e);
- }
-}
 
-/** Returns the directory in which a group's state machine must keep all of its files. */
-public static Path getStateDirectory(Path dataDirectory, String groupName) { return dataDirectory.resolve("state", groupName); }
+  private void deleteRetiredReplica(ReplicaPaths paths) {
+    try {
+      String groupName =
+          Files.exists(paths.record())
+              ? ReplicaFile.readRecord(paths.record()).getRetiredGroupName()
+              : "";
+      if (!groupName.isEmpty()) {
+        // The record goes last, so that the next start completes an interrupted deletion.
+        for (Path path :
+            List.of(
+                getStateDirectory(context.dataDirectory(), groupName),
+                paths.log(),
+                paths.snapshots(),
+                paths.vote(),
+                paths.root())) {
+          DurableFiles.deleteTree(path);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot open the replica in " + paths.root() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the directory in which a group's state machine must keep all of its files. */
+  public static Path getStateDirectory(Path dataDirectory, String groupName) {
+    return dataDirectory.resolve("state", groupName);
+  }
 
   /** Asks every metadata node, and returns the one that a majority of the group follows. */
-public static Optional<Endpoint> findLeader(NodeContext context, int groupIndex) {
- return GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex).findLeader().map(leader -> ReplicaStatuses.getAddress(leader.getReplicaId()));
-}
+  public static Optional<Endpoint> findLeader(NodeContext context, int groupIndex) {
+    return GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex)
+        .findLeader()
+        .map(leader -> ReplicaStatuses.getAddress(leader.getReplicaId()));
+  }
 
-/** Returns the directory with the logs, snapshots and seeds of all groups. */
-public static Path getRaftDirectory(Path dataDirectory) { return dataDirectory.toAbsolutePath().resolve("raft"); }
+  /** Returns the directory with the logs, snapshots and seeds of all groups. */
+  public static Path getRaftDirectory(Path dataDirectory) {
+    return dataDirectory.toAbsolutePath().resolve("raft");
+  }
 
-/** Returns where a restore puts the snapshot from which an empty node creates the group. */
+  /** Returns where a restore puts the snapshot from which an empty node creates the group. */
   public static Path getSeedDirectory(Path dataDirectory, int groupIndex) {
     return ReplicaPaths.resolvePaths(dataDirectory, groupIndex).seed();
   }

@@ -1,26 +1,39 @@
 package io.wimbrel.metadata.raft;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
-import java.util.List;
-import java.util.Locale;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
 /** The replicas on all metadata nodes, for operators. */
 public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
   /** One replica. Its role is leader, follower or non-voter; unknown while its log is closed. */
-  public record Row(int groupIndex, String group, Endpoint node, String phase, String role, long term, long appliedIndex) {}
+  public record Row(
+      int groupIndex,
+      String group,
+      Endpoint node,
+      String phase,
+      String role,
+      long term,
+      long appliedIndex) {}
 
   public static ReplicaListing queryReplicas(NodeContext context) {
     var listing = new ReplicaListing(new ArrayList<>(), new ArrayList<>());
-    GroupSurvey.requestStatuses(context.transport(), context.config().metadataNodes(), RaftStatusRequest.getDefaultInstance())
+    GroupSurvey.requestStatuses(
+            context.transport(),
+            context.config().metadataNodes(),
+            RaftStatusRequest.getDefaultInstance())
         .forEach((node, call) -> {
           try {
-            Rpcs.await(call).getReplicasList().forEach(status -> listing.replicas.add(createRow(node, status)));
+            Rpcs.await(call)
+                .getReplicasList()
+                .forEach(status -> listing.replicas.add(createRow(node, status)));
           } catch (StatusRuntimeException e) {
             listing.unreachableNodes.add(node);
           }
@@ -37,6 +50,13 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
       role = status.getVoterIdsList().contains(status.getReplicaId()) ? "follower" : "non-voter";
     }
     String phase = status.getPhase().name().toLowerCase(Locale.ROOT);
-    return new Row(status.getGroupIndex(), status.getGroupName(), node, phase, role, status.getTerm(), status.getAppliedIndex());
+    return new Row(
+        status.getGroupIndex(),
+        status.getGroupName(),
+        node,
+        phase,
+        role,
+        status.getTerm(),
+        status.getAppliedIndex());
   }
 }

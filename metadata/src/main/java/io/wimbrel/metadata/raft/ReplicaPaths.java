@@ -9,7 +9,7 @@ import java.nio.file.Path;
  */
 record ReplicaPaths(Path root, Path record, Path log, Path vote, Path snapshots, Path seed) {
   static ReplicaPaths resolvePaths(Path dataDirectory, int groupIndex) {
-    Path root = RaftRuntime.getRaftDirectory(dataDirectory).resolve( "group-" + groupIndex);
+    Path root = RaftRuntime.getRaftDirectory(dataDirectory).resolve("group-" + groupIndex);
     return new ReplicaPaths(
         root,
         root.resolve("replica"),

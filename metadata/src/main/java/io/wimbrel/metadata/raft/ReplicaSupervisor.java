@@ -36,6 +36,7 @@ final class ReplicaSupervisor<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final int ALERT_DELAY_ELECTION_TIMEOUTS = 5;
+  private static final long MIN_RESTART_FREE_BYTES = 128L << 20;
   private static final String FAILED_ALERT = "metadata_replica_failed";
   private static final String WAITING_ALERT = "metadata_replica_waiting";
 
@@ -109,6 +110,11 @@ final class ReplicaSupervisor<R> {
   }
 
   private void startNode() throws IOException {
+    // A failure to open the log is permanent, so a retry first waits for disk space.
+    if (replica.getStatus(false).getPhase() == Phase.FAILED
+        && Files.getFileStore(group.getPaths().root()).getUsableSpace() < MIN_RESTART_FREE_BYTES) {
+      return;
+    }
     if (!file.getRecord().getInitialized() && !initializeReplica()) {
       return;
     }
@@ -203,7 +209,8 @@ final class ReplicaSupervisor<R> {
     List<Endpoint> placement = group.getPlacement();
     if (node.hasLeader()) {
       clearAlerts();
-    } else if (!placement.contains(context.listenAddress()) && StartupRules.isPlacementComplete(queryNodes(placement), placement)) {
+    } else if (!placement.contains(context.listenAddress())
+        && StartupRules.isPlacementComplete(queryNodes(placement), placement)) {
       LOGGER.info("Retiring the replica of {}, which has moved to {}", group.name(), placement);
       file.updateRecord(record -> record.setRetiredGroupName(group.name()));
       clearAlerts();
@@ -219,13 +226,17 @@ final class ReplicaSupervisor<R> {
     membership.maintainGroup(node);
   }
 
-  /** Skips the election timeout after a start or a leader's crash. It skips the pre-vote too, so it runs once per lost leader. */
+  /**
+   * Skips the election timeout after a start or a leader's crash. It skips the pre-vote too, so it
+   * runs once per lost leader.
+   */
   private void startEarlyElection(RaftNode<R> node) {
     Duration minSilence = group.settings().electionTimeout().dividedBy(5);
     if (node.getLeaderSilence().compareTo(minSilence) < 0) {
       earlyElectionAllowed |= node.hasLeader();
-    } else if (earlyElectionAllowed && StartupRules.chooseEarlyCandidate(queryVoters(node), node.listVoterIds(), minSilence)
-        .equals(Optional.of(file.getRecord().getReplicaId()))) {
+    } else if (earlyElectionAllowed
+        && StartupRules.chooseEarlyCandidate(queryVoters(node), node.listVoterIds(), minSilence)
+            .equals(Optional.of(file.getRecord().getReplicaId()))) {
       earlyElectionAllowed = false;
       node.startElection();
     }
@@ -242,8 +253,11 @@ final class ReplicaSupervisor<R> {
     Set<Endpoint> nodes = new LinkedHashSet<>(group.getPlacement());
     nodes.add(context.listenAddress());
     List<String> voterIds = node.listVoterIds();
-    if (voterIds.isEmpty()) { nodes.addAll(context.config().metadataNodes()); }
-GroupSurvey survey; do {
+    if (voterIds.isEmpty()) {
+      nodes.addAll(context.config().metadataNodes());
+    }
+    GroupSurvey survey;
+    do {
       survey = queryNodes(nodes);
       Optional<ReplicaStatus> mostAdvanced =
           ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas());

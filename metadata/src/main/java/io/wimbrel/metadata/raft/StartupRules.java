@@ -1,27 +1,27 @@
 package io.wimbrel.metadata.raft;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.Set;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.LogPosition;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Decides when a replica may create its group, take part in it or leave it. No I/O. */
 final class StartupRules {
   private StartupRules() {}
 
   /**
-   * Returns the initial voters for an empty replica: all placed or seeded replicas if the group is new, an
-   * empty list if it must join an existing group, and nothing while that is unknown. A group is new
-   * only if every metadata node answers that it has no data for it.
+   * Returns the initial voters for an empty replica: all placed or seeded replicas if the group is
+   * new, an empty list if it must join an existing group, and nothing while that is unknown. A
+   * group is new only if every metadata node answers that it has no data for it.
    */
   static Optional<List<String>> chooseInitialVoters(
       String replicaId, GroupSurvey survey, List<Endpoint> allNodes, List<Endpoint> placement) {
@@ -37,9 +37,11 @@ final class StartupRules {
         || !survey.replicas().keySet().containsAll(placement)) {
       return Optional.empty();
     }
-    return Optional.of(survey.replicas().entrySet().stream()
- .filter(entry -> placement.contains(entry.getKey()) || entry.getValue().getSeeded())
- .map(entry -> entry.getValue().getReplicaId()).toList());
+    return Optional.of(
+        survey.replicas().entrySet().stream()
+            .filter(entry -> placement.contains(entry.getKey()) || entry.getValue().getSeeded())
+            .map(entry -> entry.getValue().getReplicaId())
+            .toList());
   }
 
   /**
@@ -64,7 +66,9 @@ final class StartupRules {
     }
     for (ReplicaStatus answer : answers) {
       Endpoint node = ReplicaStatuses.getAddress(answer.getReplicaId());
-if (soleVoter || node.equals(address) || voterIds.contains(answer.getReplicaId())) { missing.remove(node); }
+      if (soleVoter || node.equals(address) || voterIds.contains(answer.getReplicaId())) {
+        missing.remove(node);
+      }
     }
     return missing;
   }
@@ -82,19 +86,30 @@ if (soleVoter || node.equals(address) || voterIds.contains(answer.getReplicaId()
    * Returns the replica that should start an election before the election timeout, if it is already
    * certain that no voter leads: each one either refuses connections or hears from no leader.
    */
-  static Optional<String> chooseEarlyCandidate(GroupSurvey survey, List<String> voterIds, Duration minSilence) {
-    List<ReplicaStatus> voters = survey.replicas().values().stream().filter(replica -> voterIds.contains(replica.getReplicaId())).toList();
-    boolean leaderless = voters.stream().allMatch(voter -> voter.getPhase() == Phase.ACTIVE && voter.getLeaderSilenceMs() >= minSilence.toMillis());
+  static Optional<String> chooseEarlyCandidate(
+      GroupSurvey survey, List<String> voterIds, Duration minSilence) {
+    List<ReplicaStatus> voters =
+        survey.replicas().values().stream()
+            .filter(replica -> voterIds.contains(replica.getReplicaId()))
+            .toList();
+    boolean leaderless =
+        voters.stream()
+            .allMatch(voter ->
+                voter.getPhase() == Phase.ACTIVE
+                    && voter.getLeaderSilenceMs() >= minSilence.toMillis());
     return leaderless && survey.timedOutNodes().isEmpty() && 2 * voters.size() > voterIds.size()
-        ? ReplicaStatuses.findMostAdvanced(voters).map(ReplicaStatus::getReplicaId) : Optional.empty();
+        ? ReplicaStatuses.findMostAdvanced(voters).map(ReplicaStatus::getReplicaId)
+        : Optional.empty();
   }
 
   /** Returns whether the placed replicas all agree that they are the only voters. */
   static boolean isPlacementComplete(GroupSurvey survey, List<Endpoint> placement) {
     List<ReplicaStatus> replicas = survey.listOpenReplicas();
-    Set<String> replicaIds = replicas.stream().map(ReplicaStatus::getReplicaId).collect(Collectors.toSet());
+    Set<String> replicaIds =
+        replicas.stream().map(ReplicaStatus::getReplicaId).collect(Collectors.toSet());
     return replicas.size() == placement.size()
-        && replicas.stream().allMatch(replica -> Set.copyOf(replica.getVoterIdsList()).equals(replicaIds));
+        && replicas.stream()
+            .allMatch(replica -> Set.copyOf(replica.getVoterIdsList()).equals(replicaIds));
   }
 
   /** Returns the maxima of the replicas' terms, log positions and fences. */

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.BindableService;
+import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -78,7 +79,7 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   private ShardStateMachine openStateMachine(int shardId) {
-    Path directory = context.dataDirectory().resolve("state").resolve("shard-" + shardId);
+    Path directory = RaftRuntime.getStateDirectory(context.dataDirectory(), "shard-" + shardId);
     return resources.addResource(
         new ShardStateMachine(shardId, context.config(), directory, context.events()));
   }

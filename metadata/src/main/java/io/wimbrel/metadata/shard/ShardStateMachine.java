@@ -152,14 +152,14 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
 
   @Override
   public void markRestored(long logIndex) {
- runLocked(() -> {
-  context.counters.setWriteEpoch(logIndex).setMinimumEpoch(logIndex);
-  commitBatch(logIndex);
- });
-}
+    runLocked(() -> {
+      context.counters.setWriteEpoch(logIndex).setMinimumEpoch(logIndex);
+      commitBatch(logIndex);
+    });
+  }
 
-@Override
-public void startLeading(long term) {
+  @Override
+  public void startLeading(long term) {
     runLocked(() -> {
       leaderTerm = term;
       leading = true;

@@ -23,11 +23,16 @@ public final class DurableFiles {
     }
   }
 
-  /** Creates directory and its missing ancestors, and syncs their directory entries. Only the owner has access, because metadata includes host and subscriber keys. */
+  /**
+   * Creates directory and its missing ancestors, and syncs their directory entries. Only the owner
+   * has access, because metadata includes host and subscriber keys.
+   */
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       createDirectories(getParent(directory));
-      Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       syncPath(getParent(directory));
     }
   }

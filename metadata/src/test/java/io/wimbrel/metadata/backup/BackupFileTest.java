@@ -1,24 +1,26 @@
 package io.wimbrel.metadata.backup;
 
-import java.util.Arrays;
-import com.google.protobuf.ByteString;
-import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.config.ConfigFiles;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.wimbrel.metadata.raft.RaftRuntime;
-import io.wimbrel.protocol.security.Secrets;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.backup.v1.BackupBlock;
+import io.wimbrel.metadata.raft.RaftRuntime;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.security.Secrets;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class BackupFileTest {
   private static final byte[] MASTER_KEY = new byte[32];
   private static final Instant START_TIME = Instant.parse("2027-01-02T03:04:05.678Z");
@@ -31,9 +33,11 @@ class BackupFileTest {
     byte[] backup = createBackup("1.sst");
     assertThat(restoreBackup(backup, CONFIG, MASTER_KEY)).isEqualTo(START_TIME);
     for (int groupIndex = 0; groupIndex < 2; groupIndex++) {
-      assertThat(RaftRuntime.getSeedDirectory(directory, groupIndex).resolve("1.sst")).hasContent("group " + groupIndex);
+      assertThat(RaftRuntime.getSeedDirectory(directory, groupIndex).resolve("1.sst"))
+          .hasContent("group " + groupIndex);
     }
-    assertThatThrownBy(() -> restoreBackup(backup, CONFIG, MASTER_KEY)).hasMessageContaining("already holds metadata");
+    assertThatThrownBy(() -> restoreBackup(backup, CONFIG, MASTER_KEY))
+        .hasMessageContaining("already holds metadata");
   }
 
   @Test
@@ -43,14 +47,23 @@ class BackupFileTest {
       byte[] changed = backup.clone();
       changed[offset] ^= 0x10;
       assertRejected(changed, CONFIG, MASTER_KEY, "damaged|does not start with the header");
-      assertRejected(Arrays.copyOf(backup, offset), CONFIG, MASTER_KEY, "truncated|does not start with the header");
+      assertRejected(
+          Arrays.copyOf(backup, offset),
+          CONFIG,
+          MASTER_KEY,
+          "truncated|does not start with the header");
     }
   }
 
   @Test
   void rejectsOtherMasterKeyShardCountAndEscapingFileName() throws IOException {
-    assertRejected(createBackup("1.sst"), CONFIG, Secrets.generateBytes(32), "different master key");
-    assertRejected(createBackup("1.sst"), createConfig(2), MASTER_KEY, "needs shard_count 1, but the configuration has 2");
+    assertRejected(
+        createBackup("1.sst"), CONFIG, Secrets.generateBytes(32), "different master key");
+    assertRejected(
+        createBackup("1.sst"),
+        createConfig(2),
+        MASTER_KEY,
+        "needs shard_count 1, but the configuration has 2");
     assertRejected(createBackup("../replica"), CONFIG, MASTER_KEY, "invalid file name");
   }
 
@@ -59,10 +72,12 @@ class BackupFileTest {
     var backups = new BackupDirectory(directory);
     Duration interval = Duration.ofHours(1);
     assertThat(BackupSchedule.isBackupDue(backups, interval, Instant.now())).isFalse();
-    assertThat(BackupSchedule.isBackupDue(backups, interval, Instant.now().plus(interval))).isTrue();
+    assertThat(BackupSchedule.isBackupDue(backups, interval, Instant.now().plus(interval)))
+        .isTrue();
     Files.createFile(backups.getBackupFile(START_TIME));
     Files.createFile(backups.getBackupFile(START_TIME.plus(Duration.ofDays(365))));
-    assertThat(BackupSchedule.isBackupDue(backups, interval, START_TIME.plusSeconds(3599))).isFalse();
+    assertThat(BackupSchedule.isBackupDue(backups, interval, START_TIME.plusSeconds(3599)))
+        .isFalse();
     assertThat(BackupSchedule.isBackupDue(backups, interval, START_TIME.plus(interval))).isTrue();
   }
 
@@ -79,14 +94,19 @@ class BackupFileTest {
     assertThat(unrelated).exists();
   }
 
-  private void assertRejected(byte[] backup, ClusterConfig config, byte[] masterKey, String expectedPattern) {
+  private void assertRejected(
+      byte[] backup, ClusterConfig config, byte[] masterKey, String expectedPattern) {
     assertThatThrownBy(() -> restoreBackup(backup, config, masterKey))
-        .isInstanceOf(IllegalArgumentException.class).message().containsPattern(expectedPattern);
+        .isInstanceOf(IllegalArgumentException.class)
+        .message()
+        .containsPattern(expectedPattern);
     assertThat(directory.toFile().list()).containsExactly("input");
   }
 
-  private Instant restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey) throws IOException {
-    return MetadataRestore.restoreBackup(Files.write(directory.resolve("input"), backup), directory, config, masterKey);
+  private Instant restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey)
+      throws IOException {
+    return MetadataRestore.restoreBackup(
+        Files.write(directory.resolve("input"), backup), directory, config, masterKey);
   }
 
   private static byte[] createBackup(String fileName) throws IOException {
@@ -95,7 +115,12 @@ class BackupFileTest {
     writer.writeRecord(MetadataBackup.createManifest(CONFIG, START_TIME));
     for (int groupIndex = 1; groupIndex >= 0; groupIndex--) {
       for (String data : List.of("group ", Integer.toString(groupIndex))) {
-        writer.writeRecord(BackupBlock.newBuilder().setGroupIndex(groupIndex).setFileName(fileName).setData(ByteString.copyFromUtf8(data)).build());
+        writer.writeRecord(
+            BackupBlock.newBuilder()
+                .setGroupIndex(groupIndex)
+                .setFileName(fileName)
+                .setData(ByteString.copyFromUtf8(data))
+                .build());
       }
     }
     writer.writeEnd();
@@ -103,6 +128,7 @@ class BackupFileTest {
   }
 
   private static ClusterConfig createConfig(int shardCount) {
-    return ConfigFiles.createConfig(Map.of("metadata_nodes", List.of("127.0.0.1:1"), "shard_count", shardCount));
+    return ConfigFiles.createConfig(
+        Map.of("metadata_nodes", List.of("127.0.0.1:1"), "shard_count", shardCount));
   }
 }

@@ -131,6 +131,27 @@ class ClusterStateMachineTest {
     }
   }
 
+  @Test
+  void restoreSkipsIdsEndsLeaseAndRepublishesHosts() {
+    registerHosts(createHost("127.0.0.1:2000"));
+    applyCommand(
+        ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(1)));
+    logIndex = 1_000;
+    stateMachine.markRestored(logIndex);
+    closeStateMachine();
+    openStateMachine();
+    assertThat(stateMachine.getLease())
+        .isEqualTo(SchedulerLease.newBuilder().setTerm(1_000).build());
+    registerHosts(createHost("127.0.0.1:2001"));
+    assertThat(pollUpdate(stateMachine, 999).getHostsList())
+        .extracting(host -> host.getStatus().getHostId())
+        .containsExactly(1, 100_002);
+    var creation =
+        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    assertThat(((Subscriber) applyCommand(creation).getValue()).getSubscriberId())
+        .isEqualTo(100_001);
+  }
+
   private static HostRecord createHost(String address) {
     return HostRecord.newBuilder()
         .setAddress(address)

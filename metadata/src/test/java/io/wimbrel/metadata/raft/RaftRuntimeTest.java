@@ -1,24 +1,24 @@
 package io.wimbrel.metadata.raft;
 
-import io.wimbrel.metadata.AlertRegistry;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.wimbrel.protocol.node.NodeContext;
 import static io.wimbrel.metadata.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.raft.GroupRecovery.Outcome;
 import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -164,13 +164,17 @@ class RaftRuntimeTest {
 
   @Test
   void seededNodeCreatesGroupFromItsSnapshot() throws IOException {
-    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(3), 0); Files.createDirectories(seed.getParent());
+    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(3), 0);
+    Files.createDirectories(seed.getParent());
     try (var source = new ListStateMachine(directory.resolve("source"))) {
       source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
       source.saveSnapshot(seed);
     }
     // The group is not placed on the seeded node.
-group.configureNodes(0, 1, 2, 3); group.startNodes(0, 1, 2, 3); group.configureNodes(0, 1, 2); assertThat(group.awaitConvergence()).containsExactly("restored");
+    group.configureNodes(0, 1, 2, 3);
+    group.startNodes(0, 1, 2, 3);
+    group.configureNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("restored");
   }
 
   @Test
@@ -199,39 +203,43 @@ group.configureNodes(0, 1, 2, 3); group.startNodes(0, 1, 2, 3); group.configureN
   }
 
   @Test
-void groupMovesToAnotherNodeUnderLoad() {
- startGroup();
- var finished = new AtomicBoolean();
- var writer = CompletableFuture.supplyAsync(() -> {
-  List<String> acknowledged = new ArrayList<>(List.of("first"));
-  while (!finished.get()) {
-   String value = "value-" + acknowledged.size();
-   group.writeValue(value);
-   acknowledged.add(value);
+  void groupMovesToAnotherNodeUnderLoad() {
+    startGroup();
+    var finished = new AtomicBoolean();
+    var writer =
+        CompletableFuture.supplyAsync(() -> {
+          List<String> acknowledged = new ArrayList<>(List.of("first"));
+          while (!finished.get()) {
+            String value = "value-" + acknowledged.size();
+            group.writeValue(value);
+            acknowledged.add(value);
+          }
+          return acknowledged;
+        });
+    group.configureNodes(3, 1, 2, 0);
+    group.startNodes(3);
+    for (int index : List.of(0, 1, 2)) {
+      group.stopNodes(index);
+      group.startNodes(index);
+      waitUntilAsserted(() ->
+          assertThat(group.getMember(index).getStatus().getPhase())
+              .isIn(Phase.ACTIVE, Phase.RETIRED));
+    }
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.RETIRED));
+    finished.set(true);
+    List<String> expected = writer.join();
+    NodeContext retiredContext = group.getMember(0).context();
+    group.stopNodes(0);
+    group.configureNodes(3, 1, 2);
+    assertThat(group.awaitConvergence()).isEqualTo(expected);
+    try (var restarted = new RaftRuntime(retiredContext, new AlertRegistry())) {
+      assertThat(restarted.hostsGroup(0)).isFalse();
+      assertThat(RaftRuntime.getStateDirectory(group.getDataDirectory(0), "test")).doesNotExist();
+    }
   }
-  return acknowledged;
- });
- group.configureNodes(3, 1, 2, 0);
- group.startNodes(3);
- for (int index : List.of(0, 1, 2)) {
-  group.stopNodes(index);
-  group.startNodes(index);
-  waitUntilAsserted(() -> assertThat(group.getMember(index).getStatus().getPhase()).isIn(Phase.ACTIVE, Phase.RETIRED));
- }
- waitUntilAsserted(() -> assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.RETIRED));
- finished.set(true);
- List<String> expected = writer.join();
- NodeContext retiredContext = group.getMember(0).context();
- group.stopNodes(0);
- group.configureNodes(3, 1, 2);
- assertThat(group.awaitConvergence()).isEqualTo(expected);
- try (var restarted = new RaftRuntime(retiredContext, new AlertRegistry())) {
-  assertThat(restarted.hostsGroup(0)).isFalse();
-  assertThat(RaftRuntime.getStateDirectory(group.getDataDirectory(0), "test")).doesNotExist();
- }
-}
 
-private void startGroup() {
+  private void startGroup() {
     group.startNodes(0, 1, 2);
     group.writeValue("first");
     group.awaitConvergence();

@@ -113,7 +113,8 @@ final class TestGroup implements AutoCloseable {
               new PartitionInterceptors(index));
       var alerts = new AlertRegistry();
       var runtime = new RaftRuntime(context, alerts, settings);
-      var state = new ListStateMachine(RaftRuntime.getStateDirectory(getDataDirectory(index), "test"));
+      var state =
+          new ListStateMachine(RaftRuntime.getStateDirectory(getDataDirectory(index), "test"));
       members.put(
           index, new Member(context, runtime, runtime.startGroup("test", 0, state), state, alerts));
       context.transport().startServer(addresses.get(index), runtime.getServices());
