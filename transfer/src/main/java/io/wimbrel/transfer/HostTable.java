@@ -56,7 +56,10 @@ final class HostTable {
   /** Returns an empty placement for one chunk's pieces of sealedBytes each. */
   Placement createPlacement(int sealedBytes, int choiceCount) {
     return new Placement(
-        placementPool, sealedBytes, choiceCount, writeMean.getTypicalNanos(sealedBytes));
+        placementPool,
+        sealedBytes,
+        choiceCount,
+        writeMean.getTypicalNanos(sealedBytes) * TransferPolicy.TYPICAL_PERCENT / 100);
   }
 
   private boolean isCurrentRecord(HostRecord record) {

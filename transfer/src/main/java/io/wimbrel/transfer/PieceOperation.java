@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,13 +115,28 @@ abstract class PieceOperation<R> {
           try {
             Runnable event = responseHandler.apply(value);
             submitEvent(() -> {
-              completeRequest(request, nowNanos);
-              event.run();
+              if (pendingRequests.remove(request)) {
+                completeRequest(request, nowNanos);
+                event.run();
+              }
             });
           } catch (RuntimeException e) {
             submitEvent(() -> result.completeExceptionally(e));
           }
         });
+  }
+
+  /** Cancels the pending requests that match filter, and ignores their responses. */
+  final void withdrawRequests(Predicate<PieceRequest> filter) {
+    for (int index = pendingRequests.size() - 1; index >= 0; index--) {
+      if (filter.test(pendingRequests.get(index))) {
+        PieceRequest request = pendingRequests.remove(index);
+        abortRequest(request, System.nanoTime());
+        if (request.response != null) {
+          request.response.cancel(false);
+        }
+      }
+    }
   }
 
   final long getHedgeDelayNanos(PieceRequest request) {
@@ -165,7 +181,6 @@ abstract class PieceOperation<R> {
   }
 
   private void completeRequest(PieceRequest request, long nowNanos) {
-    pendingRequests.remove(request);
     long elapsedNanos = Math.max(1, nowNanos - request.startNanos);
     request.host.recordResponse(nowNanos);
     totalQueuedNanos +=
@@ -183,7 +198,9 @@ abstract class PieceOperation<R> {
   }
 
   private void failRequest(PieceRequest request, HostException.Code code, long nowNanos) {
-    pendingRequests.remove(request);
+    if (!pendingRequests.remove(request)) {
+      return;
+    }
     abortRequest(request, nowNanos);
     switch (code) {
       case NOT_FOUND, FULL, STALE_EPOCH -> request.host.recordResponse(nowNanos);
@@ -263,13 +280,7 @@ abstract class PieceOperation<R> {
   private void releaseRequests() {
     released = true;
     cancelTimer();
-    for (PieceRequest request : pendingRequests) {
-      abortRequest(request, System.nanoTime());
-      if (request.response != null) {
-        request.response.cancel(false);
-      }
-    }
-    pendingRequests.clear();
+    withdrawRequests(_ -> true);
     counters.requests().increment(sentCount);
     counters.failedRequests().increment(failedCount);
     counters.bytes().increment((double) byteCount);
