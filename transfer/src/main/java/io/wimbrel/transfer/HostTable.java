@@ -56,10 +56,7 @@ final class HostTable {
   /** Returns an empty placement for one chunk's pieces of sealedBytes each. */
   Placement createPlacement(int sealedBytes, int choiceCount) {
     return new Placement(
-        placementPool,
-        sealedBytes,
-        choiceCount,
-        writeMean.getTypicalNanos(sealedBytes) * TransferPolicy.TYPICAL_PERCENT / 100);
+        placementPool, sealedBytes, choiceCount, writeMean.getTypicalNanos(sealedBytes));
   }
 
   private boolean isCurrentRecord(HostRecord record) {

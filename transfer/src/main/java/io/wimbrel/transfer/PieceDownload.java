@@ -96,7 +96,6 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         requestRange(index, range, nowNanos);
       }
     }
-    boolean firstCall = !started;
     started = true;
     int missingCount = context.scheme().dataPieces() - Long.bitCount(wholeMask);
     long expectedMask = wholeMask | fragmentMask;
@@ -111,11 +110,6 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
     if (missingCount > 0 && !coversRange(expectedMask)) {
       requestFastestPieces(missingCount, nowNanos);
-    }
-    if (firstCall) {
-      requestFastestPieces(
-          range == null ? TransferPolicy.EXTRA_READ_COUNT : TransferPolicy.EXTRA_CLIENT_READ_COUNT,
-          nowNanos);
     }
     return pendingRequests.isEmpty() ? createResult(false, nowNanos) : null;
   }
@@ -178,10 +172,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     for (int index : PieceMasks.toIndexes(candidateMask)) {
       if (isReliable(index)) {
         // A piece of the range needs no decoding. The jitter spreads load among equal hosts.
-        long rank =
-            TransferPolicy.RANDOM_SOURCES
-                ? 0
-                : predictNanos(index, nowNanos) / (containsIndex(directMask, index) ? 2 : 1);
+        long rank = predictNanos(index, nowNanos) / (containsIndex(directMask, index) ? 2 : 1);
         keys[reliableCount++] = ((rank + ThreadLocalRandom.current().nextInt(1024)) << 8) | index;
       }
     }

@@ -72,10 +72,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
 
   @Override
   @Nullable Result advanceOperation(long nowNanos) {
-    if (policy.equals(TransferPolicy.REPAIR)
-        && storedPieces.size() >= plan.requiredCount() + TransferPolicy.SURPLUS_PIECE_COUNT) {
-      return new Result(storedPieces, false, getStatistics(nowNanos));
-    }
+
     long unsentMask = remainingMask & ~exhaustedMask;
     for (PieceRequest request : pendingRequests) {
       if (!request.overdue) {
@@ -168,7 +165,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       return;
     }
     remainingMask &= ~(1L << index);
-    if (TransferPolicy.CANCEL_COPIES && requestCounts[index] > 1 && exhaustedMask == 0) {
+    if (requestCounts[index] > 1 && exhaustedMask == 0) {
       withdrawRequests(request -> request.pieceIndex == index);
     }
     storedPieces.add(

@@ -14,20 +14,7 @@ record TransferPolicy(
     Priority priority, long minimumHedgeDelayMs, int hedgeFactor, int placementChoiceCount) {
   static final TransferPolicy CLIENT_READ = new TransferPolicy(Priority.CLIENT, 4, 2, 1);
   static final TransferPolicy CLIENT_WRITE = new TransferPolicy(Priority.CLIENT, 100, 3, 3);
-  static final TransferPolicy REPAIR =
-      new TransferPolicy(
-          Priority.BACKGROUND,
-          Integer.getInteger("hedgeDelayMs", 400),
-          Integer.getInteger("hedgeFactor", 3),
-          Integer.getInteger("choiceCount", 4));
-
-  // Alternatives that SlowHostModel compares.
-  static final int TYPICAL_PERCENT = Integer.getInteger("typicalPercent", 100);
-  static final boolean CANCEL_COPIES = !Boolean.getBoolean("keepCopies");
-  static final int EXTRA_READ_COUNT = Integer.getInteger("extraReadCount", 0);
-  static final int EXTRA_CLIENT_READ_COUNT = Integer.getInteger("extraClientReadCount", 0);
-  static final boolean RANDOM_SOURCES = Boolean.getBoolean("randomSources");
-  static final int SURPLUS_PIECE_COUNT = Integer.getInteger("surplusPieceCount", 99);
+  static final TransferPolicy REPAIR = new TransferPolicy(Priority.BACKGROUND, 400, 3, 4);
 
   /** Its hedge delay exceeds every request timeout, so only failed requests are replaced. */
   static final TransferPolicy BULK_LOAD =
