@@ -19,6 +19,10 @@ import picocli.CommandLine.Command;
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      FaultCommand.class,
+      ScenarioCommand.class,
       InitCommand.class,
       StatusCommand.class,
       HealthCommand.class,

@@ -40,6 +40,15 @@ public final class Json {
     }
   }
 
+  /** Converts a map or tree to type, or throws an IllegalArgumentException that names the key. */
+  public static <T> T convertValue(Object values, Class<T> type) {
+    try {
+      return MAPPER.convertValue(values, type);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(describeError(e), e);
+    }
+  }
+
   static String describeError(JacksonException error) {
     String key =
         error.getPath().stream()

@@ -1,0 +1,100 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.testkit.scenario.Scenario;
+import io.wimbrel.testkit.scenario.ScenarioGenerator;
+import io.wimbrel.testkit.scenario.ScenarioReport;
+import io.wimbrel.testkit.scenario.ScenarioRunner;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "scenario", description = "Run, check or generate fault scenarios.")
+final class ScenarioCommand {
+  @Command(name = "run", description = "Run a scenario on real processes, and check its history.")
+  int runScenario(
+      @Mixin OutputOption output,
+      @Mixin ConfigOption externalCluster,
+      @Parameters(paramLabel = "FILE", description = "The scenario file.") Path file,
+      @Option(
+              names = "--output-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "Receives report.json, report.html, history.jsonl and the logs.")
+          Path outputDirectory,
+      @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
+          @Nullable Long seed,
+      @Option(
+              names = "--gateway",
+              paramLabel = "URL",
+              split = ",",
+              description =
+                  "Drive the running cluster of --config through these gateways, instead of starting a local one.")
+          @Nullable List<URI> gateways) {
+    ObjectNode content = Json.readFile(file, ObjectNode.class);
+    Scenario scenario = Scenario.parseScenario(seed == null ? content : content.put("seed", seed));
+    return printReport(
+        output,
+        gateways == null
+            ? ScenarioRunner.runLocal(scenario, outputDirectory, output::printProgress)
+            : ScenarioRunner.runExternal(
+                scenario,
+                externalCluster.readConfig(),
+                gateways,
+                outputDirectory,
+                output::printProgress));
+  }
+
+  @Command(name = "check", description = "Check a recorded history again.")
+  int checkHistory(
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "DIR", description = "The output directory of a run.")
+          Path directory) {
+    return printReport(output, ScenarioReport.checkDirectory(directory));
+  }
+
+  @Command(name = "generate", description = "Print a random fault scenario.")
+  void generateScenario(
+      @Mixin OutputOption output,
+      @Option(
+              names = "--seed",
+              required = true,
+              paramLabel = "N",
+              description = "The same seed gives the same scenario.")
+          long seed,
+      @Option(
+              names = "--duration-s",
+              paramLabel = "T",
+              defaultValue = "75",
+              description = "The length of the run.")
+          int durationS) {
+    output.printResult(
+        ScenarioGenerator.generateScenario(seed, durationS), ObjectNode::toPrettyString);
+  }
+
+  private static int printReport(OutputOption output, ObjectNode report) {
+    output.printResult(report, ScenarioCommand::formatReport);
+    return report.path("passed").asBoolean(false) ? 0 : 1;
+  }
+
+  private static String formatReport(ObjectNode report) {
+    var rows = new ArrayList<List<?>>();
+    report.forEachEntry((key, value) -> {
+      switch (key) {
+        case "passed", "faults" -> {}
+        case "guarantees" -> value.forEachEntry((name, counts) -> rows.add(List.of(name, counts)));
+        case "errors", "violations" -> value.forEach(problem -> rows.add(List.of(key, problem)));
+        default -> rows.add(List.of(key, value));
+      }
+    });
+    rows.add(List.of("passed", report.path("passed").asString("not checked")));
+    return TextFormat.formatTable(List.of("KEY", "VALUE"), rows, row -> row);
+  }
+}

@@ -1,0 +1,106 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.LocalHost;
+import io.wimbrel.testkit.cluster.Waits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class ClusterCommandIT {
+  private Path directory;
+
+  @BeforeEach
+  void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent) {
+    directory = parent.resolve("user's cluster");
+    assertThat(runCommand("cluster start --hosts 50 --set piece_bytes=4096")).isZero();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    assertThat(runCommand("cluster stop")).isZero();
+    assertThat(runCommand("fault hosts_offline")).isEqualTo(1);
+  }
+
+  @Test
+  void resumesWithEverySavedFileAfterSigkillOfAllProcesses() throws Exception {
+    var savedFiles = new ConcurrentHashMap<String, byte[]>();
+    assertThat(runCommand("fault hosts_join --count 2")).isZero();
+    assertThat(runCommand("fault hosts_offline --hosts 3,52")).isZero();
+    assertThat(runCommand("fault hosts_offline --hosts 53")).isEqualTo(2);
+    try (var cluster = LocalCluster.attachCluster(directory)) {
+      CompletableFuture<Void> uploads =
+          CompletableFuture.runAsync(
+              () -> {
+                while (true) {
+                  byte[] content = Secrets.generateBytes(savedFiles.size() * 997 % 100_000);
+                  String key = "directory " + savedFiles.size() % 7 + "/file+" + savedFiles.size();
+                  cluster.getDefaultBucket().putObject(key, content);
+                  savedFiles.put(key, content);
+                }
+              },
+              Thread::startVirtualThread);
+      Waits.waitUntil(
+          "100 files are saved",
+          Duration.ofMinutes(2),
+          () -> savedFiles.size() >= 100 || uploads.isDone());
+      assertThat(uploads).isNotDone();
+      listProcessIds().forEach(pid -> ProcessHandle.of(pid).orElseThrow().destroyForcibly());
+      ClusterProcesses processes = cluster.getProcesses();
+      Waits.waitUntil(
+          "all processes exit",
+          Duration.ofMinutes(1),
+          () -> uploads.isDone() && processes.listProcesses(processes.listNodes()).isEmpty());
+    }
+
+    assertThat(runCommand("cluster start")).isZero();
+
+    try (var cluster = LocalCluster.attachCluster(directory)) {
+      savedFiles.forEach((key, content) ->
+          assertThat(cluster.getDefaultBucket().getObject(key)).isEqualTo(content));
+      assertThat(cluster.getClient().countMismatches()).isZero();
+      assertThat(cluster.getHosts().listHosts())
+          .filteredOn(LocalHost::offline)
+          .map(LocalHost::hostId)
+          .containsExactly(3, 52);
+    }
+    List<Long> expectedProcessIds = listProcessIds();
+    assertThat(runCommand("cluster start")).isZero();
+    assertThat(listProcessIds()).hasSize(9).isEqualTo(expectedProcessIds);
+    Process shell =
+        new ProcessBuilder("sh", "-c", ". ./client.env && printenv WIMBREL_CONFIG")
+            .directory(directory.toFile())
+            .start();
+    assertThat(shell.inputReader().readLine())
+        .isEqualTo(directory.resolve("cluster.json").toString());
+  }
+
+  private List<Long> listProcessIds() {
+    return Json.readFile(directory.resolve("processes.json"), JsonNode.class)
+        .valueStream()
+        .map(process -> process.get("pid").asLong())
+        .toList();
+  }
+
+  private int runCommand(String command) {
+    return Main.createCommandLine()
+        .execute(
+            Stream.concat(
+                    Stream.of(command.split(" ")), Stream.of("--data-dir", directory.toString()))
+                .toArray(String[]::new));
+  }
+}

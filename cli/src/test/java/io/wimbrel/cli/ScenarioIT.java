@@ -1,0 +1,124 @@
+package io.wimbrel.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.JavaCommands;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.scenario.Scenario;
+import io.wimbrel.testkit.scenario.ScenarioReport;
+import io.wimbrel.testkit.scenario.ScenarioRunner;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class ScenarioIT {
+  private static final String SMALL_SCENARIO =
+      """
+      {"name": "</script><b>", "seed": 1, "erasure": {"data_pieces": 2, "total_pieces": 6},
+       "cluster": {"metadata": 1, "scheduler": 1, "worker": 1}, "hosts": {"count": 10},
+       "namespace": {"files": 20, "chunks": 60}, "traffic": {"reads_per_s": 20, "uploads_per_s": 10},
+       "events": [{"at_s": 0, "action": "process_pause", "role": "worker"}], "duration_s": %d}\
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host-faults", "process-faults"})
+  void holdsGuaranteesInShortScenario(String name) {
+    Scenario scenario = Scenario.readScenario(Path.of("../scenarios/short", name + ".json"));
+
+    JsonNode report = ScenarioRunner.runLocal(scenario, directory, _ -> {});
+
+    assertThat(report.path("errors")).isEmpty();
+    assertThat(report.path("faults")).hasSameSizeAs(scenario.events());
+    assertThat(report.at("/read_back/read_files")).isEqualTo(report.at("/read_back/total_files"));
+    assertThat(report.at("/cpu_s/worker").asDouble()).isPositive();
+    assertThat(ScenarioReport.checkDirectory(directory)).isEqualTo(report);
+    assertThat(directory.resolve("cluster/nodes")).doesNotExist();
+    assertThat(directory.resolve("cluster/logs/metadata-0.log")).exists();
+  }
+
+  @Test
+  void drivesExternalCluster() {
+    Scenario scenario = Json.MAPPER.readValue(SMALL_SCENARIO.formatted(2), Scenario.class);
+    var options =
+        new ClusterOptions()
+            .withHostCount(10)
+            .withProcessCount(Role.METADATA, 1)
+            .withProcessCount(Role.SCHEDULER, 1)
+            .withProcessCount(Role.WORKER, 1);
+    Map.of(
+            "data_pieces",
+            2,
+            "total_pieces",
+            6,
+            "min_upload_pieces",
+            4,
+            "repair_threshold",
+            5,
+            "piece_bytes",
+            1024)
+        .forEach(options::withConfig);
+    try (var cluster = LocalCluster.startTemporary(directory.resolve("external"), options)) {
+      JsonNode report =
+          ScenarioRunner.runExternal(
+              scenario,
+              cluster.getClient().getConfig(),
+              cluster.listGatewayUris(),
+              directory,
+              _ -> {});
+
+      assertThat(report.path("errors")).isEmpty();
+      assertThat(report.path("client_errors").asLong()).isZero();
+      assertThat(report.at("/read_back/read_files").asLong()).isGreaterThan(20);
+      assertThat(cluster.getClient().refreshSnapshot().getSettings().getRepairPaused()).isFalse();
+      assertThat(directory.resolve("report.html")).content(UTF_8).doesNotContain(scenario.name());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNoProcessOrDataWhenTerminated(boolean sigkill) throws Exception {
+    Path file =
+        Files.writeString(directory.resolve("scenario.json"), SMALL_SCENARIO.formatted(120));
+    Process runner =
+        JavaCommands.createCommand(
+                List.of(),
+                Main.class.getName(),
+                List.of("scenario", "run", file.toString(), "--output-dir", directory.toString()))
+            .start();
+    try {
+      assertThat(runner.errorReader().lines().anyMatch(line -> line.contains("process_pause")))
+          .isTrue();
+      List<ProcessHandle> children = runner.descendants().toList();
+      assertThat(children).hasSizeGreaterThanOrEqualTo(5);
+
+      assertThat(sigkill ? runner.toHandle().destroyForcibly() : runner.toHandle().destroy())
+          .isTrue();
+
+      // A process that has exited, but that no parent has reaped, has no command.
+      Waits.waitUntil(
+          "every child exits",
+          Duration.ofMinutes(1),
+          () -> children.stream().allMatch(child -> child.info().command().isEmpty()));
+      runner.waitFor();
+      assertThat(directory.resolve("cluster/nodes")).doesNotExist();
+    } finally {
+      runner.destroyForcibly();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.wimbrel.testkit.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.security.SecretFiles;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Writes the configuration, credentials and client environment of a local cluster. */
+final class ClusterFiles {
+  private ClusterFiles() {}
+
+  static void createCluster(ClusterLayout layout, ClusterOptions options, int basePort) {
+    for (Path path : layout.listDataPaths()) {
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(
+            "cannot create a cluster in " + layout.directory() + ": " + path + " already exists");
+      }
+    }
+    Topology topology = Topology.createTopology(options, basePort);
+    for (int port = basePort; port < topology.firstHostPort(); port++) {
+      if (!PortRange.isFree(port)) {
+        throw new IllegalArgumentException(
+            "base port was " + basePort + ", but port " + port + " is in use");
+      }
+    }
+    var values = new HashMap<>(options.getConfigOverrides());
+    values.put(
+        "metadata_nodes",
+        topology.listNodes(Role.METADATA).stream().map(NodeSpec::toEndpoint).toList());
+    ClusterConfig config = ConfigFiles.createConfig(values);
+    Credentials.createCredentials(
+        layout.directory().resolve(config.credentialsDirectory()),
+        List.of(NodeSpec.LOOPBACK, "localhost"));
+    ConfigFiles.writeConfig(layout.getConfigFile(), config);
+    SecretFiles.writeSecretFile(
+        layout.getTopologyFile(),
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(topology));
+  }
+
+  static void writeEnvironment(ClusterLayout layout, List<URI> gateways, Subscriber subscriber) {
+    var variables = new LinkedHashMap<String, String>();
+    gateways.stream()
+        .findFirst()
+        .ifPresent(uri -> variables.put("AWS_ENDPOINT_URL", uri.toString()));
+    variables.put("AWS_ACCESS_KEY_ID", subscriber.getAccessKeyId());
+    variables.put("AWS_SECRET_ACCESS_KEY", subscriber.getSecretAccessKey());
+    variables.put("AWS_REGION", BucketClient.REGION);
+    variables.put("AWS_DEFAULT_REGION", BucketClient.REGION);
+    variables.put("WIMBREL_BUCKET", subscriber.getName());
+    variables.put("WIMBREL_CONFIG", layout.getConfigFile().toString());
+    var script = new StringBuilder();
+    variables.forEach((name, value) ->
+        script.append("export %s='%s'\n".formatted(name, value.replace("'", "'\\''"))));
+    SecretFiles.writeSecretFile(layout.getEnvironmentFile(), script.toString().getBytes(UTF_8));
+  }
+}

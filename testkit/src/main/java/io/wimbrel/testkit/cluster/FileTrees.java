@@ -1,0 +1,36 @@
+package io.wimbrel.testkit.cluster;
+
+import io.wimbrel.metadata.store.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+
+/** Copies and deletes directory trees. */
+public final class FileTrees {
+  private FileTrees() {}
+
+  /** Deletes path and everything below it, if it exists. */
+  public static void deleteTree(Path path) {
+    try {
+      DurableFiles.deleteTree(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Replaces target with a copy of source. */
+  static void copyTree(Path source, Path target) {
+    deleteTree(target);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.wimbrel.testkit.cluster;
+
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Builds the commands that start JVMs with this JVM's runtime and class path. */
+public final class JavaCommands {
+  /** Extra options for every node, separated by spaces. {name} stands for the node name. */
+  private static final String OPTIONS_VARIABLE = "WIMBREL_NODE_JAVA_OPTIONS";
+
+  private JavaCommands() {}
+
+  /** Returns a command that runs mainClass with config/jvm.options and jvmOptions. */
+  public static ProcessBuilder createCommand(
+      List<String> jvmOptions, String mainClass, List<String> arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        Resources.readText("/jvm.options").lines().filter(line -> line.startsWith("-")).toList());
+    command.addAll(jvmOptions);
+    command.add(mainClass);
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command);
+    // The environment keeps the long class path out of process listings.
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+
+  /** Moves the process to its own session, where signals from the terminal do not reach it. */
+  static void detachCommand(ProcessBuilder builder) {
+    builder.command().addFirst("setsid");
+  }
+
+  /**
+   * Returns heap and collector options for a node that shares its machine with a dozen other JVMs.
+   * The defaults would size every JVM's heap and thread pools for the whole machine.
+   */
+  static List<String> getNodeOptions(NodeSpec node, ClusterConfig config) {
+    long maxHeapMib =
+        switch (node.role()) {
+          case SCHEDULER -> 128;
+          case WORKER -> 768 + config.workerMemoryMib() * 3L / 2;
+          case GATEWAY, ADMIN -> 768 + config.gatewayMemoryMib() * 3L / 2;
+          case METADATA, HOST -> 3072;
+        };
+    long youngMib = node.role() == Role.SCHEDULER ? 48 : 256;
+    int collectorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    var options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + maxHeapMib + "m",
+                "-Xms" + 2 * youngMib + "m",
+                "-XX:NewSize=" + youngMib + "m",
+                "-XX:MetaspaceSize=128m",
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=" + collectorThreadCount,
+                "-XX:CICompilerCount=2",
+                "-XX:-UsePerfData"));
+    String extraOptions =
+        System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("{name}", node.name());
+    Arrays.stream(extraOptions.split(" ", -1))
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
+    return options;
+  }
+}

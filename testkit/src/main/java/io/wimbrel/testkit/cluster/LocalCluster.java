@@ -1,0 +1,265 @@
+package io.wimbrel.testkit.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.testkit.hosts.v1.HostState;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+
+/**
+ * A cluster on this machine's loopback interface, with one JVM per node.
+ *
+ * {@snippet :
+ * var options = new ClusterOptions().withHostCount(60).withConfig("piece_bytes", 1024);
+ * try (var cluster = LocalCluster.startTemporary(directory, options)) {
+ *   cluster.getDefaultBucket().putObject("a/b", content);
+ *   cluster.getHosts().injectFault(List.of(1, 2), HostFault.Action.OFFLINE);
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  public static final String DEFAULT_BUCKET = "backup";
+
+  /** The process name under which the launcher records its events. */
+  public static final String RUNNER_NAME = "runner";
+
+  private final ClusterLayout layout;
+  private final Topology topology;
+  private final ResourceStack resources;
+  private final ClusterProcesses processes;
+  private final ClusterClient client;
+  private final ClusterHosts hosts;
+  private final HttpClient httpClient;
+  private final Map<NodeSpec, PartitionTable> partitionTables = new ConcurrentHashMap<>();
+
+  private LocalCluster(
+      ClusterLayout layout, ClusterProcesses processes, EventSink events, ResourceStack resources) {
+    this.layout = layout;
+    this.processes = processes;
+    this.resources = resources;
+    topology = Topology.readTopology(layout);
+    client =
+        resources.addResource(new ClusterClient(ConfigFiles.readConfig(layout.getConfigFile())));
+    hosts =
+        resources.addResource(
+            new ClusterHosts(layout, processes, client, events, topology.firstHostPort()));
+    httpClient = BucketClient.createHttpClient(client.getContext().credentials());
+    resources.addResource(httpClient::shutdownNow);
+  }
+
+  /**
+   * Creates a cluster and waits until it is ready. Closing it, or any exit of this JVM, kills its
+   * processes and deletes everything but its logs and recorded events.
+   */
+  public static LocalCluster startTemporary(Path directory, ClusterOptions options) {
+    return startCluster(new ClusterLayout(directory), options, false);
+  }
+
+  /**
+   * Creates a cluster, or starts the missing processes of the one in directory, and waits until it
+   * is ready. Options apply to a new cluster only. The processes outlive this JVM.
+   */
+  public static LocalCluster startDetached(Path directory, ClusterOptions options) {
+    return startCluster(new ClusterLayout(directory), options, true);
+  }
+
+  /** Connects to the running cluster in directory. Closing the result leaves it running. */
+  public static LocalCluster attachCluster(Path directory) {
+    var layout = new ClusterLayout(directory);
+    var processes = new ClusterProcesses(layout, true);
+    if (processes.listProcesses(processes.listNodes()).isEmpty()) {
+      throw new IllegalStateException(
+          "the cluster in " + directory + " is not running; start it with 'wimbrel cluster start'");
+    }
+    var cluster = new LocalCluster(layout, processes, EventSink.DISABLED, new ResourceStack());
+    try {
+      Rpcs.await(cluster.client.getView().refreshSnapshot());
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  /** Stops the cluster in directory, clients of a role before that role, and keeps its data. */
+  public static void stopCluster(Path directory) {
+    var processes = new ClusterProcesses(new ClusterLayout(directory), true);
+    processes.stopNodes(
+        processes.listNodes().stream()
+            .filter(node -> node.role() != Role.METADATA && node.role() != Role.HOST)
+            .toList());
+    processes.stopNodes(processes.listNodes());
+  }
+
+  private static LocalCluster startCluster(
+      ClusterLayout layout, ClusterOptions options, boolean detached) {
+    var resources = new ResourceStack();
+    try {
+      if (!detached || !Files.exists(layout.getTopologyFile())) {
+        PortRange ports =
+            resources.addResource(
+                PortRange.reservePorts(options.getBasePort(), options.countPorts()));
+        ClusterFiles.createCluster(layout, options, ports.getBasePort());
+      }
+      var processes = new ClusterProcesses(layout, detached);
+      if (!detached) {
+        registerCleanup(layout, processes, resources);
+      }
+      List<NodeSpec> missingNodes =
+          processes.listNodes().stream().filter(node -> !processes.isRunning(node)).toList();
+      try {
+        processes.launchNodes(missingNodes);
+        var cluster = new LocalCluster(layout, processes, options.getEvents(), resources);
+        cluster.completeStart(options.getHosts());
+        return cluster;
+      } catch (RuntimeException e) {
+        processes.killNodes(missingNodes);
+        throw e;
+      }
+    } catch (RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  private static void registerCleanup(
+      ClusterLayout layout, ClusterProcesses processes, ResourceStack resources) {
+    Process cleanupProcess = CleanupProcess.startProcess(layout);
+    Runnable cleanup =
+        () -> {
+          processes.destroyCluster();
+          cleanupProcess.destroyForcibly().onExit().join();
+        };
+    // The cleanup is idempotent, so the hook stays registered after close.
+    Runtime.getRuntime().addShutdownHook(new Thread(cleanup, "cluster-cleanup"));
+    resources.addResource(cleanup::run);
+  }
+
+  private void completeStart(List<HostSpec> initialHosts) {
+    processes.awaitNodes(processes.listNodes());
+    ClusterSnapshot snapshot = client.refreshSnapshot();
+    hosts.registerNewHosts();
+    // The environment file is written last, so its absence means an unfinished creation.
+    if (!Files.exists(layout.getEnvironmentFile())) {
+      hosts.addHosts(initialHosts.stream().skip(hosts.listHosts().size()).toList());
+    }
+    Subscriber subscriber = snapshot.findSubscriber(DEFAULT_BUCKET);
+    if (subscriber == null) {
+      subscriber = client.createSubscriber(DEFAULT_BUCKET);
+    }
+    hosts.awaitOnline();
+    client.awaitShards();
+    ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
+  }
+
+  /** Starts the processes that are not running, and waits until the cluster is ready. */
+  public void resumeCluster() {
+    processes.launchNodes(processes.listNodes());
+    completeStart(List.of());
+  }
+
+  /**
+   * Silently drops the traffic between nodes and every other process of peerRoles, until the
+   * returned action runs. A host process in nodes must be running.
+   */
+  public Runnable partitionNodes(List<NodeSpec> nodes, Set<Role> peerRoles) {
+    var adjustments = new ArrayList<IntConsumer>();
+    for (NodeSpec node : nodes) {
+      if (node.role() != Role.HOST) {
+        peerRoles.forEach(
+            role -> adjustments.add(delta -> getPartitionTable(node).adjustRoleCount(role, delta)));
+        continue;
+      }
+      // Hosts cannot tell their callers' roles apart, so the callers drop the traffic.
+      List<HostState> states = hosts.getControl(node).listHosts();
+      for (NodeSpec peer : processes.listNodes()) {
+        if (peer.role() != Role.HOST && peerRoles.contains(peer.role())) {
+          adjustments.add(delta ->
+              states.forEach(
+                  host -> getPartitionTable(peer).adjustHostCount(host.getPort(), delta)));
+        }
+      }
+    }
+    adjustments.forEach(adjustment -> adjustment.accept(1));
+    return () -> adjustments.forEach(adjustment -> adjustment.accept(-1));
+  }
+
+  private PartitionTable getPartitionTable(NodeSpec node) {
+    return partitionTables.computeIfAbsent(
+        node, _ -> new PartitionTable(layout.getPartitionFile(node.name())));
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public ClusterProcesses getProcesses() {
+    return processes;
+  }
+
+  public ClusterHosts getHosts() {
+    return hosts;
+  }
+
+  public ClusterClient getClient() {
+    return client;
+  }
+
+  public List<URI> listGatewayUris() {
+    return processes.listNodes(Role.GATEWAY).stream()
+        .map(node -> URI.create("http://" + node.toEndpoint()))
+        .toList();
+  }
+
+  /** Returns the address of the admin API and dashboard, which the first gateway serves. */
+  public URI getAdminUri() {
+    return URI.create("http://" + new Endpoint(NodeSpec.LOOPBACK, topology.adminPort()));
+  }
+
+  /** Returns lines that tell a user how to reach the cluster. They contain no secret. */
+  public String describeAccess() {
+    return """
+    S3 endpoint:  %s (bucket %s)
+    Dashboard:    %s (sign in with the token in %s)
+    Environment:  source %s\
+    """
+        .formatted(
+            listGatewayUris().getFirst(),
+            DEFAULT_BUCKET,
+            getAdminUri(),
+            Path.of(client.getConfig().credentialsDirectory(), Credentials.ADMIN_TOKEN_FILE),
+            layout.getEnvironmentFile());
+  }
+
+  /** Returns a client of the first gateway. */
+  public BucketClient getBucket(Subscriber subscriber) {
+    return new BucketClient(httpClient, listGatewayUris().getFirst(), subscriber);
+  }
+
+  public BucketClient getDefaultBucket() {
+    return getBucket(requireNonNull(client.getView().getSnapshot().findSubscriber(DEFAULT_BUCKET)));
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+}

@@ -1,0 +1,79 @@
+package io.wimbrel.testkit.cluster;
+
+import io.wimbrel.admin.AdminServer;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Node;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.testkit.history.EventRecorder;
+import io.wimbrel.testkit.hosts.LocalHostProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The main class of a local cluster's nodes. Arguments: the cluster directory, the node name. */
+public final class NodeMain {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+
+  private NodeMain() {}
+
+  public static void main(String[] arguments) {
+    runNode(
+        arguments,
+        context -> {
+          throw new IllegalStateException("no launcher for role " + context.role());
+        });
+  }
+
+  /** Runs the node until the process ends. A trusted role is started by launcher. */
+  public static void runNode(String[] arguments, Function<NodeContext, Node> launcher) {
+    try {
+      var layout = new ClusterLayout(Path.of(arguments[0]));
+      Topology topology = Topology.readTopology(layout);
+      NodeSpec spec = topology.findNode(arguments[1]);
+      EventSink events =
+          topology.recording()
+              ? EventRecorder.open(layout.getEventDirectory(), spec.name())
+              : EventSink.DISABLED;
+      Path dataDirectory = layout.getDataDirectory(spec.name());
+      var resources = new ResourceStack();
+      if (spec.role() == Role.HOST) {
+        resources.addResource(
+            LocalHostProcess.start(dataDirectory, layout.getControlDirectory(spec.name()), events));
+      } else {
+        var interceptors =
+            new PartitionInterceptors(new PartitionTable(layout.getPartitionFile(spec.name())));
+        NodeContext context =
+            resources.addResource(
+                NodeContext.open(
+                    spec.role(),
+                    spec.name(),
+                    ConfigFiles.readConfig(layout.getConfigFile()),
+                    spec.toEndpoint(),
+                    dataDirectory,
+                    events,
+                    interceptors));
+        resources.addResource(launcher.apply(context));
+        if (topology.listNodes(Role.GATEWAY).indexOf(spec) == 0) {
+          resources.addResource(
+              AdminServer.start(context, new Endpoint(NodeSpec.LOOPBACK, topology.adminPort())));
+        }
+      }
+      Runtime.getRuntime().addShutdownHook(new Thread(resources::close, "shutdown"));
+      Files.writeString(getReadyFile(layout, spec), "");
+      Thread.currentThread().join();
+    } catch (Throwable e) {
+      LOGGER.error("Node {} failed to start", arguments[1], e);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  static Path getReadyFile(ClusterLayout layout, NodeSpec node) {
+    return layout.getControlDirectory(node.name()).resolve("ready");
+  }
+}

@@ -1,0 +1,126 @@
+package io.wimbrel.testkit.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.rpc.RpcTransport;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Silently drops a node's traffic with the peers in its {@link PartitionTable}. A call or
+ * connection that lost traffic fails when the partition ends, unless its deadline expires earlier.
+ */
+final class PartitionInterceptors implements NetworkInterceptors {
+  private static final Executor POLL_EXECUTOR =
+      CompletableFuture.delayedExecutor(PartitionTable.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+
+  private final PartitionTable table;
+
+  PartitionInterceptors(PartitionTable table) {
+    this.table = table;
+  }
+
+  /** Runs action on another thread once condition is false. */
+  static void runWhenFalse(BooleanSupplier condition, Runnable action) {
+    POLL_EXECUTOR.execute(() -> {
+      if (condition.getAsBoolean()) {
+        runWhenFalse(condition, action);
+      } else {
+        action.run();
+      }
+    });
+  }
+
+  @Override
+  public List<ClientInterceptor> getClientInterceptors(Role targetRole) {
+    return List.of(
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new PartitionedClientCall<>(
+                next.newCall(method, options), options, () -> table.isRolePartitioned(targetRole));
+          }
+        });
+  }
+
+  @Override
+  public List<ServerInterceptor> getServerInterceptors() {
+    return List.of(
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            Role callerRole =
+                Role.valueOf(
+                    requireNonNull(headers.get(RpcTransport.CALLER_ROLE)).toUpperCase(Locale.ROOT));
+            var partitionedCall =
+                new PartitionedServerCall<>(call, () -> table.isRolePartitioned(callerRole));
+            return partitionedCall.wrapListener(next.startCall(partitionedCall, headers));
+          }
+        });
+  }
+
+  @Override
+  public void configureHostConnection(ChannelPipeline pipeline) {
+    pipeline.addLast(new HostConnectionHandler());
+  }
+
+  private final class HostConnectionHandler extends ChannelDuplexHandler {
+    private boolean dropping;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (shouldDrop(context)) {
+        ReferenceCountUtil.release(message);
+      } else {
+        context.fireChannelRead(message);
+      }
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      if (shouldDrop(context)) {
+        ReferenceCountUtil.release(message);
+        promise.trySuccess();
+      } else {
+        var _ = context.write(message, promise);
+      }
+    }
+
+    private boolean shouldDrop(ChannelHandlerContext context) {
+      if (!dropping
+          && context.channel().remoteAddress() instanceof InetSocketAddress host
+          && table.isHostPartitioned(host.getPort())) {
+        dropping = true;
+        runWhenFalse(
+            () -> table.isHostPartitioned(host.getPort()),
+            () -> {
+              var _ = context.close();
+            });
+      }
+      return dropping;
+    }
+  }
+}

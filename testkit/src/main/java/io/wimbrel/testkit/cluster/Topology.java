@@ -1,0 +1,56 @@
+package io.wimbrel.testkit.cluster;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.Role;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The content of topology.json, which is fixed when a local cluster is created. */
+record Topology(
+    int formatVersion, List<NodeSpec> nodes, int adminPort, int firstHostPort, boolean recording) {
+  static final int FORMAT_VERSION = 1;
+
+  Topology {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "format_version must be " + FORMAT_VERSION + ", but was " + formatVersion);
+    }
+  }
+
+  /** Assigns consecutive ports from basePort, which the first gateway receives. */
+  static Topology createTopology(ClusterOptions options, int basePort) {
+    var nodes = new ArrayList<NodeSpec>();
+    for (Role role : List.of(Role.GATEWAY, Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.HOST)) {
+      for (int index = 0; index < options.getProcessCount(role); index++) {
+        nodes.add(
+            new NodeSpec(
+                role,
+                role + "-" + index,
+                basePort + nodes.size(),
+                options.getMainClass(role).getName()));
+      }
+    }
+    int adminPort = basePort + nodes.size();
+    return new Topology(FORMAT_VERSION, nodes, adminPort, adminPort + 1, options.isRecording());
+  }
+
+  static Topology readTopology(ClusterLayout layout) {
+    if (!Files.exists(layout.getTopologyFile())) {
+      throw new IllegalArgumentException(
+          layout.directory() + " holds no local cluster; create one with 'wimbrel cluster start'");
+    }
+    return Json.readFile(layout.getTopologyFile(), Topology.class);
+  }
+
+  List<NodeSpec> listNodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  NodeSpec findNode(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node '" + name + "'"));
+  }
+}

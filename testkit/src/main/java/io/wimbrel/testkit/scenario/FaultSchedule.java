@@ -1,0 +1,71 @@
+package io.wimbrel.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Starts a scenario's events in time order, and its churn. */
+final class FaultSchedule {
+  /** An event waits at most this long for a predecessor that is still selecting its targets. */
+  private static final int ORDERING_TIMEOUT_SECONDS = 2;
+
+  private FaultSchedule() {}
+
+  /** Saves the disks that events restore, and enables the hosts' latency and bandwidth limits. */
+  static void prepareCluster(Scenario scenario, LocalCluster cluster) {
+    ClusterProcesses processes = cluster.getProcesses();
+    scenario.events().stream()
+        .filter(event -> event.disk().equals("old"))
+        .flatMap(event -> processes.listNodes(requireNonNull(event.role())).stream())
+        .distinct()
+        .forEach(processes::saveDisk);
+    cluster.getHosts().awaitOnline();
+    cluster.getClient().awaitShards();
+    cluster.getHosts().setShaping(true);
+  }
+
+  static void startFaults(
+      Scenario scenario, LocalCluster cluster, Timeline timeline, EventSink events) {
+    var injectionLock = new Object();
+    var hostFaults = new HostFaultInjector(scenario, cluster, timeline, events, injectionLock);
+    var processFaults =
+        new ProcessFaultInjector(scenario, cluster, timeline, events, injectionLock);
+    if (scenario.churn() != null) {
+      hostFaults.startChurn(scenario.churn());
+    }
+    List<Integer> eventIndexes =
+        IntStream.range(0, scenario.events().size())
+            .boxed()
+            .sorted(Comparator.comparing(index -> scenario.events().get(index).atS()))
+            .toList();
+    CompletableFuture<Boolean> lastStart = CompletableFuture.completedFuture(true);
+    for (int eventIndex : eventIndexes) {
+      ScenarioEvent event = scenario.events().get(eventIndex);
+      String name = "events[" + eventIndex + "]";
+      CompletableFuture<Boolean> previousStart = lastStart;
+      var start = new CompletableFuture<Boolean>();
+      lastStart = start;
+      timeline.startTask(
+          name,
+          () -> {
+            timeline.sleepUntil(event.atS());
+            previousStart
+                .completeOnTimeout(false, ORDERING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+            if (event.action().isProcessAction()) {
+              processFaults.startEvent(eventIndex, scenario.createRandom(name));
+            } else {
+              hostFaults.startEvent(eventIndex, scenario.createRandom(name));
+            }
+            start.complete(true);
+          });
+    }
+  }
+}

@@ -1,0 +1,345 @@
+package io.wimbrel.testkit.scenario;
+
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.ReportPiecesRequest;
+import io.wimbrel.protocol.v1.ScenarioFilesLoaded;
+import io.wimbrel.protocol.v1.ScenarioSubscriberAdded;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.transfer.ChunkWriter;
+import io.wimbrel.transfer.Transfers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Saves files with real pieces and a chosen health, in batches that bypass the gateway. */
+public final class NamespaceLoader {
+  private static final int THREAD_COUNT = 12;
+  private static final int MAX_BATCH_CHUNKS = 128;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_WRITE_ATTEMPTS = 5;
+
+  private final ClusterClient client;
+  private final ClusterConfig config;
+  private final EventSink events;
+  private final Consumer<String> log;
+  private final int chunkBytes;
+  private final int batchChunkCount;
+
+  /** Every chunk has chunkBytes bytes, which is at most data_pieces * piece_bytes. */
+  public NamespaceLoader(
+      ClusterClient client, int chunkBytes, EventSink events, Consumer<String> log) {
+    this.client = client;
+    this.chunkBytes = chunkBytes;
+    this.events = events;
+    this.log = log;
+    config = client.getConfig();
+    batchChunkCount = Math.clamp(MAX_BATCH_BYTES / chunkBytes, 1, MAX_BATCH_CHUNKS);
+  }
+
+  /** Creates the subscribers PREFIX-0, PREFIX-1 and so on. */
+  public List<Subscriber> createSubscribers(String prefix, int subscriberCount) {
+    var subscribers = new Subscriber[subscriberCount];
+    // Shards are assigned in creation order, so the largest subscribers are created sequentially.
+    int sequentialCount = Math.min(subscriberCount, 16);
+    Consumer<Integer> creation =
+        index -> subscribers[index] = client.createSubscriber(prefix + "-" + index);
+    IntStream.range(0, sequentialCount).boxed().forEach(creation);
+    ParallelTasks.processItems(
+        "Creating subscribers",
+        IntStream.range(sequentialCount, subscriberCount).boxed().toList(),
+        THREAD_COUNT,
+        log,
+        creation);
+    for (Subscriber subscriber : subscribers) {
+      events.recordEvent(() ->
+          ScenarioSubscriberAdded.newBuilder()
+              .setName(subscriber.getName())
+              .setSubscriberId(subscriber.getSubscriberId())
+              .setShardId(subscriber.getShardId())
+              .build());
+    }
+    return List.of(subscribers);
+  }
+
+  /** Saves files and returns them in the same order. Pause repair first to keep their health. */
+  public List<StoredFile> loadFiles(List<Subscriber> subscribers, List<PlannedFile> files) {
+    try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {
+      var batches = new ArrayList<FileBatch>();
+      for (PlannedFile file : files) {
+        if (batches.isEmpty() || !batches.getLast().acceptsFile(file)) {
+          batches.add(
+              new FileBatch(subscribers.get(file.subscriberIndex()), transfers.getWriter()));
+        }
+        batches.getLast().addFile(file);
+      }
+      // A large file is written sequentially, so it must not start last.
+      List<FileBatch> largeFirst =
+          batches.stream()
+              .sorted(
+                  Comparator.comparingInt(batch -> -Math.max(batch.chunkCount, batchChunkCount)))
+              .toList();
+      ParallelTasks.processItems("Loading", largeFirst, THREAD_COUNT, log, FileBatch::saveFiles);
+      return batches.stream().flatMap(batch -> batch.storedFiles.stream()).toList();
+    }
+  }
+
+  /** Small files of one subscriber that one request saves, or one large file. */
+  private final class FileBatch {
+    private final Subscriber subscriber;
+    private final ChunkWriter writer;
+    private final List<PlannedFile> files = new ArrayList<>();
+    private final List<StoredFile> storedFiles = new ArrayList<>();
+    private final Map<Long, List<StoredPiece>> placeholdersByChunkId = new ConcurrentHashMap<>();
+    private int chunkCount;
+
+    FileBatch(Subscriber subscriber, ChunkWriter writer) {
+      this.subscriber = subscriber;
+      this.writer = writer;
+    }
+
+    boolean acceptsFile(PlannedFile file) {
+      return file.subscriberIndex() == files.getFirst().subscriberIndex()
+          && files.size() < MAX_BATCH_CHUNKS
+          && chunkCount + file.chunkHealths().size() <= batchChunkCount;
+    }
+
+    void addFile(PlannedFile file) {
+      files.add(file);
+      chunkCount += file.chunkHealths().size();
+    }
+
+    void saveFiles() {
+      if (chunkCount > batchChunkCount) {
+        uploadLargeFile(files.getFirst());
+      } else {
+        putSmallFiles();
+      }
+      files.forEach(this::reportPlaceholders);
+      events.recordEvent(() ->
+          ScenarioFilesLoaded.newBuilder()
+              .setSubscriberId(subscriber.getSubscriberId())
+              .addAllKeys(storedFiles.stream().map(StoredFile::key).toList())
+              .addAllContentHashes(storedFiles.stream().map(StoredFile::contentHash).toList())
+              .build());
+    }
+
+    private void putSmallFiles() {
+      long epoch = getWriteEpoch();
+      var request = PutFilesRequest.newBuilder().setHeader(ClusterClient.createHeader(subscriber));
+      var writesByFile = new ArrayList<List<CompletableFuture<NewChunk>>>();
+      for (PlannedFile file : files) {
+        var hash = new ContentHash();
+        writesByFile.add(
+            writeChunks(
+                file.chunkHealths(), epoch, new SplittableRandom(file.contentSeed()), hash));
+        request.addFilesBuilder().setInfo(finishFile(file, hash));
+      }
+      for (int index = 0; index < files.size(); index++) {
+        request
+            .getFilesBuilder(index)
+            .addAllChunks(writesByFile.get(index).stream().map(Rpcs::await).toList());
+      }
+      for (String error :
+          callShard(NamespaceServiceGrpc.getPutFilesMethod(), request.build()).getErrorsList()) {
+        if (!error.isEmpty()) {
+          throw new IllegalStateException(
+              "cannot load a file of " + subscriber.getName() + ": " + error);
+        }
+      }
+    }
+
+    private void uploadLargeFile(PlannedFile file) {
+      var upload =
+          UploadRequest.newBuilder().setKey(file.key()).setUploadId(Secrets.generateHex(16));
+      callShard(
+          NamespaceServiceGrpc.getBeginUploadMethod(),
+          BeginUploadRequest.newBuilder()
+              .setHeader(ClusterClient.createHeader(subscriber))
+              .setUpload(
+                  UploadInfo.newBuilder()
+                      .setUploadId(upload.getUploadId())
+                      .setInfo(
+                          FileInfo.newBuilder()
+                              .setKey(file.key())
+                              .setModifiedAtMs(System.currentTimeMillis())))
+              .build());
+      var content = new SplittableRandom(file.contentSeed());
+      var hash = new ContentHash();
+      var completion = CompleteUploadRequest.newBuilder();
+      for (int start = 0; start < chunkCount; start += batchChunkCount) {
+        int end = Math.min(chunkCount, start + batchChunkCount);
+        var request =
+            AppendChunksRequest.newBuilder()
+                .setUpload(upload.setHeader(ClusterClient.createHeader(subscriber)))
+                .setPartNumber(1)
+                .setAttemptId(1);
+        writeChunks(file.chunkHealths().substring(start, end), getWriteEpoch(), content, hash)
+            .forEach(write -> request.addChunks(Rpcs.await(write)));
+        if (end == chunkCount) {
+          FileInfo info = finishFile(file, hash);
+          request
+              .getCompletedPartBuilder()
+              .setPartNumber(1)
+              .setSize(info.getSize())
+              .setEtag(info.getEtag());
+          completion.setInfo(info).addParts(request.getCompletedPart());
+        }
+        callShard(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
+      }
+      callShard(
+          NamespaceServiceGrpc.getCompleteUploadMethod(),
+          completion.setUpload(upload.setHeader(ClusterClient.createHeader(subscriber))).build());
+    }
+
+    private FileInfo finishFile(PlannedFile file, ContentHash hash) {
+      var stored =
+          new StoredFile(
+              subscriber,
+              file.key(),
+              (long) file.chunkHealths().size() * chunkBytes,
+              hash.finishHash());
+      storedFiles.add(stored);
+      return FileInfo.newBuilder()
+          .setKey(file.key())
+          .setSize(stored.sizeBytes())
+          .setEtag(stored.contentHash())
+          .setModifiedAtMs(System.currentTimeMillis())
+          .build();
+    }
+
+    private List<CompletableFuture<NewChunk>> writeChunks(
+        ByteString healths, long epoch, RandomGenerator content, ContentHash hash) {
+      var writes = new ArrayList<CompletableFuture<NewChunk>>();
+      for (byte health : healths) {
+        byte[] plaintext = new byte[chunkBytes];
+        content.nextBytes(plaintext);
+        hash.addBytes(plaintext);
+        writes.add(writeChunk(plaintext, health, epoch, 1).thenApply(this::addPlaceholders));
+      }
+      return writes;
+    }
+
+    private CompletableFuture<NewChunk> writeChunk(
+        byte[] plaintext, int health, long epoch, int attemptNumber) {
+      CompletableFuture<NewChunk> write =
+          writer
+              .loadChunk(
+                  subscriber.getShardId(), epoch, plaintext, plaintext.length, Math.max(1, health))
+              .thenApply(chunk -> health == 0 ? chunk.toBuilder().clearPieces().build() : chunk);
+      return attemptNumber == MAX_WRITE_ATTEMPTS
+          ? write
+          : write.exceptionallyCompose(_ ->
+              CompletableFuture.runAsync(
+                      () -> {}, CompletableFuture.delayedExecutor(attemptNumber, TimeUnit.SECONDS))
+                  .thenCompose(_ -> writeChunk(plaintext, health, epoch, attemptNumber + 1)));
+    }
+
+    /**
+     * A shard accepts no chunk with fewer than min_upload_pieces locations, so a less healthy chunk
+     * gets locations that hold no piece. {@link #reportPlaceholders} marks them unreadable.
+     */
+    private NewChunk addPlaceholders(NewChunk chunk) {
+      if (chunk.getPiecesCount() >= config.minUploadPieces()) {
+        return chunk;
+      }
+      List<StoredPiece> pieces = chunk.getPiecesList();
+      List<HostRecord> hosts = client.getView().getSnapshot().getHosts();
+      int firstIndex = Math.floorMod(chunk.getChunkId(), hosts.size());
+      Iterator<HostStatus> freeHosts =
+          IntStream.range(0, hosts.size())
+              .mapToObj(index -> hosts.get((firstIndex + index) % hosts.size()).getStatus())
+              .filter(host ->
+                  HostStatuses.isLive(host)
+                      && pieces.stream().noneMatch(piece -> piece.getHostId() == host.getHostId()))
+              .iterator();
+      List<StoredPiece> added =
+          IntStream.range(0, config.totalPieces())
+              .filter(index -> pieces.stream().noneMatch(piece -> piece.getPieceIndex() == index))
+              .limit(config.minUploadPieces() - pieces.size())
+              .mapToObj(index -> {
+                HostStatus host = freeHosts.next();
+                return StoredPiece.newBuilder()
+                    .setPieceIndex(index)
+                    .setHostId(host.getHostId())
+                    .setBootId(host.getBootId())
+                    .build();
+              })
+              .toList();
+      placeholdersByChunkId.put(chunk.getChunkId(), added);
+      return chunk.toBuilder().addAllPieces(added).build();
+    }
+
+    private void reportPlaceholders(PlannedFile file) {
+      for (int start = 0;
+          start < file.chunkHealths().size() && !placeholdersByChunkId.isEmpty();
+          start += MAX_BATCH_CHUNKS) {
+        var reports = ReportPiecesRequest.newBuilder().setShardId(subscriber.getShardId());
+        var request =
+            GetFileRequest.newBuilder()
+                .setHeader(ClusterClient.createHeader(subscriber))
+                .setKey(file.key())
+                .setOffset((long) start * chunkBytes)
+                .setMaxChunks(MAX_BATCH_CHUNKS)
+                .build();
+        for (FileChunk chunk :
+            callShard(NamespaceServiceGrpc.getGetFileMethod(), request).getChunksList()) {
+          long chunkId = chunk.getRecord().getChunkId();
+          for (StoredPiece piece : placeholdersByChunkId.getOrDefault(chunkId, List.of())) {
+            reports
+                .addReportsBuilder()
+                .setChunkIndex(chunk.getChunkIndex())
+                .setChunkId(chunkId)
+                .setPieceIndex(piece.getPieceIndex())
+                .setHostId(piece.getHostId());
+          }
+          placeholdersByChunkId.remove(chunkId);
+        }
+        if (reports.getReportsCount() > 0) {
+          callShard(ShardHealthServiceGrpc.getReportPiecesMethod(), reports.build());
+        }
+      }
+    }
+
+    private long getWriteEpoch() {
+      return callShard(
+              NamespaceServiceGrpc.getGetWriteEpochMethod(),
+              ClusterClient.createShardRequest(subscriber.getShardId()))
+          .getEpoch();
+    }
+
+    private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
+      return client.callShard(subscriber.getShardId(), method, request);
+    }
+  }
+}

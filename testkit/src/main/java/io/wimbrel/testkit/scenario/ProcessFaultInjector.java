@@ -1,0 +1,182 @@
+package io.wimbrel.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.grpc.Channel;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
+import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
+import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.NodeProcess;
+import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.Waits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Applies and records the process events of a scenario. */
+final class ProcessFaultInjector {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final double LEADER_TIMEOUT_SECONDS = 10;
+
+  private final Scenario scenario;
+  private final LocalCluster cluster;
+  private final ClusterProcesses processes;
+  private final Timeline timeline;
+  private final EventSink events;
+  private final Object injectionLock;
+
+  ProcessFaultInjector(
+      Scenario scenario,
+      LocalCluster cluster,
+      Timeline timeline,
+      EventSink events,
+      Object injectionLock) {
+    this.scenario = scenario;
+    this.cluster = cluster;
+    this.timeline = timeline;
+    this.events = events;
+    this.injectionLock = injectionLock;
+    processes = cluster.getProcesses();
+  }
+
+  /**
+   * Starts the event at eventIndex. A task of the timeline ends it, at the latest after the run.
+   */
+  void startEvent(int eventIndex, RandomGenerator random) {
+    ScenarioEvent event = scenario.events().get(eventIndex);
+    List<NodeSpec> candidates = orderCandidates(event, random);
+    synchronized (injectionLock) {
+      boolean selectAll = event.select().equals("all");
+      boolean killing = event.action() == FaultAction.PROCESS_KILL;
+      List<NodeSpec> nodes =
+          candidates.stream()
+              .filter(node ->
+                  selectAll && killing ? processes.isRunning(node) : processes.isResponsive(node))
+              .limit(selectAll ? candidates.size() : event.count())
+              .toList();
+      var record =
+          ScenarioProcessFault.newBuilder()
+              .setFaultId(timeline.allocateFaultId())
+              .setAction(event.action().toString())
+              .setEventIndex(eventIndex)
+              .addAllProcessNames(nodes.stream().map(NodeSpec::name).toList())
+              .addAllFromRoles(event.from().stream().map(Role::toString).toList())
+              .setDisk(killing ? event.disk() : "")
+              .build();
+      double startTime = timeline.getTimeSeconds();
+      recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING);
+      Runnable recovery = applyFault(event, nodes);
+      recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTED);
+      timeline.reportFault(
+          event,
+          nodes.isEmpty()
+              ? "no " + event.role() + " process is running"
+              : String.join(", ", record.getProcessNamesList()),
+          startTime);
+      timeline.startTask(
+          "the end of events[" + eventIndex + "]",
+          () -> {
+            timeline.sleepUntil(
+                Math.min(
+                    timeline.getRecoveryTimeSeconds(),
+                    startTime + requireNonNullElse(event.durationS(), Double.POSITIVE_INFINITY)));
+            recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDING);
+            recovery.run();
+            recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDED);
+            if (event.role() == Role.HOST) {
+              cluster.getHosts().registerNewHosts();
+            }
+          });
+    }
+  }
+
+  /** Returns the action that ends the fault. */
+  private Runnable applyFault(ScenarioEvent event, List<NodeSpec> nodes) {
+    if (event.action() == FaultAction.PROCESS_PARTITION) {
+      return cluster.partitionNodes(
+          nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from()));
+    }
+    if (event.action() == FaultAction.PROCESS_PAUSE) {
+      processes.pauseNodes(nodes);
+      List<NodeProcess> paused = processes.listProcesses(nodes);
+      // A later incarnation may have been paused by another event.
+      return () ->
+          processes.resumeNodes(
+              nodes.stream()
+                  .filter(node -> paused.containsAll(processes.listProcesses(List.of(node))))
+                  .toList());
+    }
+    processes.killNodes(nodes);
+    return () -> {
+      if (event.disk().equals("empty")) {
+        nodes.forEach(processes::eraseDisk);
+      } else if (event.disk().equals("old")) {
+        nodes.forEach(processes::restoreDisk);
+      }
+      processes.startNodes(nodes);
+    };
+  }
+
+  /** Returns the nodes of the event's role in random order, but a selected leader first. */
+  private List<NodeSpec> orderCandidates(ScenarioEvent event, RandomGenerator random) {
+    var nodes = new ArrayList<>(processes.listNodes(requireNonNull(event.role())));
+    Collections.shuffle(nodes, random);
+    double deadline =
+        Math.min(timeline.getDurationSeconds(), timeline.getTimeSeconds() + LEADER_TIMEOUT_SECONDS);
+    while (event.select().equals("leader")) {
+      List<CompletableFuture<Boolean>> answers = nodes.stream().map(this::probeLeadership).toList();
+      for (int index = 0; index < nodes.size(); index++) {
+        if (answers.get(index).join()) {
+          Collections.swap(nodes, 0, index);
+          return nodes;
+        }
+      }
+      if (timeline.getTimeSeconds() > deadline) {
+        timeline.logMessage(
+            "no " + event.role() + " leader answered, so a random process is selected");
+        break;
+      }
+      Waits.sleepFor(Duration.ofMillis(100));
+    }
+    return nodes;
+  }
+
+  /** The metadata leader is the leader of the cluster group: the node that accepts a write. */
+  private CompletableFuture<Boolean> probeLeadership(NodeSpec node) {
+    Channel channel =
+        cluster.getClient().getContext().transport().getChannel(node.toEndpoint(), node.role());
+    CompletableFuture<Boolean> answer =
+        node.role() == Role.SCHEDULER
+            ? Rpcs.callUnary(
+                    channel,
+                    SchedulerServiceGrpc.getGetSchedulerStatusMethod(),
+                    Empty.getDefaultInstance(),
+                    PROBE_TIMEOUT)
+                .thenApply(status -> status.getTerm() > 0)
+            : Rpcs.callUnary(
+                    channel,
+                    ClusterServiceGrpc.getUpdateSettingsMethod(),
+                    Settings.getDefaultInstance(),
+                    PROBE_TIMEOUT)
+                .thenApply(_ -> true);
+    return answer.exceptionally(_ -> false);
+  }
+
+  private void recordPhase(ScenarioProcessFault fault, ScenarioFaultPhase phase) {
+    events.recordEvent(() -> fault.toBuilder().setPhase(phase).build());
+  }
+}

@@ -1,0 +1,69 @@
+package io.wimbrel.testkit.scenario;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.testkit.cluster.Resources;
+import io.wimbrel.testkit.history.HistoryReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Combines the runner's figures with the history checker's into report.json and report.html. */
+public final class ScenarioReport {
+  static final String HISTORY_FILE = "history.jsonl";
+  static final String FIGURES_FILE = "run.json";
+  private static final String JSON_FILE = "report.json";
+  private static final String HTML_FILE = "report.html";
+  static final List<String> OUTPUT_FILES =
+      List.of(HISTORY_FILE, FIGURES_FILE, JSON_FILE, HTML_FILE);
+  private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  private ScenarioReport() {}
+
+  /** Checks the history in directory again, and returns the report. It changes no file. */
+  public static ObjectNode checkDirectory(Path directory) {
+    return createReport(directory).without("series");
+  }
+
+  static ObjectNode writeReport(Path directory) {
+    ObjectNode report = createReport(directory);
+    // Escaping "<" keeps names and error messages from closing the script element.
+    String html =
+        Resources.readText("/scenario-report.html")
+            .replace("/*CHART_STYLE*/", Resources.readText(CHART_LIBRARY + "uPlot.min.css"))
+            .replace("/*CHART_SCRIPT*/", Resources.readText(CHART_LIBRARY + "uPlot.iife.min.js"))
+            .replace("/*REPORT*/", report.toString().replace("<", "\\u003c"));
+    report.remove("series");
+    try {
+      Files.writeString(directory.resolve(HTML_FILE), html);
+      Files.writeString(directory.resolve(JSON_FILE), report.toPrettyString() + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return report;
+  }
+
+  private static ObjectNode createReport(Path directory) {
+    ObjectNode report = checkHistory(directory.resolve(HISTORY_FILE));
+    if (Files.exists(directory.resolve(FIGURES_FILE))) {
+      ObjectNode figures = Json.readFile(directory.resolve(FIGURES_FILE), ObjectNode.class);
+      if (figures.has("external_cluster")) {
+        report.remove("series");
+      }
+      figures.forEachEntry(report::putIfAbsent);
+      if (!figures.path("errors").isEmpty()) {
+        report.put("passed", false);
+      }
+    }
+    return report;
+  }
+
+  private static ObjectNode checkHistory(Path historyFile) {
+    var eventCount = new AtomicLong();
+    HistoryReader.readHistory(historyFile, _ -> eventCount.incrementAndGet());
+    return Json.MAPPER.createObjectNode().put("event_count", eventCount.get());
+  }
+}

@@ -1,0 +1,184 @@
+package io.wimbrel.testkit.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.ScenarioLoadingEnded;
+import io.wimbrel.protocol.v1.ScenarioRunEnded;
+import io.wimbrel.protocol.v1.ScenarioVerificationEnded;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.ClusterLayout;
+import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.ProcessUsage;
+import java.net.URI;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The phases of a scenario on a running cluster: loading, the timed run, and verification. */
+final class ScenarioRun {
+  private static final int PROGRESS_INTERVAL_SECONDS = 5;
+
+  private final Scenario scenario;
+  private final ClusterClient client;
+  private final @Nullable LocalCluster localCluster;
+  private final EventSink events;
+  private final Consumer<String> log;
+  private final List<String> errors = new CopyOnWriteArrayList<>();
+  private final ObjectNode figures = Json.MAPPER.createObjectNode();
+  private final ArrayNode healthSamples = Json.MAPPER.createArrayNode();
+
+  /** Faults are injected only if localCluster is present. */
+  ScenarioRun(
+      Scenario scenario,
+      ClusterClient client,
+      @Nullable LocalCluster localCluster,
+      EventSink events,
+      Consumer<String> log) {
+    this.scenario = scenario;
+    this.client = client;
+    this.localCluster = localCluster;
+    this.events = events;
+    this.log = log;
+  }
+
+  /** Returns the report fields that do not come from the history. */
+  ObjectNode runPhases(List<URI> gateways, String subscriberPrefix) {
+    figures
+        .put("name", scenario.name())
+        .put("seed", scenario.seed())
+        .put("duration_s", scenario.durationS());
+    long loadingStartNanos = System.nanoTime();
+    log.accept(
+        "Loading %d files with %d chunks"
+            .formatted(scenario.namespace().files(), scenario.namespace().chunks()));
+    client.setRepairPaused(true);
+    var loader = new NamespaceLoader(client, scenario.getChunkBytes(), events, log);
+    List<Subscriber> subscribers =
+        loader.createSubscribers(subscriberPrefix, scenario.namespace().subscribers());
+    List<StoredFile> files = loader.loadFiles(subscribers, NamespacePlanner.planFiles(scenario));
+    figures.put(
+        "loading_s", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - loadingStartNanos) / 1e3);
+    try (var s3Client = new RecordingClient(client, gateways, events)) {
+      var traffic = new TrafficGenerator(scenario, s3Client, subscribers, files);
+      runTimeline(traffic);
+      try {
+        verifyCluster(traffic);
+      } catch (RuntimeException e) {
+        errors.add("verification failed: " + e);
+      }
+      if (traffic.getWrongReadCount() > 0) {
+        errors.add(traffic.getWrongReadCount() + " reads returned a result that was never written");
+      }
+    }
+    if (localCluster != null) {
+      ClusterLayout layout = localCluster.getLayout();
+      localCluster
+          .getProcesses()
+          .listCrashedNodes()
+          .forEach(
+              name -> errors.add(name + " exited unexpectedly; see " + layout.getLogFile(name)));
+    }
+    events.recordEvent(ScenarioVerificationEnded::getDefaultInstance);
+    errors.forEach(figures.putArray("errors")::add);
+    figures.putObject("series").set("health", healthSamples);
+    return figures;
+  }
+
+  private void runTimeline(TrafficGenerator traffic) {
+    if (localCluster != null) {
+      FaultSchedule.prepareCluster(scenario, localCluster);
+    }
+    Map<Role, ProcessUsage> loadingUsage = readUsage();
+    events.recordEvent(ScenarioLoadingEnded::getDefaultInstance);
+    var timeline = new Timeline(scenario.durationS(), log, errors);
+    timeline.logMessage("loading ended");
+    if (localCluster != null) {
+      FaultSchedule.startFaults(scenario, localCluster, timeline, events);
+    }
+    timeline.startTask("resuming repair", () -> client.setRepairPaused(false));
+    traffic.startTraffic(timeline);
+    timeline.startTask("sampling health", () -> sampleHealth(timeline));
+    timeline.sleepUntil(scenario.durationS());
+    events.recordEvent(ScenarioRunEnded::getDefaultInstance);
+    ObjectNode cpuSeconds = figures.putObject("cpu_s");
+    ObjectNode peakRssMib = figures.putObject("peak_rss_mib");
+    readUsage()
+        .forEach((role, usage) -> {
+          cpuSeconds.put(
+              role.toString(),
+              Math.round(
+                      (usage.cpuSeconds() - requireNonNull(loadingUsage.get(role)).cpuSeconds())
+                          * 100)
+                  / 100.0);
+          peakRssMib.put(role.toString(), Math.round(usage.peakRssMib()));
+        });
+    timeline.logMessage("run ended; waiting for open requests and ending faults");
+    timeline.awaitTasks();
+    traffic.addFigures(figures);
+    figures.set("faults", Json.MAPPER.valueToTree(timeline.listFaults()));
+  }
+
+  private void sampleHealth(Timeline timeline) {
+    for (int second = 0;
+        second < scenario.durationS();
+        second = (int) timeline.getTimeSeconds() + 1) {
+      timeline.sleepUntil(second);
+      try {
+        long[] histogram = client.getHealthHistogram();
+        healthSamples
+            .addObject()
+            .put("time_s", timeline.getTimeSeconds())
+            .set("histogram", Json.MAPPER.valueToTree(histogram));
+        if (second % PROGRESS_INTERVAL_SECONDS == 0) {
+          timeline.logMessage(
+              HealthSummary.summarizeHistogram(histogram, client.getConfig()).formatLine());
+        }
+      } catch (StatusRuntimeException e) {
+        timeline.logMessage("health is unknown: " + e.getMessage());
+      }
+    }
+  }
+
+  private void verifyCluster(TrafficGenerator traffic) {
+    // Repairs without the hosts' limits would distort the figures.
+    client.setRepairPaused(true);
+    if (localCluster != null) {
+      localCluster.getHosts().setShaping(false);
+    }
+    client.awaitShards();
+    log.accept("Running fsck and reading files back");
+    long mismatchCount = client.countMismatches();
+    figures.put("fsck_mismatch_count", mismatchCount);
+    if (mismatchCount > 0) {
+      errors.add("fsck found " + mismatchCount + " mismatches");
+    }
+    long failedReadCount = traffic.readBack(figures, log);
+    // On a local cluster, the history checker decides whether the injected faults explain them.
+    if (localCluster == null && failedReadCount > 0) {
+      errors.add(failedReadCount + " files could not be read back");
+    }
+  }
+
+  private Map<Role, ProcessUsage> readUsage() {
+    var usage = new EnumMap<Role, ProcessUsage>(Role.class);
+    if (localCluster != null) {
+      ClusterProcesses processes = localCluster.getProcesses();
+      processes
+          .listNodes()
+          .forEach(node -> usage.computeIfAbsent(node.role(), processes::readUsage));
+    }
+    return usage;
+  }
+}

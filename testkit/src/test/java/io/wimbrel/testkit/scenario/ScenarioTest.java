@@ -1,0 +1,113 @@
+package io.wimbrel.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+class ScenarioTest {
+  private static final String MINIMAL =
+      """
+      {"name": "test", "seed": 1, "hosts": {"count": 40}, "namespace": {"files": 10, "chunks": 50}, "duration_s": 20}\
+      """;
+
+  @TempDir Path directory;
+
+  /** Returns the minimal scenario with the top-level keys of overrides, in which ' stands for ". */
+  static Scenario parseScenario(String overrides) {
+    ObjectNode content = Json.MAPPER.readValue(MINIMAL, ObjectNode.class);
+    content.setAll(
+        Json.MAPPER.readValue("{" + overrides.replace('\'', '"') + "}", ObjectNode.class));
+    return Scenario.parseScenario(content);
+  }
+
+  @Test
+  void acceptsEveryExampleFile() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
+      assertThat(files.filter(Files::isRegularFile).map(Scenario::readScenario).map(Scenario::name))
+          .contains("mass-outage", "process-faults");
+    }
+  }
+
+  @Test
+  void appliesDefaultsToFileWithByteOrderMark() throws IOException {
+    Scenario scenario =
+        Scenario.readScenario(
+            Files.writeString(directory.resolve("a.json"), "\uFEFF" + MINIMAL + "\r\n"));
+
+    assertThat(scenario.erasure()).isEqualTo(new Scenario.Erasure(10, 30, 20));
+    assertThat(scenario.repairThreshold()).isEqualTo(25);
+    assertThat(scenario.getProcessCount(Role.METADATA)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'host': 1 | unknown key 'host'
+          'seed': null | seed is required
+          'piece_bytes': 63 | piece_bytes must be from 64 to 8388608, but was 63
+          'piece_bytes': 'many' | piece_bytes
+          'hosts': {} | hosts: count is required
+          'hosts': {'count': 29} | hosts.count must be from 30
+          'hosts': {'count': 40, 'classes': [{'fraction': 0.7}, {'fraction': 0.7}]} | fraction must be from 0 to 1, but was 1.4
+          'erasure': {'data_pieces': 30} | erasure: data_pieces must be from 1 to 29, but was 30
+          'initial_health': 'steady' | initial_health must be one of [steady_state], but was 'steady'
+          'initial_health': [{'live_pieces': 31, 'chunks': 1}] | initial_health[0].live_pieces must be from 0 to 30, but was 31
+          'initial_health': [{'live_pieces': 20, 'chunks': 51}] | chunks must be from 0 to 50, but was 51
+          'initial_health': [{'live_pieces': 20, 'chunks': 5, 'x': 1}] | unknown key 'initial_health[0].x'
+          'namespace': {'files': 2, 'chunks': 9, 'largest_file_chunks': 4} | largest_file_chunks must be from 5 to 9, but was 4
+          'events': [null] | events must not contain null
+          'events': [{'at_s': 1, 'action': 'hosts_vanish'}] | hosts_vanish
+          'events': [{'at': 1, 'action': 'hosts_full'}] | unknown key 'events[0].at'
+          'events': [{'at_s': 21, 'action': 'hosts_full'}] | events[0].at_s must be from 0 to 20, but was 21
+          'events': [{'at_s': 1, 'action': 'hosts_offline', 'count': 41}] | events[0].count must be from 0 to 40, but was 41
+          'events': [{'at_s': 1, 'action': 'hosts_flap'}] | events[0]: period_s is required
+          'events': [{'at_s': 1, 'action': 'hosts_full', 'disk': 'old'}] | disk 'old' does not apply to action hosts_full
+          'events': [{'at_s': 1, 'action': 'process_kill', 'role': 'worker', 'select': 'leader'}] | role was 'worker'
+          """)
+  void namesKeyAndValueOfInvalidInput(String overrides, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseScenario(overrides))
+        .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void addsHostProcessForJoiningHosts() {
+    Scenario scenario =
+        parseScenario("'hosts': {'count': 1000}, 'events': [{'at_s': 1, 'action': 'hosts_join'}]");
+
+    assertThat(ScenarioRunner.createOptions(scenario).getProcessCount(Role.HOST)).isEqualTo(2);
+  }
+
+  @Test
+  void generatesValidScenariosWithoutOverlappingMetadataFaults() {
+    var actions = EnumSet.noneOf(FaultAction.class);
+    for (int seed = 0; seed < 200; seed++) {
+      Scenario scenario =
+          Json.convertValue(ScenarioGenerator.generateScenario(seed, 120), Scenario.class);
+      double metadataFaultEnd = 0;
+      for (ScenarioEvent event : scenario.events()) {
+        actions.add(event.action());
+        if (event.role() == Role.METADATA) {
+          assertThat(event.atS()).isGreaterThan(metadataFaultEnd);
+          metadataFaultEnd = event.atS() + event.durationS();
+        }
+      }
+    }
+    assertThat(actions).containsExactly(FaultAction.values());
+  }
+}
