@@ -85,6 +85,15 @@ final class HostCommand {
     output.printMessage(hostIds.size() + " hosts are no longer draining.");
   }
 
+  @Command(name = "release", description = "End the quarantine of hosts.")
+  void releaseHosts(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
+    cluster.runAction(access -> HostControl.releaseHosts(access, hostIds));
+    output.printMessage(hostIds.size() + " hosts are released from quarantine.");
+  }
+
   @Command(name = "remove", description = "Remove hosts for good. Refuses to leave a chunk unsafe.")
   void removeHosts(
       @Mixin ConfigOption cluster,

@@ -54,6 +54,12 @@ public final class HostControl {
     changeHosts(access, hostIds, HostChange.newBuilder().setDraining(false));
   }
 
+  /** Ends a quarantine. Audits continue, and quarantine a host again if it still fails. */
+  public static void releaseHosts(ClusterAccess access, Set<Integer> hostIds) {
+    changeHosts(
+        access, hostIds, HostChange.newBuilder().setQuarantined(false).setFailedAuditCount(0));
+  }
+
   /** Counts the pieces recorded on the hosts. A drain is complete when it is 0. */
   public static long countPieces(ClusterAccess access, Set<Integer> hostIds) {
     return ImpactQuery.computeImpact(access, hostIds, List.of()).pieces();

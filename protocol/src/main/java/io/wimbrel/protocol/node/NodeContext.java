@@ -26,6 +26,9 @@ public record NodeContext(
     NetworkInterceptors interceptors)
     implements AutoCloseable {
 
+  /** The listenAddress of a process that listens on no port. */
+  public static final Endpoint UNUSED_ADDRESS = new Endpoint("127.0.0.1", 1);
+
   public static NodeContext open(
       Role role,
       String name,
@@ -60,7 +63,7 @@ public record NodeContext(
         Role.ADMIN,
         "client",
         config,
-        new Endpoint("127.0.0.1", 1),
+        UNUSED_ADDRESS,
         Path.of(""),
         EventSink.DISABLED,
         NetworkInterceptors.NONE);

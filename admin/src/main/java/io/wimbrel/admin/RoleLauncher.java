@@ -1,0 +1,29 @@
+package io.wimbrel.admin;
+
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.wimbrel.gateway.GatewayNode;
+import io.wimbrel.metadata.MetadataNode;
+import io.wimbrel.protocol.node.Node;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.scheduler.SchedulerNode;
+import io.wimbrel.worker.WorkerNode;
+
+/** Starts the trusted role that a context names. */
+public final class RoleLauncher {
+  private RoleLauncher() {}
+
+  public static Node startNode(NodeContext context) {
+    new JvmMemoryMetrics().bindTo(context.metrics());
+    new ProcessorMetrics().bindTo(context.metrics());
+    return switch (context.role()) {
+      case METADATA -> MetadataNode.start(context);
+      case SCHEDULER -> SchedulerNode.start(context);
+      case WORKER -> WorkerNode.start(context);
+      case GATEWAY -> GatewayNode.start(context);
+      case ADMIN -> AdminServer.start(context, context.listenAddress());
+      case HOST ->
+          throw new IllegalArgumentException("a host must not receive cluster credentials");
+    };
+  }
+}

@@ -1,0 +1,74 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.admin.AdminServer;
+import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.security.Secrets;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a trusted node, and its life cycle. */
+final class NodeOptions {
+  @Mixin private final ConfigOption cluster = new ConfigOption();
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "The address at which others reach this node. A worker needs none.")
+  private @Nullable Endpoint address;
+
+  @Option(
+      names = "--admin-address",
+      paramLabel = "HOST:PORT",
+      description = "Also serve the admin API, the dashboard and this node's metrics.")
+  private @Nullable Endpoint adminAddress;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description = "A metadata node's data. Other roles store nothing.")
+  private @Nullable Path dataDirectory;
+
+  @Option(
+      names = "--name",
+      description = "The name in logs and alerts; by default the role and address.")
+  private @Nullable String name;
+
+  /** Runs the node until the process is terminated. */
+  void runNode(Role role) throws InterruptedException {
+    if (address == null && role != Role.WORKER) {
+      throw new IllegalArgumentException("--address is required for role " + role);
+    }
+    if (dataDirectory == null && role == Role.METADATA) {
+      throw new IllegalArgumentException("--data-dir is required for role " + role);
+    }
+    var resources = new ResourceStack();
+    Runtime.getRuntime().addShutdownHook(new Thread(resources::close, "shutdown"));
+    NodeContext context =
+        resources.addResource(
+            NodeContext.open(
+                role,
+                Objects.requireNonNullElse(
+                    name, role + "-" + Objects.requireNonNullElse(address, Secrets.generateHex(4))),
+                cluster.readConfig(),
+                Objects.requireNonNullElse(address, NodeContext.UNUSED_ADDRESS),
+                Objects.requireNonNullElse(dataDirectory, Path.of("")),
+                EventSink.DISABLED,
+                NetworkInterceptors.NONE));
+    resources.addResource(RoleLauncher.startNode(context));
+    if (adminAddress != null) {
+      resources.addResource(AdminServer.start(context, adminAddress));
+    }
+    LoggerFactory.getLogger(ServerCommand.class).info("{} is running", context.name());
+    Thread.currentThread().join();
+  }
+}

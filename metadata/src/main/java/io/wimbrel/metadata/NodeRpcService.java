@@ -1,0 +1,31 @@
+package io.wimbrel.metadata;
+
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.detection.SilenceConfirmer;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AlertList;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
+import io.wimbrel.protocol.v1.SuspectHosts;
+
+/** The RPCs that every metadata node answers, leader or not. */
+final class NodeRpcService extends MetadataNodeServiceGrpc.MetadataNodeServiceImplBase {
+  private final SilenceConfirmer confirmer;
+  private final AlertRegistry alerts;
+
+  NodeRpcService(SilenceConfirmer confirmer, AlertRegistry alerts) {
+    this.confirmer = confirmer;
+    this.alerts = alerts;
+  }
+
+  @Override
+  public void confirmSilentHosts(SuspectHosts request, StreamObserver<SuspectHosts> observer) {
+    Rpcs.respond(observer, () -> confirmer.confirmSilence(request));
+  }
+
+  @Override
+  public void listAlerts(Empty request, StreamObserver<AlertList> observer) {
+    observer.onNext(AlertList.newBuilder().addAllAlerts(alerts.listAlerts()).build());
+    observer.onCompleted();
+  }
+}
