@@ -7,4 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>wimbrel-codec</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
       ExplainCommand.class,
       ImpactCommand.class,
       FsckCommand.class,
+      GcCommand.class,
       RepairCommand.class,
       HostCommand.class,
       SubscriberCommand.class,

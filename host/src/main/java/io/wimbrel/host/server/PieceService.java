@@ -71,7 +71,10 @@ public final class PieceService implements RequestHandler {
               exchange,
               new StateChange.Trash(request.firstArgument(), request.secondArgument() != 0));
       case RESTORE -> changePieces(exchange, new StateChange.Restore());
-      case EXPIRE -> changePieces(exchange, new StateChange.Expire(request.firstArgument()));
+      case EXPIRE ->
+          changePieces(
+              exchange,
+              new StateChange.Expire(request.firstArgument(), request.secondArgument() != 0));
       default ->
           throw new CorruptedFrameException(
               "frame type " + request.type() + " is not an operation");

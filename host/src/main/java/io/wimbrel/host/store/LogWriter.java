@@ -99,8 +99,12 @@ final class LogWriter {
               HostPiecesChanged.Change.TRASHED);
       case StateChange.Restore _ ->
           writeStates(host, selected, RecordHeader.LIVE, HostPiecesChanged.Change.RESTORED);
-      case StateChange.Expire _ ->
-          writeStates(host, selected, RecordHeader.DELETED, HostPiecesChanged.Change.EXPIRED);
+      case StateChange.Expire expire ->
+          writeStates(
+              host,
+              expire.dryRun() ? Map.of() : selected,
+              RecordHeader.DELETED,
+              HostPiecesChanged.Change.EXPIRED);
       case StateChange.Drop _ ->
           writeStates(host, selected, RecordHeader.DELETED, HostPiecesChanged.Change.DROPPED);
     }

@@ -9,7 +9,7 @@ public sealed interface StateChange {
   record Restore() implements StateChange {}
 
   /** Deletes pieces that were trashed at least retentionSeconds ago. */
-  record Expire(long retentionSeconds) implements StateChange {}
+  record Expire(long retentionSeconds, boolean dryRun) implements StateChange {}
 
   /** Deletes pieces unconditionally. The piece protocol does not offer it. */
   record Drop() implements StateChange {}

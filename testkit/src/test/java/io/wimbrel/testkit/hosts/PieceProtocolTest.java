@@ -111,10 +111,12 @@ class PieceProtocolTest {
     assertThat(fixture.client.trashPieces(host, 1, all, 5, false, TIMEOUT).join())
         .containsExactly(new InventoryEntry(1, 2, 100, false));
     assertFails(fixture.readPiece(host, 1), Code.NOT_FOUND);
-    assertThat(fixture.client.expirePieces(host, 1, all, Duration.ofHours(1), TIMEOUT).join())
+    assertThat(
+            fixture.client.expirePieces(host, 1, all, Duration.ofHours(1), false, TIMEOUT).join())
         .isEmpty();
     assertThat(fixture.client.restorePieces(host, 1, all, TIMEOUT).join()).hasSize(1);
-    assertThat(fixture.client.expirePieces(host, 1, all, Duration.ZERO, TIMEOUT).join()).isEmpty();
+    assertThat(fixture.client.expirePieces(host, 1, all, Duration.ZERO, false, TIMEOUT).join())
+        .isEmpty();
     assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
     assertThat(fixture.readPiece(host, 2).join()).isEqualTo(createPiece(2, 100));
   }

@@ -40,5 +40,6 @@ public interface InventoryClient extends HostClient {
       int shardId,
       List<InventoryEntry> pieces,
       Duration retention,
+      boolean dryRun,
       Duration timeout);
 }

@@ -112,9 +112,10 @@ public final class NettyHostClient implements InventoryClient {
       int shardId,
       List<InventoryEntry> pieces,
       Duration retention,
+      boolean dryRun,
       Duration timeout) {
     return changePieces(
-        Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), false, timeout);
+        Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), dryRun, timeout);
   }
 
   @Override

@@ -1,0 +1,98 @@
+package io.wimbrel.host.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.FrameCodec;
+import io.wimbrel.protocol.piece.HostIdentities;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PieceServerTest implements FrameCodec.Listener {
+  private final HostRecord host = HostIdentities.createIdentity();
+  private final PieceServer server = new PieceServer(1, 1500, Duration.ofSeconds(1));
+  private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
+  private final int port =
+      server
+          .openListener(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              server.getEventLoops(),
+              host,
+              exchanges::add)
+          .port();
+
+  @AfterEach
+  void closeServer() {
+    server.close();
+  }
+
+  @Test
+  void closesStalledConnectionsAndFreesTheirMemory() throws Exception {
+    try (Socket unauthenticated = openSocket();
+        Socket stalled = openSocket()) {
+      sendWrite(stalled, 1);
+      assertThat(stalled.getInputStream().read()).isEqualTo(-1);
+      assertThat(unauthenticated.getInputStream().readAllBytes()).hasSize(40);
+    }
+    try (Socket socket = openSocket()) {
+      sendWrite(socket, 0);
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1000);
+    }
+  }
+
+  @Test
+  void admitsAWriteOnlyOnceMemoryIsFree() throws Exception {
+    try (Socket first = openSocket();
+        Socket second = openSocket()) {
+      sendWrite(first, 0);
+      sendWrite(second, 0);
+      Exchange admitted = exchanges.poll(30, TimeUnit.SECONDS);
+      assertThat(exchanges.poll(200, TimeUnit.MILLISECONDS)).isNull();
+      admitted.sendStatus(Frame.Type.OK);
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS)).isNotNull();
+    }
+  }
+
+  private Socket openSocket() throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  private void sendWrite(Socket socket, int omittedBytes) throws IOException {
+    var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
+    codec.decodeBytes(Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(40)));
+    ByteBuf stream =
+        Unpooled.wrappedBuffer(
+            codec.encodeHello(),
+            codec.encodeFrame(
+                ByteBufAllocator.DEFAULT,
+                new Frame(Frame.Type.CANCEL, false, 1, Frame.NO_KEY, 0, 0, 0),
+                Frame.NO_PAYLOAD),
+            codec.encodeFrame(
+                ByteBufAllocator.DEFAULT,
+                new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, 1000),
+                new byte[1000]));
+    stream.readBytes(socket.getOutputStream(), stream.readableBytes() - omittedBytes).release();
+  }
+
+  @Override
+  public FrameCodec.Admission admitFrame(Frame frame) {
+    return FrameCodec.Admission.SKIP;
+  }
+
+  @Override
+  public void handleFrame(Frame frame, byte[] payload) {}
+}

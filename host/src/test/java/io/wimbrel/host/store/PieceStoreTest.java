@@ -1,0 +1,143 @@
+package io.wimbrel.host.store;
+
+import static io.wimbrel.host.store.StoreFixture.createPiece;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.PieceKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PieceStoreTest {
+  @TempDir private Path directory;
+  private StoreFixture fixture;
+
+  @BeforeEach
+  void openStore() {
+    fixture = new StoreFixture(directory, 64 << 10);
+  }
+
+  @AfterEach
+  void closeStore() {
+    fixture.close();
+  }
+
+  @Test
+  void keepsTheAcknowledgedPieceWhenItsOverwriteIsTorn() throws IOException {
+    fixture.writePiece(1, 1).join();
+    Path segment = fixture.listSegments().getFirst();
+    byte[] acknowledged = Files.readAllBytes(segment);
+    fixture.writePiece(1, 2).join();
+    byte[] complete = Files.readAllBytes(segment);
+    System.arraycopy(acknowledged, 0, complete, 0, acknowledged.length);
+    for (int length = acknowledged.length; length < complete.length - 8; length += 23) {
+      // A power loss leaves a short file, or a file of full length whose end was never written.
+      for (int fileLength : new int[] {length, complete.length}) {
+        fixture.close();
+        Files.write(segment, Arrays.copyOf(Arrays.copyOf(complete, length), fileLength));
+        fixture.openStore();
+        fixture.writePiece(2, 1).join();
+        reopenStore();
+        assertThat(fixture.readPiece(1)).isEqualTo(createPiece(1, 1));
+        assertThat(fixture.readPiece(2)).isEqualTo(createPiece(2, 1));
+      }
+    }
+  }
+
+  @Test
+  void rejectsALowerEpochAlsoAfterARestart() throws IOException {
+    var first = fixture.writePiece(1, 5);
+    assertThat(fixture.writePiece(1, 4).join()).isEqualTo(Frame.Type.STALE_EPOCH);
+    assertThat(first.join()).isEqualTo(Frame.Type.OK);
+    reopenStore();
+    assertThat(fixture.readPiece(1)).isEqualTo(createPiece(1, 5));
+  }
+
+  @Test
+  void expiresTrashOnlyAfterItsRetentionAndNeverARewrittenPiece() throws IOException {
+    LongStream.of(1, 2, 3).forEach(id -> fixture.writePiece(id, 1).join());
+    assertThat(fixture.changePieces(new StateChange.Trash(2, false), 1, 2, 3)).isEqualTo(3);
+    reopenStore();
+    fixture.writePiece(2, 2).join();
+    assertThat(fixture.changePieces(new StateChange.Trash(2, false), 2)).isZero();
+    fixture.changePieces(new StateChange.Restore(), 3);
+    fixture.timeSeconds.addAndGet(99);
+    assertThat(fixture.changePieces(new StateChange.Expire(100, false), 1, 2, 3)).isZero();
+    fixture.timeSeconds.incrementAndGet();
+    assertThat(fixture.changePieces(new StateChange.Expire(100, true), 1, 2, 3)).isOne();
+    assertThat(fixture.changePieces(new StateChange.Expire(100, false), 1, 2, 3)).isOne();
+    reopenStore();
+    assertThat(fixture.host.getUsage()).isEqualTo(new HostIndex.Usage(2, 405, 0));
+    assertThat(fixture.readPiece(2)).isEqualTo(createPiece(2, 2));
+    assertThat(fixture.readPiece(3)).isEqualTo(createPiece(3, 1));
+  }
+
+  @Test
+  void reclaimsSpaceAndKeepsPiecesTrashAndOpenRanges() throws IOException {
+    LongStream.range(0, 4000)
+        .mapToObj(id -> fixture.writePiece(id, 1))
+        .toList()
+        .forEach(CompletableFuture::join);
+    PieceRange openRange = fixture.store.openRange(fixture.host, new PieceKey(0, 0, 1), 0, 1000);
+    fixture.changePieces(new StateChange.Trash(2, false), 10);
+    fixture.changePieces(
+        new StateChange.Drop(), LongStream.range(0, 4000).filter(id -> id % 10 != 0).toArray());
+    await()
+        .until(() ->
+            fixture.listSegments().stream().mapToLong(file -> file.toFile().length()).sum()
+                < 200_000);
+    assertThat(openRange.readBytes()).isEqualTo(createPiece(0, 1));
+    openRange.release();
+    reopenStore();
+    assertThat(fixture.changePieces(new StateChange.Restore(), 10)).isOne();
+    for (long id = 0; id < 4000; id++) {
+      assertThat(fixture.readPiece(id)).isEqualTo(id % 10 == 0 ? createPiece(id, 1) : null);
+    }
+  }
+
+  @Test
+  void failsWritesDuringAStorageErrorAndThenRecovers() throws IOException {
+    Path obstacle = Files.createDirectories(directory.resolve("0000000002.log/obstacle"));
+    long id = 0;
+    while (id < 1000 && fixture.writePiece(id, 1).join() == Frame.Type.OK) {
+      id++;
+    }
+    assertThat(fixture.writePiece(id, 1).join()).isEqualTo(Frame.Type.STORAGE_ERROR);
+    assertThat(fixture.readPiece(id)).isNull();
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+    assertThat(fixture.writePiece(id, 1).join()).isEqualTo(Frame.Type.OK);
+    reopenStore();
+    assertThat(fixture.host.getUsage().pieceCount()).isEqualTo(id + 1);
+  }
+
+  @Test
+  void separatesHostsThatShareTheLog() throws IOException {
+    fixture.writePiece(1, 1).join();
+    reopenStore();
+    fixture.host = fixture.store.openHost(43, 1000);
+    assertThat(fixture.readPiece(1)).isNull();
+  }
+
+  @Test
+  void refusesADirectoryThatIsInUse() {
+    assertThatThrownBy(() -> PieceStore.open(directory, EventSink.DISABLED))
+        .hasMessageContaining("in use");
+  }
+
+  private void reopenStore() {
+    fixture.close();
+    fixture.openStore();
+  }
+}

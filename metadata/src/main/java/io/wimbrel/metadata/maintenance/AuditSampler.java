@@ -1,0 +1,113 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostRecord;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Draws random chunks of each host in one shard. One chunk record supplies a sample to each of its
+ * hosts, so a few thousand records serve 5,000 hosts. A host that they miss holds few pieces, which
+ * makes its list in the host index cheap to read. Not thread-safe.
+ */
+final class AuditSampler {
+  private static final int WINDOW_CHUNKS = 8;
+  private static final int OVERSAMPLING_FACTOR = 4;
+
+  private final Shard shard;
+  private final int maxSampleCount;
+  private final Map<Integer, List<Integer>> samplesByHost = new HashMap<>();
+  private final Int2IntOpenHashMap offeredCountByHost = new Int2IntOpenHashMap();
+
+  AuditSampler(Shard shard, int hostCount, int maxSampleCount, int totalPieces) {
+    this.shard = shard;
+    this.maxSampleCount = maxSampleCount;
+    int windowCount =
+        Math.ceilDiv(OVERSAMPLING_FACTOR * hostCount * maxSampleCount, totalPieces * WINDOW_CHUNKS);
+    var visited = new IntOpenHashSet();
+    for (int start :
+        ThreadLocalRandom.current()
+            .ints(windowCount, 1 - WINDOW_CHUNKS, findIndexLimit())
+            .toArray()) {
+      shard.scanChunks(
+          ReadPurpose.AUDIT,
+          Math.max(0, start),
+          (chunkIndex, record) -> {
+            boolean inWindow = chunkIndex - WINDOW_CHUNKS < start;
+            if (inWindow && visited.add(chunkIndex)) {
+              offerChunk(chunkIndex, record);
+            }
+            return inWindow;
+          });
+    }
+  }
+
+  /** Returns up to count distinct pieces of the host that are not already marked unreadable. */
+  List<PieceLocation> drawSamples(HostRecord host, int count) {
+    int hostId = host.getStatus().getHostId();
+    int[] candidates =
+        samplesByHost.getOrDefault(hostId, List.of()).stream()
+            .mapToInt(Integer::intValue)
+            .toArray();
+    int[] source =
+        candidates.length >= count
+            ? candidates
+            : shard.callLocked(health -> health.listHostChunks(hostId, 0, Integer.MAX_VALUE));
+    int[] chunkIndexes =
+        source.length <= count
+            ? source
+            : ThreadLocalRandom.current()
+                .ints(0, source.length)
+                .distinct()
+                .limit(count)
+                .map(index -> source[index])
+                .toArray();
+    return PieceLocation.readHostPieces(shard, ReadPurpose.AUDIT, host, chunkIndexes).stream()
+        .filter(piece -> !piece.isMarkedUnreadable())
+        .toList();
+  }
+
+  private void offerChunk(int chunkIndex, ChunkRecord record) {
+    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
+      int hostId = record.getHostIds(pieceIndex);
+      if ((record.getUnreadableMask() & (1L << pieceIndex)) == 0) {
+        Sampling.addToReservoir(
+            samplesByHost.computeIfAbsent(hostId, _ -> new ArrayList<>()),
+            maxSampleCount,
+            offeredCountByHost.addTo(hostId, 1),
+            chunkIndex);
+      }
+    }
+  }
+
+  /** Returns the highest chunk index plus one, by binary search. */
+  private int findIndexLimit() {
+    int low = 0;
+    int high = Integer.MAX_VALUE;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      var found = new AtomicBoolean();
+      shard.scanChunks(
+          ReadPurpose.AUDIT,
+          middle,
+          (_, _) -> {
+            found.set(true);
+            return false;
+          });
+      if (found.get()) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

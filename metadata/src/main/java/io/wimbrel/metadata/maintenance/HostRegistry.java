@@ -1,0 +1,33 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What maintenance needs from the rest of the cluster. Thread-safe. */
+interface HostRegistry {
+  ClusterSnapshot getSnapshot();
+
+  /** Returns once the change is committed. */
+  void updateHost(HostChange change);
+
+  /** Asks the shard's leader for its chunk count. */
+  CompletableFuture<Long> countChunks(int shardId);
+
+  static boolean isReachable(HostRecord host) {
+    return host.getStatus().getOnline() && !host.getStatus().getRemoved();
+  }
+
+  /** Returns the host if it is online, quarantined or not. */
+  default @Nullable HostRecord findReachableHost(int hostId) {
+    HostRecord host = getSnapshot().findHost(hostId);
+    return host != null && isReachable(host) ? host : null;
+  }
+
+  default List<HostRecord> listReachableHosts() {
+    return getSnapshot().getHosts().stream().filter(HostRegistry::isReachable).toList();
+  }
+}

@@ -1,0 +1,114 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.grpc.Status;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
+import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.transfer.host.HostException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One comparison of hosts' inventories with a shard's chunk table. References are read before the
+ * inventories, so a referenced piece that is not listed is really missing.
+ */
+final class InventoryPass {
+  private static final Logger LOG = LoggerFactory.getLogger(InventoryPass.class);
+  private static final int CONCURRENT_HOST_COUNT = 16;
+
+  /** Up to this many hosts, point reads through the host index replace a table scan. */
+  private static final int MAX_INDEXED_HOST_COUNT = 16;
+
+  static final int MAX_REFERENCE_COUNT = 1 << 20;
+
+  /**
+   * @param fenceEpoch only pieces of lower epochs are trashed; for COLLECT it must be committed
+   * @param maxPieces the most pieces to trash, and the most to delete
+   * @param maxReferenceCount the most references in memory at once
+   */
+  record Options(Mode mode, long fenceEpoch, long maxPieces, int maxReferenceCount) {
+    static final Options RECONCILE = new Options(Mode.RECONCILE, 0, 0, MAX_REFERENCE_COUNT);
+  }
+
+  final MaintenanceContext context;
+  final Shard shard;
+  final Options options;
+  final AtomicLong trashBudget;
+  final AtomicLong deletionBudget;
+  private final Set<Integer> completedHostIds = ConcurrentHashMap.newKeySet();
+
+  InventoryPass(MaintenanceContext context, Shard shard, Options options) {
+    this.context = context;
+    this.shard = shard;
+    this.options = options;
+    trashBudget = new AtomicLong(options.maxPieces);
+    deletionBudget = new AtomicLong(options.maxPieces);
+  }
+
+  /** Throws if the chunk table cannot be read or this replica stops leading. */
+  InventoryReport runPass(List<HostRecord> hosts) {
+    InventoryReport total = InventoryReport.getDefaultInstance();
+    boolean indexed =
+        options.mode == Mode.RECONCILE
+            && hosts.size() <= MAX_INDEXED_HOST_COUNT
+            && ReferenceBatch.countUnavailableChunks(shard) == 0;
+    ReadPurpose purpose =
+        options.mode == Mode.RECONCILE
+            ? ReadPurpose.RECONCILIATION
+            : ReadPurpose.GARBAGE_COLLECTION;
+    for (int start = 0; start < hosts.size(); ) {
+      ReferenceBatch batch =
+          indexed
+              ? ReferenceBatch.readHostIndex(shard, hosts.get(start))
+              : ReferenceBatch.scanChunkTable(
+                  shard,
+                  purpose,
+                  hosts.subList(start, hosts.size()),
+                  context.config().dataPieces(),
+                  options.maxReferenceCount);
+      total =
+          batch.getHosts().stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      CONCURRENT_HOST_COUNT, host -> reconcileHost(batch, host)))
+              .reduce(total, InventoryReports::addReports);
+      start += batch.getHosts().size();
+      checkLeadership(shard);
+    }
+    return total;
+  }
+
+  boolean hasCompletedHost(int hostId) {
+    return completedHostIds.contains(hostId);
+  }
+
+  static void checkLeadership(Shard shard) {
+    if (!shard.isLeader()) {
+      throw Status.UNAVAILABLE
+          .withDescription("this replica does not lead shard " + shard.getShardId())
+          .asRuntimeException();
+    }
+  }
+
+  private InventoryReport reconcileHost(ReferenceBatch batch, HostRecord host) {
+    int hostId = host.getStatus().getHostId();
+    var report = InventoryReport.newBuilder();
+    try {
+      if (shard.isLeader() && context.cluster().findReachableHost(hostId) != null) {
+        new HostReconciliation(this, batch, host, report).reconcileHost();
+        completedHostIds.add(hostId);
+        return report.setCheckedHosts(1).build();
+      }
+    } catch (HostException e) {
+      LOG.debug("Shard {} skips host {}: {}", shard.getShardId(), hostId, e.getMessage());
+    }
+    return report.setSkippedHosts(1).build();
+  }
+}

@@ -1,0 +1,153 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.InventoryPassRequest;
+import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import io.wimbrel.transfer.host.InventoryClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the maintenance jobs of a metadata node, for whichever of its shards it leads. */
+public final class Maintenance implements AutoCloseable {
+  private static final Duration STEP_DELAY = Duration.ofSeconds(1);
+  private static final Duration HOST_CHECK_DELAY = Duration.ofMillis(100);
+
+  private final MaintenanceContext context;
+  private final List<ShardInventory> inventories;
+  private final List<PeriodicTask> tasks = new ArrayList<>();
+
+  /** Hosts that failed an audit or are quarantined, as of suspectsVersion; for the check thread. */
+  private List<HostRecord> suspects = List.of();
+
+  private long suspectsVersion = -1;
+
+  private Maintenance(MaintenanceContext context, List<? extends Shard> shards) {
+    this.context = context;
+    inventories =
+        shards.stream().map(shard -> new ShardInventory(context, shard, System::nanoTime)).toList();
+  }
+
+  /** Starts the jobs. Close the result before the shards and the client. */
+  public static Maintenance start(
+      NodeContext node,
+      ClusterView view,
+      List<? extends Shard> shards,
+      InventoryClient client,
+      AlertRegistry alerts) {
+    var codecs =
+        new ChunkCodecFactory(node.config().toErasureScheme(), node.credentials().getMasterKey());
+    var context =
+        new MaintenanceContext(
+            node.config(),
+            new RemoteHostRegistry(view, node.metadata()),
+            client,
+            new PieceChecker(client, codecs),
+            alerts);
+    var maintenance = new Maintenance(context, shards);
+    maintenance.startTasks();
+    return maintenance;
+  }
+
+  public BindableService createService() {
+    return new MaintenanceServiceGrpc.MaintenanceServiceImplBase() {
+      @Override
+      public void runInventoryPass(
+          InventoryPassRequest request, StreamObserver<InventoryReport> response) {
+        Rpcs.respond(
+            response,
+            () ->
+                CompletableFuture.completedFuture(
+                    getInventory(request.getShardId()).runRequestedPass(request)));
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(PeriodicTask::close);
+  }
+
+  private void startTasks() {
+    inventories.forEach(inventory -> inventory.getShard().addListener(inventory));
+    var auditor = new Auditor(context, inventories, System.nanoTime());
+    List<HostChecks> checks =
+        inventories.stream().map(inventory -> new HostChecks(context, inventory)).toList();
+    List<PieceRechecks> rechecks =
+        inventories.stream()
+            .map(inventory -> new PieceRechecks(context, inventory.getShard(), System.nanoTime()))
+            .toList();
+    tasks.add(
+        PeriodicTask.start(
+            "reconciliation",
+            STEP_DELAY,
+            () -> inventories.forEach(ShardInventory::reconcileDueHosts)));
+    tasks.add(
+        PeriodicTask.start(
+            "garbage-collection",
+            STEP_DELAY,
+            () -> inventories.forEach(ShardInventory::collectIfDue)));
+    tasks.add(PeriodicTask.start("audits", STEP_DELAY, () -> auditor.runAudits(System.nanoTime())));
+    tasks.add(
+        PeriodicTask.start(
+            "piece-rechecks",
+            STEP_DELAY,
+            () -> rechecks.forEach(recheck -> recheck.runStep(System.nanoTime()))));
+    tasks.add(
+        PeriodicTask.start(
+            "host-checks",
+            HOST_CHECK_DELAY,
+            () -> checks.forEach(check -> check.runStep(updateSuspects()))));
+  }
+
+  private List<HostRecord> updateSuspects() {
+    ClusterSnapshot snapshot = context.cluster().getSnapshot();
+    if (snapshot.getVersion() != suspectsVersion) {
+      suspectsVersion = snapshot.getVersion();
+      suspects = snapshot.getHosts().stream().filter(HostChecks::isSuspect).toList();
+      List<Integer> hostIds =
+          suspects.stream()
+              .map(HostRecord::getStatus)
+              .filter(HostStatus::getQuarantined)
+              .map(HostStatus::getHostId)
+              .toList();
+      if (hostIds.isEmpty()) {
+        context.alerts().clearAlert("hosts_quarantined", "cluster");
+      } else {
+        context
+            .alerts()
+            .raiseAlert(
+                "hosts_quarantined",
+                "cluster",
+                hostIds.size()
+                    + " hosts are quarantined after failed audits, including "
+                    + hostIds.stream().limit(20).toList());
+      }
+    }
+    return suspects;
+  }
+
+  private ShardInventory getInventory(int shardId) {
+    return inventories.stream()
+        .filter(inventory -> inventory.getShard().getShardId() == shardId)
+        .findFirst()
+        .orElseThrow(() ->
+            Status.UNAVAILABLE
+                .withDescription("this node has no replica of shard " + shardId)
+                .asRuntimeException());
+  }
+}

@@ -1,0 +1,24 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.transfer.host.InventoryClient;
+import java.util.Arrays;
+
+/** The collaborators that all maintenance jobs of a metadata node share. */
+record MaintenanceContext(
+    ClusterConfig config,
+    HostRegistry cluster,
+    InventoryClient client,
+    PieceChecker checker,
+    AlertRegistry alerts) {
+  static long countChunks(Shard shard) {
+    return shard.callLocked(health -> Arrays.stream(health.getHistogram()).sum());
+  }
+
+  /** Returns how many whole pieces a job may read at once: up to 16 MiB. */
+  int getReadBatchSize() {
+    return Math.clamp((16 << 20) / config.pieceBytes(), 2, 256);
+  }
+}

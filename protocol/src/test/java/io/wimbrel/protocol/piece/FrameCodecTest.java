@@ -1,0 +1,86 @@
+package io.wimbrel.protocol.piece;
+
+import static io.wimbrel.protocol.piece.FrameSession.createFrame;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FrameCodecTest {
+  private static final List<FrameSession.Received> REQUESTS =
+      List.of(
+          createFrame(Frame.Type.PROBE, 1, new byte[0]),
+          createFrame(Frame.Type.WRITE, 2, new byte[40]));
+
+  private final FrameSession session = new FrameSession(0);
+  private final byte[] stream = session.encodeFrames(REQUESTS);
+
+  @Test
+  void decodesAStreamThatArrivesByteByByte() {
+    for (int offset = 0; offset < stream.length; offset++) {
+      session.host.decodeBytes(Unpooled.wrappedBuffer(stream, offset, 1));
+    }
+    assertThat(session.received).isEqualTo(REQUESTS);
+  }
+
+  @Test
+  void resumesADeferredFrame() {
+    ByteBuf input = Unpooled.wrappedBuffer(stream);
+    session.admission = FrameCodec.Admission.DEFER;
+    session.host.decodeBytes(input);
+    assertThat(session.host.isDeferred()).isTrue();
+    assertThat(session.received).isEmpty();
+    session.admission = FrameCodec.Admission.ACCEPT;
+    session.host.decodeBytes(input);
+    assertThat(session.received).isEqualTo(REQUESTS);
+  }
+
+  @Test
+  void rejectsAReplayInTheSameOrAnotherSession() {
+    session.host.decodeBytes(Unpooled.wrappedBuffer(stream));
+    assertRejected(session.host, stream, "sequence must exceed 2");
+    assertRejected(new FrameSession(1).host, stream, "invalid tag");
+    assertRejected(session.client, stream, "cannot receive");
+  }
+
+  @Test
+  void rejectsAChangeAnywhereInALargeWrite() {
+    byte[] large =
+        session.encodeFrames(
+            List.of(REQUESTS.getFirst(), createFrame(Frame.Type.WRITE, 2, new byte[40_000])));
+    for (int offset = large.length - 1; offset > 200; offset -= 4000) {
+      byte[] changed = large.clone();
+      changed[offset] ^= 1;
+      assertRejected(new FrameSession(0).host, changed, "invalid tag");
+    }
+  }
+
+  @Test
+  void rejectsAnAcknowledgementMovedToAnotherRequest() {
+    byte[] response = session.encodeFrames(List.of(createFrame(Frame.Type.OK, 1, new byte[0])));
+    ByteBuffer.wrap(response).putLong(2, 2);
+    assertRejected(session.client, response, "invalid tag");
+  }
+
+  @Test
+  void rejectsAnOversizedOrUnauthenticatedPayloadFromItsHeader() {
+    byte[] response = session.encodeFrames(List.of(createFrame(Frame.Type.DATA, 1, new byte[0])));
+    ByteBuffer.wrap(response).putInt(Frame.HEADER_BYTES - 4, Frame.MAX_PIECE_BYTES + 1);
+    assertRejected(session.client, response, "payloadLength of DATA");
+    assertRejected(
+        session.host,
+        session.encodeFrames(List.of(createFrame(Frame.Type.WRITE, 9, new byte[1]))),
+        "first request");
+  }
+
+  private static void assertRejected(FrameCodec codec, byte[] bytes, String expectedMessage) {
+    assertThatThrownBy(() -> codec.decodeBytes(Unpooled.wrappedBuffer(bytes)))
+        .isInstanceOf(CorruptedFrameException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+}

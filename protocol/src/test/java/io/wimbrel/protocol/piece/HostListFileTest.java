@@ -1,0 +1,79 @@
+package io.wimbrel.protocol.piece;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.protocol.v1.HostRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostListFileTest {
+  private final List<HostRecord> hosts =
+      IntStream.of(1, 2)
+          .mapToObj(port ->
+              HostIdentities.createIdentity().toBuilder()
+                  .setAddress("127.0.0.1:" + port)
+                  .setProvider("Provider " + port)
+                  .setCapacityBytes(777)
+                  .build())
+          .toList();
+  private Path file;
+  private String text;
+
+  @BeforeEach
+  void writeFile(@TempDir Path directory) throws IOException {
+    file = directory.resolve("hosts.csv");
+    HostListFile.writeHosts(file, hosts);
+    text = Files.readString(file);
+  }
+
+  @Test
+  void writesAFileThatOnlyItsOwnerCanRead() throws IOException {
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    assertThat(HostListFile.readHosts(file)).isEqualTo(hosts);
+  }
+
+  @Test
+  void readsFilesSavedByOtherPrograms() throws IOException {
+    for (String variant :
+        List.of(
+            "\uFEFF" + text.replace("\n", "\r\n\r\n"),
+            "Our hosts\n" + text.replace(",", "; ").replace("address", "\"Address\"") + ";;;;\n",
+            text + text)) {
+      assertThat(HostListFile.readHosts(Files.writeString(file, variant))).isEqualTo(hosts);
+    }
+  }
+
+  @Test
+  void namesTheLineAndCauseButNotTheKey() throws IOException {
+    String key = HexFormat.of().formatHex(hosts.getFirst().getSecretKey().toByteArray());
+    var expectedMessages =
+        Map.of(
+            text.replace(",777,", ",7 TB,"),
+            "line 3: capacity_bytes must be a positive integer, but was '7 TB'",
+            text.replace(key, key.substring(1)),
+            "line 3: secret_key must be 64",
+            text.replace("127.0.0.1:1", key),
+            "line 3: address must be",
+            text.replace("format 1", "format 2"),
+            "line 1: format must be 1, but was 2",
+            "",
+            "no header row");
+    for (var expected : expectedMessages.entrySet()) {
+      Files.writeString(file, expected.getKey());
+      assertThatThrownBy(() -> HostListFile.readHosts(file))
+          .hasMessageContaining(expected.getValue())
+          .hasMessageNotContaining(key.substring(1));
+    }
+  }
+}

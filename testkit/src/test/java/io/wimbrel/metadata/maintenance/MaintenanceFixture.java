@@ -1,0 +1,373 @@
+package io.wimbrel.metadata.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.metadata.shard.ShardReplica;
+import io.wimbrel.metadata.shard.ShardResult;
+import io.wimbrel.metadata.shard.ShardStateMachine;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.testkit.hosts.HostControlClient;
+import io.wimbrel.testkit.hosts.LocalHostProcess;
+import io.wimbrel.testkit.hosts.v1.HostFault;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.testkit.hosts.v1.HostState;
+import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.NettyHostClient;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * A real shard over an unreplicated log, real hosts and a fake cluster group, with 2-of-4 coding.
+ */
+final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResult>, AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  final ClusterConfig config =
+      ConfigFiles.createConfig(
+          Map.of(
+              "metadata_nodes",
+              List.of("127.0.0.1:1"),
+              "credentials_directory",
+              "unused",
+              "shard_count",
+              1,
+              "data_pieces",
+              2,
+              "total_pieces",
+              4,
+              "min_upload_pieces",
+              3,
+              "repair_threshold",
+              3,
+              "piece_bytes",
+              200_000));
+  final AtomicLong timeNanos = new AtomicLong();
+  final HostControlClient control;
+  final MaintenanceContext context;
+
+  /** Runs before each scan of the chunk table. */
+  Runnable scanListener = () -> {};
+
+  Shard shard;
+  ShardInventory inventory;
+
+  private final Path directory;
+  private final LocalHostProcess process;
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final NettyHostClient client = new NettyHostClient(eventLoops, NetworkInterceptors.NONE);
+  private final ChunkCodecFactory codecs =
+      new ChunkCodecFactory(config.toErasureScheme(), new byte[32]);
+  private final List<byte[]> commands = new ArrayList<>();
+  private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
+  private ShardStateMachine stateMachine;
+  private ShardReplica replica;
+  private long logIndex;
+
+  MaintenanceFixture(Path directory) {
+    this.directory = directory;
+    process =
+        LocalHostProcess.start(
+            directory.resolve("data"), directory.resolve("control"), EventSink.DISABLED);
+    control = new HostControlClient(directory.resolve("control"));
+    context =
+        new MaintenanceContext(
+            config, this, client, new PieceChecker(client, codecs), new AlertRegistry());
+    restoreBackup(0);
+    for (HostRecord host :
+        control.addHosts(Collections.nCopies(8, HostSpec.getDefaultInstance()))) {
+      var record = host.toBuilder();
+      record
+          .getStatusBuilder()
+          .setHostId(snapshot.getHosts().size() + 1)
+          .setOnline(true)
+          .setBootId(client.probeHost(host, TIMEOUT).join().bootId());
+      publishHost(record);
+    }
+  }
+
+  int createBackup() {
+    return commands.size();
+  }
+
+  /** Replays the first commandCount commands on an empty disk, and starts a new epoch. */
+  void restoreBackup(int commandCount) {
+    if (stateMachine != null) {
+      stateMachine.close();
+    }
+    stateMachine =
+        new ShardStateMachine(
+            0, config, directory.resolve("shard-" + logIndex), EventSink.DISABLED);
+    for (int index = 0; index < commandCount; index++) {
+      stateMachine.applyEntries(
+          List.of(
+              new ReplicatedStateMachine.Entry(index + 1, ByteBuffer.wrap(commands.get(index)))));
+    }
+    replica =
+        new ShardReplica(
+            stateMachine,
+            this,
+            _ -> CompletableFuture.completedFuture(snapshot),
+            InstantSource.system());
+    shard =
+        (Shard)
+            Proxy.newProxyInstance(
+                Shard.class.getClassLoader(),
+                new Class<?>[] {Shard.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("scanChunks")) {
+                    scanListener.run();
+                  }
+                  return method.invoke(replica, arguments);
+                });
+    inventory = new ShardInventory(context, shard, timeNanos::get);
+    shard.addListener(inventory);
+    setLeading(true);
+    replica.advanceWriteEpoch().join();
+    replica.synchronizeHosts(snapshot).join();
+  }
+
+  void setLeading(boolean leading) {
+    if (leading) {
+      stateMachine.startLeading(logIndex + 1);
+    } else {
+      stateMachine.stopLeading();
+    }
+  }
+
+  /** Stores piece i of the chunk on hostIds[i], without committing it. */
+  NewChunk storeChunk(long chunkId, int length, int... hostIds) {
+    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
+    ChunkCodec codec = codecs.createCodec(chunkId, salt, length);
+    byte[][] pieces = codec.encodePieces(new byte[length]);
+    codec.sealPieces(pieces, 0b1111);
+    var chunk =
+        NewChunk.newBuilder()
+            .setChunkId(chunkId)
+            .setSalt(ByteString.copyFrom(salt))
+            .setLength(length)
+            .setEpoch(shard.getWriteEpoch());
+    IntStream.range(0, hostIds.length)
+        .mapToObj(index ->
+            client
+                .writePiece(
+                    snapshot.findHost(hostIds[index]),
+                    new PieceKey(0, chunkId, index),
+                    chunk.getEpoch(),
+                    pieces[index],
+                    HostClient.Priority.CLIENT,
+                    TIMEOUT)
+                .thenApply(bootId ->
+                    StoredPiece.newBuilder()
+                        .setPieceIndex(index)
+                        .setHostId(hostIds[index])
+                        .setBootId(bootId)))
+        .toList()
+        .forEach(write -> chunk.addPieces(write.join()));
+    return chunk.build();
+  }
+
+  /** Returns the error, or an empty string if the file was saved. */
+  String commitFile(String key, NewChunk chunk) {
+    var file =
+        NewFile.newBuilder()
+            .setInfo(FileInfo.newBuilder().setKey(key).setSize(chunk.getLength()))
+            .addChunks(chunk);
+    return replica
+        .putFiles(PutFilesRequest.newBuilder().setHeader(createHeader()).addFiles(file).build())
+        .join()
+        .getErrors(0);
+  }
+
+  /** Saves file-1 to file-count, with the chunk ids 1 to count, on hosts 1 to 4. */
+  void saveFiles(int count) {
+    for (int id = 1; id <= count; id++) {
+      assertThat(commitFile("file-" + id, storeChunk(id, 100, 1, 2, 3, 4))).isEmpty();
+    }
+  }
+
+  void deleteFile(String key) {
+    replica
+        .deleteFiles(DeleteFilesRequest.newBuilder().setHeader(createHeader()).addKeys(key).build())
+        .join();
+  }
+
+  /** Replaces the pieces of the chunk that are not live, and returns their number. */
+  int commitRepair(NewChunk chunk) {
+    var commit =
+        RepairCommit.newBuilder().setChunkId(chunk.getChunkId()).setEpoch(chunk.getEpoch());
+    replica.scanChunks(
+        ReadPurpose.FSCK,
+        0,
+        (chunkIndex, record) -> {
+          if (record.getChunkId() == chunk.getChunkId()) {
+            commit.setChunkIndex(chunkIndex);
+            chunk
+                .getPiecesList()
+                .forEach(piece ->
+                    commit
+                        .addReplacementsBuilder()
+                        .setPiece(piece)
+                        .setReplacedHostId(record.getHostIds(piece.getPieceIndex())));
+          }
+          return true;
+        });
+    return replica.commitRepairs(List.of(commit.build())).join().getFirst().replacedPieceCount();
+  }
+
+  /** Reads every recorded piece from its host, and returns how many verify. */
+  long countValidPieces() {
+    int[] chunkIndexes = IntStream.range(0, 1000).toArray();
+    return snapshot.getHosts().stream()
+        .flatMap(host ->
+            PieceLocation.readHostPieces(replica, ReadPurpose.FSCK, host, chunkIndexes).stream())
+        .filter(
+            piece -> context.checker().checkRandomFrame(piece).join() == PieceChecker.Verdict.VALID)
+        .count();
+  }
+
+  long countStoredPieces() {
+    return control.listHosts().stream().mapToLong(HostState::getPieceCount).sum();
+  }
+
+  long[] getHistogram() {
+    return shard.callLocked(health -> health.getHistogram());
+  }
+
+  long getRepairReadCount() {
+    return replica.getReadCounts().getOrDefault("repair", 0L);
+  }
+
+  void setOnline(boolean online, int... hostIds) {
+    IntStream.of(hostIds)
+        .forEach(hostId ->
+            updateHost(HostChange.newBuilder().setHostId(hostId).setOnline(online).build()));
+  }
+
+  void injectFault(int hostId, HostFault.Action action, double fraction) {
+    control.injectFault(
+        HostFault.newBuilder()
+            .setAction(action)
+            .setFraction(fraction)
+            .addPorts(Endpoint.parse(snapshot.findHost(hostId).getAddress()).port())
+            .build());
+  }
+
+  /** Moves the clock past every pause, and runs the reconciliation that is then due. */
+  void reconcileHosts() {
+    timeNanos.addAndGet(TimeUnit.SECONDS.toNanos(31));
+    inventory.reconcileDueHosts();
+  }
+
+  @Override
+  public ClusterSnapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public void updateHost(HostChange change) {
+    var host = snapshot.findHost(change.getHostId()).toBuilder();
+    var status = host.getStatusBuilder();
+    status.setOnline(change.hasOnline() ? change.getOnline() : status.getOnline());
+    status.setBootId(change.hasBootId() ? change.getBootId() : status.getBootId());
+    status.setQuarantined(
+        change.hasQuarantined() ? change.getQuarantined() : status.getQuarantined());
+    publishHost(
+        host.setFailedAuditCount(
+            Math.max(host.getFailedAuditCount(), change.getFailedAuditCount())));
+  }
+
+  @Override
+  public CompletableFuture<Long> countChunks(int shardId) {
+    return CompletableFuture.completedFuture(MaintenanceContext.countChunks(shard));
+  }
+
+  @Override
+  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+    synchronized (commands) {
+      commands.add(command);
+      return CompletableFuture.completedFuture(
+          stateMachine
+              .applyEntries(
+                  List.of(new ReplicatedStateMachine.Entry(++logIndex, ByteBuffer.wrap(command))))
+              .getFirst());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+
+  @Override
+  public void close() {
+    stateMachine.close();
+    client.close();
+    control.close();
+    process.close();
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void publishHost(HostRecord.Builder host) {
+    long version = snapshot.getVersion() + 1;
+    host.setVersion(version).getStatusBuilder().setEventSequence(version);
+    snapshot =
+        snapshot.applyUpdate(
+            ClusterUpdate.newBuilder()
+                .setVersion(
+                    ClusterVersion.newBuilder().setVersion(version).setHostEventSequence(version))
+                .addHosts(host)
+                .build());
+    replica.synchronizeHosts(snapshot).join();
+  }
+
+  private static RequestHeader createHeader() {
+    return RequestHeader.newBuilder().setSubscriberId(1).setRequestId(Rpcs.newRequestId()).build();
+  }
+}
