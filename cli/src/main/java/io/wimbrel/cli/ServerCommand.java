@@ -4,7 +4,10 @@ import io.wimbrel.protocol.node.Role;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "server", description = "Run one node in the foreground.")
+@Command(
+    name = "server",
+    description = "Run one node in the foreground.",
+    subcommands = HostServerCommand.class)
 final class ServerCommand {
   @Command(name = "metadata", description = "Replicate metadata and probe hosts.")
   void runMetadata(@Mixin NodeOptions options) throws InterruptedException {

@@ -5,6 +5,7 @@ import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
+import io.wimbrel.metadata.maintenance.Maintenance;
 import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.repair.ShardRepairService;
 import io.wimbrel.metadata.shard.ShardReplicas;
@@ -89,6 +90,10 @@ public final class MetadataNode implements Node {
     services.add(
         new ShardRepairService(
             shards.getShards(), view, alerts, transfers.getVerifier(), hostClient));
+    var maintenance =
+        resources.addResource(
+            Maintenance.start(context, view, shards.getShards(), hostClient, alerts));
+    services.add(maintenance.createService());
     services.add(new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), alerts));
     var server = context.transport().startServer(context.listenAddress(), services);
     resources.<AutoCloseable>addResource(server::shutdownNow);
