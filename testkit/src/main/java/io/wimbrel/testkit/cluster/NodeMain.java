@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.admin.AdminServer;
+import io.wimbrel.admin.RoleLauncher;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
@@ -23,11 +24,7 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    runNode(
-        arguments,
-        context -> {
-          throw new IllegalStateException("no launcher for role " + context.role());
-        });
+    runNode(arguments, RoleLauncher::startNode);
   }
 
   /** Runs the node until the process ends. A trusted role is started by launcher. */
