@@ -23,12 +23,14 @@ final class ChunkStates {
   static final int EXCLUDED = 0x80;
 
   private static final int STATE_COUNT = 256;
+  private static final int MIN_PAGES_PER_TASK = 16;
 
   private final HealthOptions options;
   private final int[] minimaByState = new int[STATE_COUNT];
   private final int[] countByState = new int[STATE_COUNT];
   private byte[][] pages = new byte[0][];
   private int repairThreshold = -1;
+  private MinimaScanner scanner = new MinimaScanner(0, 0);
 
   ChunkStates(HealthOptions options) {
     this.options = options;
@@ -46,6 +48,7 @@ final class ChunkStates {
       return false;
     }
     repairThreshold = threshold;
+    scanner = new MinimaScanner(options.dataPieces(), threshold);
     for (int state = 0; state < STATE_COUNT; state++) {
       boolean schedulable = needsRepair(state) && (state & EXCLUDED) == 0;
       minimaByState[state] =
@@ -86,6 +89,16 @@ final class ChunkStates {
     return (long) pages.length << PAGE_SHIFT;
   }
 
+  int getPageCount() {
+    return pages.length;
+  }
+
+  /** Returns the number of threads that a pass over all chunks should use. */
+  int getTaskCount() {
+    return Math.clamp(
+        pages.length / MIN_PAGES_PER_TASK, 1, Runtime.getRuntime().availableProcessors());
+  }
+
   void setState(int chunkIndex, int state) {
     ensurePageCount((chunkIndex >>> PAGE_SHIFT) + 1);
     countByState[getState(chunkIndex)]--;
@@ -99,23 +112,15 @@ final class ChunkStates {
 
   /** Returns the packed minima of chunkCount chunks that lie in one page. */
   int scanMinima(int firstChunkIndex, int chunkCount) {
-    byte[] page = pages[firstChunkIndex >>> PAGE_SHIFT];
-    int start = firstChunkIndex & (PAGE_SIZE - 1);
-    int trueHealth = NO_HEALTH;
-    int lowestPacked = Minima.EMPTY;
-    for (int i = start; i < start + chunkCount; i++) {
-      trueHealth = Math.min(trueHealth, getHealth(page[i]));
-      // Schedulable health is the high byte, so it orders the packed values.
-      lowestPacked = Math.min(lowestPacked, minimaByState[page[i] & 0xFF]);
-    }
-    return Minima.packMinima(trueHealth, Minima.getSchedulable(lowestPacked));
+    return scanner.scanMinima(
+        pages[firstChunkIndex >>> PAGE_SHIFT], firstChunkIndex & (PAGE_SIZE - 1), chunkCount);
   }
 
   /** Changes count chunks that lie in one page. Call {@link #recountStates} after the last page. */
   void applyChange(StateChange change, int[] chunkIndexes, int count) {
     byte[] page = pages[chunkIndexes[0] >>> PAGE_SHIFT];
     for (int i = 0; i < count; i++) {
-      int offset = chunkIndexes[i] & (page.length - 1);
+      int offset = chunkIndexes[i] & (PAGE_SIZE - 1);
       page[offset] = (byte) change.computeState(page[offset]);
     }
   }
@@ -145,7 +150,7 @@ final class ChunkStates {
   void writeCheckpoint(CheckpointWriter writer) {
     writer.writeInts(options.dataPieces(), options.totalPieces(), pages.length);
     for (byte[] page : pages) {
-      writer.writeBytes(page);
+      writer.writeBytes(Arrays.copyOf(page, PAGE_SIZE));
     }
   }
 
@@ -158,7 +163,7 @@ final class ChunkStates {
     }
     pages = new byte[header[2]][];
     for (int i = 0; i < pages.length; i++) {
-      byte[] page = reader.readBytes();
+      byte[] page = Arrays.copyOf(reader.readBytes(), PAGE_SIZE + MinimaScanner.PADDING_BYTES);
       for (int offset = 0; offset < page.length; offset++) {
         page[offset] = (byte) (page[offset] & ~EXCLUDED);
       }
@@ -181,7 +186,7 @@ final class ChunkStates {
     if (pageCount > oldCount) {
       pages = Arrays.copyOf(pages, pageCount);
       for (int i = oldCount; i < pageCount; i++) {
-        pages[i] = new byte[PAGE_SIZE];
+        pages[i] = new byte[PAGE_SIZE + MinimaScanner.PADDING_BYTES];
         Arrays.fill(pages[i], (byte) ABSENT);
         countByState[ABSENT] += PAGE_SIZE;
       }

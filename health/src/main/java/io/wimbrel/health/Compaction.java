@@ -79,14 +79,14 @@ final class Compaction {
   private void mergeList(long listKey, ListMerger merger, RunWriter writer) throws IOException {
     var cursors = new ArrayList<PostingCursor>();
     for (IndexRun run : inputs.reversed()) {
-      cursors.add(new RunCursor(run, listKey, _ -> {}));
+      cursors.add(new RunCursor(run, listKey, 0, _ -> {}));
     }
     for (int page = ListMerger.findNextPage(cursors);
         page != ListMerger.END_PAGE;
         page = ListMerger.findNextPage(cursors)) {
       EntryBuffer merged = merger.mergePage(cursors, page);
       if (dropsTombstones) {
-        ListMerger.removeTombstones(merged, 0);
+        ListMerger.removeTombstones(merged);
       }
       writer.appendEntries(listKey, merged.entries, merged.count);
     }
@@ -95,7 +95,7 @@ final class Compaction {
   private long findNextListKey(long minimumKey) {
     long listKey = Long.MAX_VALUE;
     for (IndexRun run : inputs) {
-      listKey = Math.min(listKey, run.getListKey(run.findFirstBlock(minimumKey)));
+      listKey = Math.min(listKey, run.getListKey(run.findFirstBlock(minimumKey, 0)));
     }
     return listKey;
   }

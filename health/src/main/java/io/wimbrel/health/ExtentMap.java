@@ -20,6 +20,11 @@ final class ExtentMap {
     return page[BITMAP_WORDS + countStarts(page, chunkIndex % PAGE_SIZE) - 1];
   }
 
+  /** Loads the bitmap of an existing chunk's page into the cache. The result has no meaning. */
+  int prefetchPage(int chunkIndex) {
+    return pages[chunkIndex / PAGE_SIZE][BITMAP_WORDS];
+  }
+
   void addExtent(int firstChunkIndex, int node) {
     int pageIndex = firstChunkIndex / PAGE_SIZE;
     if (pageIndex >= pages.length) {

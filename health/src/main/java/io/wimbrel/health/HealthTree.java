@@ -18,6 +18,9 @@ import java.util.function.IntConsumer;
 final class HealthTree {
   static final int MAX_FAN_OUT = 64;
 
+  private static final int PREFETCH_COUNT = 128;
+
+  private final int[] prefetchedValues = new int[PREFETCH_COUNT];
   private final NodeTable nodes;
   private final ChunkStates chunks;
   private final ExtentMap extents = new ExtentMap();
@@ -174,8 +177,12 @@ final class HealthTree {
   }
 
   void applyChange(StateChange change, int[] chunkIndexes, int count) {
-    for (int i = 0; i < count; i++) {
-      setChunkState(chunkIndexes[i], change.computeState(chunks.getState(chunkIndexes[i])));
+    for (int start = 0; start < count; start += PREFETCH_COUNT) {
+      int end = Math.min(count, start + PREFETCH_COUNT);
+      prefetchChunks(chunkIndexes, start, end - start);
+      for (int i = start; i < end; i++) {
+        setChunkState(chunkIndexes[i], change.computeState(chunks.getState(chunkIndexes[i])));
+      }
     }
   }
 
@@ -203,13 +210,9 @@ final class HealthTree {
         "extent %d has no chunk with its cached health %d".formatted(node, health));
   }
 
-  /**
-   * Recomputes every node from the chunk states, without notifying the listener. It visits nodes in
-   * memory order and pushes minima upward, so no load depends on a sibling pointer.
-   */
+  /** Recomputes every node from the chunk states, without notifying the listener. */
   void recomputeMinima() {
-    forEachPage(this::resetPageMinima);
-    forEachPage(this::pushPageMinima);
+    new TreeSweep(nodes, chunks).recomputeMinima();
   }
 
   void writeCheckpoint(CheckpointWriter writer) {
@@ -218,45 +221,36 @@ final class HealthTree {
 
   void readCheckpoint(CheckpointReader reader) {
     nodes.readCheckpoint(reader);
-    forEachPage(firstNode -> {
-      for (int i = 0; i < NodeTable.PAGE_SIZE; i++) {
-        if (nodes.isExtent(firstNode + i)) {
-          extents.addExtent(nodes.getFirst(firstNode + i), firstNode + i);
-        }
-      }
-    });
+    nodes
+        .streamPageStarts()
+        .forEach(firstNode -> {
+          for (int i = 0; i < NodeTable.PAGE_SIZE; i++) {
+            if (nodes.isExtent(firstNode + i)) {
+              extents.addExtent(nodes.getFirst(firstNode + i), firstNode + i);
+            }
+          }
+        });
     recomputeMinima();
   }
 
-  private void forEachPage(IntConsumer firstNodeConsumer) {
-    for (int pageIndex = 0; pageIndex < nodes.getPageCount(); pageIndex++) {
-      if (nodes.hasPage(pageIndex)) {
-        firstNodeConsumer.accept(pageIndex << NodeTable.PAGE_SHIFT);
-      }
+  /**
+   * Loads the states, extents and parents of some chunks into the cache. The loads within each loop
+   * are independent, so their misses overlap; in propagation each waits for the previous one.
+   */
+  private void prefetchChunks(int[] chunkIndexes, int start, int count) {
+    int[] values = prefetchedValues;
+    for (int i = 0; i < count; i++) {
+      values[i] =
+          chunks.getState(chunkIndexes[start + i]) + extents.prefetchPage(chunkIndexes[start + i]);
     }
-  }
-
-  private void resetPageMinima(int firstNode) {
-    for (int i = 0; i < NodeTable.PAGE_SIZE; i++) {
-      nodes.setMinima(firstNode + i, Minima.EMPTY);
+    for (int i = 0; i < count; i++) {
+      values[i] = extents.findExtent(chunkIndexes[start + i]);
     }
-  }
-
-  private void pushPageMinima(int firstNode) {
-    for (int i = 0; i < NodeTable.PAGE_SIZE; i++) {
-      int node = firstNode + i;
-      if (!nodes.isExtent(node)) {
-        continue;
-      }
-      int minima = chunks.scanMinima(nodes.getFirst(node), nodes.getCount(node));
-      nodes.setMinima(node, minima);
-      for (node = nodes.getParent(node); node != NO_NODE; node = nodes.getParent(node)) {
-        int combined = Minima.combineMinima(nodes.getMinima(node), minima);
-        if (combined == nodes.getMinima(node)) {
-          break;
-        }
-        nodes.setMinima(node, combined);
-      }
+    for (int i = 0; i < count; i++) {
+      values[i] = nodes.getParent(values[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = nodes.getParent(values[i]);
     }
   }
 

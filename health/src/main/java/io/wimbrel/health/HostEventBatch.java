@@ -44,18 +44,23 @@ final class HostEventBatch {
     listKeysByChange.put(
         StateChange.SET_DRAINING,
         drainEnded.isEmpty() ? drainStarted : hosts.getDrainingListKeys());
+    listKeysByChange.values().removeIf(LongList::isEmpty);
   }
 
   /** Returns true if it recomputed the whole tree, which notifies no listener. */
   boolean applyBatch(HostPieceIndex index, ChunkStates chunks, HealthTree tree) {
-    long entryCount = listKeysByChange.values().stream().mapToLong(index::countEntries).sum();
+    long entryCount = listKeysByChange.values().stream().mapToLong(index::countRunEntries).sum();
     if (entryCount * PROPAGATION_COST < chunks.getCapacity()) {
       listKeysByChange.forEach((change, listKeys) ->
           index.scanLists(listKeys, (indexes, count) -> tree.applyChange(change, indexes, count)));
       return false;
     }
     listKeysByChange.forEach((change, listKeys) ->
-        index.scanLists(listKeys, (indexes, count) -> chunks.applyChange(change, indexes, count)));
+        index.scanListsInParallel(
+            listKeys,
+            chunks.getPageCount(),
+            chunks.getTaskCount(),
+            (indexes, count) -> chunks.applyChange(change, indexes, count)));
     chunks.recountStates();
     tree.recomputeMinima();
     return true;

@@ -1,7 +1,6 @@
 package io.wimbrel.health;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ final class HostPieceIndex implements AutoCloseable {
   private static final int SIZE_RATIO = 2;
 
   private static final int BULK_MAX_RUNS = 256;
-  private static final int BULK_DELTA_FACTOR = 16;
+  private static final int BULK_DELTA_FACTOR = 4;
   private static final String RUN_PREFIX = "health-run-";
 
   /** Receives some of one list's chunks. */
@@ -35,6 +38,7 @@ final class HostPieceIndex implements AutoCloseable {
 
   private final Path directory;
   private final int deltaCapacity;
+  private final LongAdder readBytes = new LongAdder();
 
   /** Oldest first. */
   private final List<IndexRun> runs = new ArrayList<>();
@@ -43,14 +47,15 @@ final class HostPieceIndex implements AutoCloseable {
   private @Nullable Compaction compaction;
   private boolean bulkLoading;
   private long nextRunNumber;
-  private long readBytes;
   private long writtenBytes;
 
   HostPieceIndex(Path directory, int deltaCapacity) {
     this.directory = directory;
     this.deltaCapacity = deltaCapacity;
-    try (var staleRuns =
-        Files.newDirectoryStream(Files.createDirectories(directory), RUN_PREFIX + "*")) {
+    if (Files.notExists(directory)) {
+      return;
+    }
+    try (var staleRuns = Files.newDirectoryStream(directory, RUN_PREFIX + "*")) {
       for (Path staleRun : staleRuns) {
         Files.delete(staleRun);
       }
@@ -71,20 +76,18 @@ final class HostPieceIndex implements AutoCloseable {
     try {
       loader.run();
       flushDelta();
+      delta = new IndexDelta();
       compactAllRuns();
     } finally {
       bulkLoading = false;
     }
   }
 
-  /** Counts the stored entries of the lists, tombstones included, without reading them. */
-  long countEntries(LongList listKeys) {
+  /** Counts the lists' entries in runs, tombstones included, without reading them. */
+  long countRunEntries(LongList listKeys) {
     long count = 0;
-    for (long listKey : listKeys) {
-      count += delta.countEntries(listKey);
-      for (IndexRun run : runs) {
-        count += run.countEntries(listKey);
-      }
+    for (IndexRun run : runs) {
+      count += listKeys.longStream().map(run::countEntries).sum();
     }
     return count;
   }
@@ -94,44 +97,52 @@ final class HostPieceIndex implements AutoCloseable {
    * page come before any of the next.
    */
   long scanLists(LongList listKeys, ChunkVisitor visitor) {
-    List<List<PostingCursor>> lists = listKeys.longStream().mapToObj(this::openCursors).toList();
-    var merger = new ListMerger();
-    long chunkCount = 0;
-    int page = 0;
-    while (page != ListMerger.END_PAGE) {
-      int nextPage = ListMerger.END_PAGE;
-      for (List<PostingCursor> cursors : lists) {
-        EntryBuffer chunks = merger.mergePage(cursors, page);
-        ListMerger.removeTombstones(chunks, 1);
-        if (chunks.count > 0) {
-          visitor.visitChunks(chunks.entries, chunks.count);
-          chunkCount += chunks.count;
-        }
-        nextPage = Math.min(nextPage, ListMerger.findNextPage(cursors));
-      }
-      page = nextPage;
-    }
-    return chunkCount;
+    return listKeys.isEmpty()
+        ? 0
+        : scanPages(listKeys, delta.selectLists(listKeys), 0, _ -> true, visitor);
   }
 
-  /** Returns the first maxCount chunks of a list that are at least fromChunkIndex. */
-  IntList listChunks(long listKey, int fromChunkIndex, int maxCount) {
-    var found = new IntArrayList();
-    scanLists(
-        LongList.of(listKey),
-        (chunkIndexes, count) -> {
-          for (int i = 0; i < count && found.size() < maxCount; i++) {
-            if (chunkIndexes[i] >= fromChunkIndex) {
-              found.add(chunkIndexes[i]);
-            }
+  /** Scans the pages below pageCount as taskCount concurrent ranges, each in page order. */
+  void scanListsInParallel(LongList listKeys, int pageCount, int taskCount, ChunkVisitor visitor) {
+    IndexDelta selection = delta.selectLists(listKeys);
+    // A parallel stream that throws returns while its other tasks still run.
+    var failure = new AtomicReference<@Nullable RuntimeException>();
+    IntStream.range(0, taskCount)
+        .parallel()
+        .forEach(task -> {
+          int fromChunkIndex = (pageCount * task / taskCount) << ChunkStates.PAGE_SHIFT;
+          int endPage = pageCount * (task + 1) / taskCount;
+          try {
+            scanPages(listKeys, selection, fromChunkIndex, page -> page < endPage, visitor);
+          } catch (RuntimeException e) {
+            failure.set(e);
           }
         });
-    return found;
+    RuntimeException error = failure.get();
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  /**
+   * Returns, ascending, the first maxCount chunks of the lists that are at least fromChunkIndex.
+   */
+  int[] listChunks(LongList listKeys, int fromChunkIndex, int maxCount) {
+    var found = new IntArrayList();
+    if (fromChunkIndex <= ChunkStates.MAX_CHUNK_INDEX) {
+      scanPages(
+          listKeys,
+          delta.selectLists(listKeys),
+          Math.max(0, fromChunkIndex),
+          _ -> found.size() < maxCount,
+          (chunkIndexes, count) -> found.addElements(found.size(), chunkIndexes, 0, count));
+    }
+    return found.intStream().sorted().limit(maxCount).toArray();
   }
 
   IndexStatistics getStatistics() {
     long diskBytes = runs.stream().mapToLong(IndexRun::getByteCount).sum();
-    return new IndexStatistics(runs.size(), diskBytes, readBytes, writtenBytes);
+    return new IndexStatistics(runs.size(), diskBytes, readBytes.sum(), writtenBytes);
   }
 
   void writeCheckpoint(CheckpointWriter writer, Path checkpointDirectory) {
@@ -190,31 +201,65 @@ final class HostPieceIndex implements AutoCloseable {
     }
   }
 
+  private long scanPages(
+      LongList listKeys,
+      IndexDelta selection,
+      int fromChunkIndex,
+      IntPredicate continuesAtPage,
+      ChunkVisitor visitor) {
+    List<List<PostingCursor>> lists =
+        listKeys
+            .longStream()
+            .mapToObj(listKey -> openCursors(listKey, selection, fromChunkIndex))
+            .filter(cursors -> !cursors.isEmpty())
+            .toList();
+    var collector = new PageCollector();
+    long chunkCount = 0;
+    int page = fromChunkIndex >>> ChunkStates.PAGE_SHIFT;
+    while (page != ListMerger.END_PAGE && continuesAtPage.test(page)) {
+      int nextPage = ListMerger.END_PAGE;
+      for (List<PostingCursor> cursors : lists) {
+        EntryBuffer chunks = collector.collectChunks(cursors, page);
+        if (chunks.count > 0) {
+          visitor.visitChunks(chunks.entries, chunks.count);
+          chunkCount += chunks.count;
+        }
+        nextPage = Math.min(nextPage, ListMerger.findNextPage(cursors));
+      }
+      page = nextPage;
+    }
+    return chunkCount;
+  }
+
   /** Returns the non-empty cursors of a list, newest first. */
-  private List<PostingCursor> openCursors(long listKey) {
+  private List<PostingCursor> openCursors(long listKey, IndexDelta selection, int fromChunkIndex) {
     var cursors = new ArrayList<PostingCursor>();
-    cursors.add(delta.openCursor(listKey));
+    cursors.add(selection.openCursor(listKey, fromChunkIndex));
     for (IndexRun run : runs.reversed()) {
-      cursors.add(new RunCursor(run, listKey, byteCount -> readBytes += byteCount));
+      cursors.add(new RunCursor(run, listKey, fromChunkIndex, readBytes::add));
     }
     cursors.removeIf(cursor -> cursor.peekChunkIndex() == PostingCursor.END);
     return cursors;
   }
 
+  /** Also creates the directory, so a state that never flushes needs no disk. */
   private Path allocateRunPath() {
-    return directory.resolve(RUN_PREFIX + nextRunNumber++);
+    try {
+      return Files.createDirectories(directory).resolve(RUN_PREFIX + nextRunNumber++);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void flushDelta() {
     if (delta.getEntryCount() > 0) {
       try (var writer = new RunWriter(allocateRunPath())) {
-        delta.writeEntries(writer);
+        delta.drainEntries(writer);
         runs.add(writer.finishRun());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       writtenBytes += runs.getLast().getByteCount();
-      delta = new IndexDelta();
     }
     if (!bulkLoading) {
       scheduleCompaction();

@@ -1,89 +1,133 @@
 package io.wimbrel.health;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** The index entries not yet in a run. Each list is in arrival order and is sorted when read. */
+/**
+ * The index entries not yet in a run: one array of records in arrival order, so an append never
+ * misses the cache. A record is an unsigned 64-bit value, the list key above a 31-bit entry.
+ */
 final class IndexDelta {
-  private final Long2ObjectOpenHashMap<EntryBuffer> lists = new Long2ObjectOpenHashMap<>(16, 0.4f);
-  private int entryCount;
+  private static final int ENTRY_BITS = 31;
+  private static final int DIGIT_BITS = 8;
+  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+
+  private long[] records = new long[16];
+  private int recordCount;
 
   int getEntryCount() {
-    return entryCount;
-  }
-
-  int countEntries(long listKey) {
-    EntryBuffer list = lists.get(listKey);
-    return list == null ? 0 : list.count;
+    return recordCount;
   }
 
   void appendEntry(long listKey, int entry) {
-    EntryBuffer list = lists.get(listKey);
-    if (list == null) {
-      list = new EntryBuffer();
-      lists.put(listKey, list);
+    if (recordCount == records.length) {
+      records = Arrays.copyOf(records, 2 * recordCount);
     }
-    list.reserveEntries(1)[list.count++] = entry;
-    entryCount++;
+    records[recordCount++] = listKey << ENTRY_BITS | entry;
   }
 
-  /** Returns a cursor that is valid until the next append. */
-  PostingCursor openCursor(long listKey) {
-    EntryBuffer list = lists.get(listKey);
-    return new DeltaCursor(list == null ? new EntryBuffer() : sortList(list));
-  }
-
-  void writeEntries(RunWriter writer) throws IOException {
-    long[] listKeys = lists.keySet().toLongArray();
-    Arrays.sort(listKeys);
-    for (long listKey : listKeys) {
-      EntryBuffer list = sortList(lists.get(listKey));
-      writer.appendEntries(listKey, list.entries, list.count);
-    }
-  }
-
-  /** Sorts list in place, and keeps the newest entry of each chunk. */
-  private static EntryBuffer sortList(EntryBuffer list) {
-    int[] entries = list.entries;
-    int sortedCount = 1;
-    while (sortedCount < list.count
-        && entries[sortedCount - 1] >>> 1 < entries[sortedCount] >>> 1) {
-      sortedCount++;
-    }
-    if (sortedCount >= list.count) {
-      return list;
-    }
-    // Sort keys: chunk index, then arrival order, then the tombstone bit.
-    long[] keys = new long[list.count];
-    Arrays.setAll(keys, i -> (long) (entries[i] >>> 1) << 32 | (long) i << 1 | (entries[i] & 1));
-    Arrays.sort(keys);
-    list.count = 0;
-    for (int i = 0; i < keys.length; i++) {
-      if (i + 1 == keys.length || keys[i] >>> 32 != keys[i + 1] >>> 32) {
-        entries[list.count++] = (int) (keys[i] >>> 32 << 1 | (keys[i] & 1));
+  /** Returns a sorted copy of the entries of some lists, on which cursors can be opened. */
+  IndexDelta selectLists(LongList listKeys) {
+    var selection = new IndexDelta();
+    var selectedKeys = new LongOpenHashSet(Math.max(256, listKeys.size()), 0.25f);
+    selectedKeys.addAll(listKeys);
+    for (int i = 0; i < recordCount; i++) {
+      if (selectedKeys.contains(getListKey(i))) {
+        selection.appendEntry(getListKey(i), getEntry(i));
       }
     }
-    return list;
+    selection.sortRecords();
+    return selection;
   }
 
-  private static final class DeltaCursor implements PostingCursor {
-    private final EntryBuffer list;
+  /** Opens a cursor on the result of {@link #selectLists}. */
+  PostingCursor openCursor(long listKey, int fromChunkIndex) {
+    long firstRecord = listKey << ENTRY_BITS | (long) fromChunkIndex << 1;
+    return new DeltaCursor(
+        listKey,
+        BinarySearch.findFirstIndex(
+            recordCount, i -> Long.compareUnsigned(records[i], firstRecord) >= 0));
+  }
+
+  /** Writes every list to writer, and empties this delta. */
+  void drainEntries(RunWriter writer) throws IOException {
+    sortRecords();
+    for (int i = 0; i < recordCount; i++) {
+      writer.appendEntry(getListKey(i), getEntry(i));
+    }
+    recordCount = 0;
+  }
+
+  private long getListKey(int position) {
+    return records[position] >>> ENTRY_BITS;
+  }
+
+  private int getEntry(int position) {
+    return (int) records[position] & Integer.MAX_VALUE;
+  }
+
+  /** Sorts by list key and chunk index with a stable radix sort, and keeps the newest of each. */
+  private void sortRecords() {
+    long varyingBits = 0;
+    boolean chunksAscend = true;
+    for (int i = 1; i < recordCount; i++) {
+      varyingBits |= records[i] ^ records[0];
+      chunksAscend &= getEntry(i - 1) >>> 1 <= getEntry(i) >>> 1;
+    }
+    varyingBits &= -1L << (chunksAscend ? ENTRY_BITS : 1);
+    long[] output = new long[records.length];
+    while (varyingBits != 0) {
+      int shift = Long.numberOfTrailingZeros(varyingBits);
+      long[] input = records;
+      sortByDigit(shift, output);
+      records = output;
+      output = input;
+      varyingBits &= ~((long) DIGIT_MASK << shift);
+    }
+    int keptCount = 0;
+    for (int i = 0; i < recordCount; i++) {
+      if (i + 1 == recordCount || records[i] >>> 1 != records[i + 1] >>> 1) {
+        records[keptCount++] = records[i];
+      }
+    }
+    recordCount = keptCount;
+  }
+
+  private void sortByDigit(int shift, long[] output) {
+    int[] positions = new int[DIGIT_MASK + 2];
+    for (int i = 0; i < recordCount; i++) {
+      positions[((int) (records[i] >>> shift) & DIGIT_MASK) + 1]++;
+    }
+    for (int digit = 1; digit <= DIGIT_MASK; digit++) {
+      positions[digit] += positions[digit - 1];
+    }
+    for (int i = 0; i < recordCount; i++) {
+      output[positions[(int) (records[i] >>> shift) & DIGIT_MASK]++] = records[i];
+    }
+  }
+
+  private final class DeltaCursor implements PostingCursor {
+    private final long listKey;
     private int position;
 
-    DeltaCursor(EntryBuffer list) {
-      this.list = list;
+    DeltaCursor(long listKey, int position) {
+      this.listKey = listKey;
+      this.position = position;
     }
 
     @Override
     public int peekChunkIndex() {
-      return position < list.count ? list.entries[position] >>> 1 : END;
+      return position < recordCount && getListKey(position) == listKey
+          ? getEntry(position) >>> 1
+          : END;
     }
 
     @Override
     public void readEntries(int lastEntry, EntryBuffer output) {
-      while (position < list.count && list.entries[position] <= lastEntry) {
-        output.reserveEntries(1)[output.count++] = list.entries[position++];
+      while (peekChunkIndex() <= lastEntry >>> 1) {
+        output.reserveEntries(1)[output.count++] = getEntry(position++);
       }
     }
   }

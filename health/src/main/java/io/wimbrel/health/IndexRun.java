@@ -14,7 +14,7 @@ final class IndexRun implements AutoCloseable {
   /** "WHPI", version 1. */
   static final long FORMAT = 0x57485049_00000001L;
 
-  static final int DIRECTORY_ENTRY_BYTES = 12;
+  static final int DIRECTORY_ENTRY_BYTES = 16;
   private static final int FOOTER_BYTES = 16;
 
   private final Path path;
@@ -23,6 +23,7 @@ final class IndexRun implements AutoCloseable {
   private final RandomAccessFile file;
 
   private final long[] listKeys;
+  private final int[] lastChunkIndexes;
   private final long[] offsets;
   private final char[] entryCounts;
   private final long entryCount;
@@ -44,12 +45,14 @@ final class IndexRun implements AutoCloseable {
         throw Storage.createCorruptionError(path, "checksum mismatch in the block directory");
       }
       listKeys = new long[blockCount];
+      lastChunkIndexes = new int[blockCount];
       offsets = new long[blockCount + 1];
       entryCounts = new char[blockCount];
       var directory = ByteBuffer.wrap(tail);
       long total = 0;
       for (int i = 0; i < blockCount; i++) {
         listKeys[i] = directory.getLong();
+        lastChunkIndexes[i] = directory.getInt();
         offsets[i + 1] = offsets[i] + directory.getChar();
         entryCounts[i] = directory.getChar();
         total += entryCounts[i];
@@ -80,19 +83,12 @@ final class IndexRun implements AutoCloseable {
     return directoryChecksum;
   }
 
-  /** Returns the index of the first block whose key is at least listKey. */
-  int findFirstBlock(long listKey) {
-    int low = 0;
-    int high = listKeys.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (listKeys[middle] < listKey) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  /** Returns the first block with an entry at or after (listKey, fromChunkIndex). */
+  int findFirstBlock(long listKey, int fromChunkIndex) {
+    return BinarySearch.findFirstIndex(
+        listKeys.length,
+        i ->
+            listKeys[i] == listKey ? lastChunkIndexes[i] >= fromChunkIndex : listKeys[i] > listKey);
   }
 
   /** Returns the block's list key, or Long.MAX_VALUE after the last block. */
@@ -111,7 +107,7 @@ final class IndexRun implements AutoCloseable {
   /** Counts the list's entries, tombstones included. */
   long countEntries(long listKey) {
     long count = 0;
-    for (int i = findFirstBlock(listKey); getListKey(i) == listKey; i++) {
+    for (int i = findFirstBlock(listKey, 0); getListKey(i) == listKey; i++) {
       count += entryCounts[i];
     }
     return count;

@@ -22,13 +22,12 @@ final class ListMerger {
     return chunkIndex >>> ChunkStates.PAGE_SHIFT;
   }
 
-  /** Drops the tombstones of buffer, and shifts the other entries right by shift bits. */
-  static void removeTombstones(EntryBuffer buffer, int shift) {
+  static void removeTombstones(EntryBuffer buffer) {
     int[] entries = buffer.entries;
     int keptCount = 0;
     for (int i = 0; i < buffer.count; i++) {
       int entry = entries[i];
-      entries[keptCount] = entry >>> shift;
+      entries[keptCount] = entry;
       keptCount += ~entry & 1;
     }
     buffer.count = keptCount;
@@ -41,7 +40,7 @@ final class ListMerger {
    * @param cursors newest first
    */
   EntryBuffer mergePage(List<PostingCursor> cursors, int pageIndex) {
-    int lastEntry = (int) (((pageIndex + 1L) << (ChunkStates.PAGE_SHIFT + 1)) - 1);
+    int lastEntry = PostingCursor.getLastEntry(pageIndex);
     merged.count = 0;
     for (PostingCursor cursor : cursors) {
       older.count = 0;

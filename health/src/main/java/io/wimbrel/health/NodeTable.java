@@ -1,6 +1,9 @@
 package io.wimbrel.health;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Storage of tree nodes, 16 bytes each, in pages of one kind. A node id encodes the kind and the
@@ -33,6 +36,7 @@ final class NodeTable {
 
   private static final int FIELD_COUNT = 4;
   private static final int[] NO_PAGE = {};
+  private static final VarHandle FIELD = MethodHandles.arrayElementVarHandle(int[].class);
 
   private int[][] pages = new int[0][];
   private int nextInternalIndex = ROOT_NODE + 1;
@@ -56,6 +60,11 @@ final class NodeTable {
 
   int getPageCount() {
     return pages.length;
+  }
+
+  /** Returns the first node of each allocated page. */
+  IntStream streamPageStarts() {
+    return IntStream.range(0, pages.length).filter(this::hasPage).map(page -> page << PAGE_SHIFT);
   }
 
   boolean hasPage(int pageIndex) {
@@ -171,6 +180,19 @@ final class NodeTable {
 
   void setMinima(int node, int minima) {
     setBits(node, 0, 0xFFFF, minima);
+  }
+
+  /** Atomically lowers the node's minima to at most minima, and returns whether they changed. */
+  boolean lowerMinima(int node, int minima) {
+    int[] page = pages[node >>> PAGE_SHIFT];
+    int offset = (node & (PAGE_SIZE - 1)) * FIELD_COUNT + PACKED;
+    while (true) {
+      int current = page[offset];
+      int lowered = (current & ~0xFFFF) | Minima.combineMinima(current, minima);
+      if (lowered == current || FIELD.compareAndSet(page, offset, current, lowered)) {
+        return lowered != current;
+      }
+    }
   }
 
   void writeCheckpoint(CheckpointWriter writer) {

@@ -13,12 +13,17 @@ final class RunCursor implements PostingCursor {
   private int entryCount;
   private int nextEntry;
 
-  RunCursor(IndexRun run, long listKey, IntConsumer readBytesListener) {
+  RunCursor(IndexRun run, long listKey, int fromChunkIndex, IntConsumer readBytesListener) {
     this.run = run;
     this.listKey = listKey;
     this.readBytesListener = readBytesListener;
-    nextBlockIndex = run.findFirstBlock(listKey);
+    nextBlockIndex = run.findFirstBlock(listKey, fromChunkIndex);
     loadNextBlock();
+    while (peekChunkIndex() < fromChunkIndex) {
+      nextEntry +=
+          PostingBlock.getDifference(
+              block, entryIndex++, PostingBlock.getWidth(block), PostingBlock.getShift(block));
+    }
   }
 
   @Override

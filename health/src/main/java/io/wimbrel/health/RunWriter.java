@@ -27,13 +27,15 @@ final class RunWriter implements AutoCloseable {
             new BufferedOutputStream(new FileOutputStream(path.toFile()), 1 << 16));
   }
 
+  void appendEntry(long listKey, int entry) throws IOException {
+    prepareBlock(listKey);
+    pendingEntries[pendingCount++] = entry;
+  }
+
   void appendEntries(long listKey, int[] entries, int count) throws IOException {
     int copiedCount = 0;
     while (copiedCount < count) {
-      if (listKey != pendingListKey || pendingCount == pendingEntries.length) {
-        writeBlock();
-        pendingListKey = listKey;
-      }
+      prepareBlock(listKey);
       int length = Math.min(count - copiedCount, pendingEntries.length - pendingCount);
       System.arraycopy(entries, copiedCount, pendingEntries, pendingCount, length);
       pendingCount += length;
@@ -58,11 +60,19 @@ final class RunWriter implements AutoCloseable {
     output.close();
   }
 
+  private void prepareBlock(long listKey) throws IOException {
+    if (listKey != pendingListKey || pendingCount == pendingEntries.length) {
+      writeBlock();
+      pendingListKey = listKey;
+    }
+  }
+
   private void writeBlock() throws IOException {
     if (pendingCount > 0) {
       int length = PostingBlock.encodeBlock(pendingEntries, pendingCount, block);
       output.write(block, 0, length);
       directory.writeLong(pendingListKey);
+      directory.writeInt(pendingEntries[pendingCount - 1] >>> 1);
       directory.writeChar(length);
       directory.writeChar(pendingCount);
       pendingCount = 0;

@@ -1,6 +1,5 @@
 package io.wimbrel.health;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +47,10 @@ public final class ShardHealth implements AutoCloseable {
     search = new WorstFirstSearch(nodes, chunks);
   }
 
-  /** Creates an empty state, and deletes any index runs in workingDirectory. */
+  /**
+   * Creates an empty state, and deletes any index runs in workingDirectory. Nothing is written
+   * until the delta is full.
+   */
   public static ShardHealth createEmpty(Path workingDirectory, HealthOptions options) {
     return new ShardHealth(workingDirectory, options);
   }
@@ -319,11 +321,7 @@ public final class ShardHealth implements AutoCloseable {
    * recorded on the host, live or not.
    */
   public synchronized int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount) {
-    var found = new IntArrayList();
-    for (long listKey : HostTable.getListKeys(hostId)) {
-      found.addAll(index.listChunks(listKey, fromChunkIndex, maxCount));
-    }
-    return found.intStream().sorted().limit(maxCount).toArray();
+    return index.listChunks(HostTable.getListKeys(hostId), fromChunkIndex, maxCount);
   }
 
   /** Counts the pieces recorded on the host, live or not, by reading its lists. */
