@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import io.grpc.Status;
+import io.wimbrel.cli.bench.BenchCommand;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.PrintWriter;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
       ClusterCommand.class,
       FaultCommand.class,
       ScenarioCommand.class,
+      BenchCommand.class,
       InitCommand.class,
       StatusCommand.class,
       HealthCommand.class,

@@ -20,7 +20,8 @@ public final class CodecWarmup {
     }
   }
 
-  private static void runWarmup() {
+  /** Runs the warm-up on the calling thread. */
+  public static void runWarmup() {
     ErasureScheme scheme = new ErasureScheme(2, 8);
     ChunkCodec codec = new ChunkCodecFactory(scheme, new byte[32]).createCodec(0, new byte[0], 256);
     byte[] plaintext = new byte[256];

@@ -10,10 +10,10 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** Computes the hash by which histories identify content: MD5, which is also the S3 ETag. */
-final class ContentHash {
+public final class ContentHash {
   private final MessageDigest digest;
 
-  ContentHash() {
+  public ContentHash() {
     try {
       digest = MessageDigest.getInstance("MD5");
     } catch (NoSuchAlgorithmException e) {
@@ -33,11 +33,11 @@ final class ContentHash {
     return hash.finishHash();
   }
 
-  void addBytes(byte[] bytes) {
+  public void addBytes(byte[] bytes) {
     digest.update(bytes);
   }
 
-  String finishHash() {
+  public String finishHash() {
     return HexFormat.of().formatHex(digest.digest());
   }
 }

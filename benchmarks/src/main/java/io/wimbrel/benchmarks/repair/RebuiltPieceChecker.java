@@ -1,0 +1,100 @@
+package io.wimbrel.benchmarks.repair;
+
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.scenario.ContentHash;
+import io.wimbrel.testkit.scenario.StoredFile;
+import io.wimbrel.transfer.ChunkReader;
+import io.wimbrel.transfer.Transfers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Reads files from records that force every rebuilt piece into the decoding. */
+final class RebuiltPieceChecker {
+  private final ClusterClient client;
+  private final Map<StoredFile, List<FileChunk>> degradedChunks = new HashMap<>();
+
+  RebuiltPieceChecker(ClusterClient client) {
+    this.client = client;
+  }
+
+  /** Records the piece locations of files before their repair. */
+  void addFiles(List<StoredFile> files) {
+    files.forEach(file -> degradedChunks.put(file, listChunks(file)));
+  }
+
+  boolean verifyFiles() {
+    try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {
+      return degradedChunks.entrySet().parallelStream()
+          .allMatch(entry -> verifyFile(transfers.getReader(), entry.getKey(), entry.getValue()));
+    }
+  }
+
+  private boolean verifyFile(ChunkReader reader, StoredFile file, List<FileChunk> degraded) {
+    List<FileChunk> repaired = listChunks(file);
+    ContentHash hash = new ContentHash();
+    for (int position = 0; position < repaired.size(); position++) {
+      FileChunk chunk = repaired.get(position);
+      List<byte[]> contents =
+          selectSources(degraded.get(position).getRecord(), chunk.getRecord()).stream()
+              .map(record ->
+                  Rpcs.await(
+                      reader.readChunk(
+                          file.subscriber().getShardId(),
+                          chunk.getChunkIndex(),
+                          record,
+                          0,
+                          record.getLength())))
+              .toList();
+      if (!contents.stream().allMatch(content -> Arrays.equals(content, contents.getFirst()))) {
+        return false;
+      }
+      hash.addBytes(contents.getFirst());
+    }
+    return hash.finishHash().equals(file.contentHash());
+  }
+
+  /** Returns records of exactly data_pieces locations that together name every rebuilt piece. */
+  private List<ChunkRecord> selectSources(ChunkRecord degraded, ChunkRecord repaired) {
+    int dataPieces = client.getConfig().dataPieces();
+    int totalPieces = repaired.getHostIdsCount();
+    List<Integer> rebuiltFirst =
+        IntStream.range(0, totalPieces)
+            .boxed()
+            .sorted(Comparator.comparing(index -> degraded.getHostIds(index) != 0))
+            .toList();
+    List<ChunkRecord> records = new ArrayList<>();
+    for (int start = 0;
+        start < Collections.frequency(degraded.getHostIdsList(), 0);
+        start += dataPieces) {
+      ChunkRecord.Builder record = repaired.toBuilder();
+      for (int position = start + dataPieces; position < start + totalPieces; position++) {
+        record.setHostIds(rebuiltFirst.get(position % totalPieces), 0);
+      }
+      records.add(record.build());
+    }
+    return records;
+  }
+
+  private List<FileChunk> listChunks(StoredFile file) {
+    GetFileRequest request =
+        GetFileRequest.newBuilder()
+            .setHeader(ClusterClient.createHeader(file.subscriber()))
+            .setKey(file.key())
+            .setMaxChunks(RepairBenchmark.MAX_FILE_CHUNKS)
+            .build();
+    return client
+        .callShard(file.subscriber().getShardId(), NamespaceServiceGrpc.getGetFileMethod(), request)
+        .getChunksList();
+  }
+}

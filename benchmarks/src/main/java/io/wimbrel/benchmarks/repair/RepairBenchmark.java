@@ -1,0 +1,130 @@
+package io.wimbrel.benchmarks.repair;
+
+import com.google.protobuf.ByteString;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.scenario.NamespaceLoader;
+import io.wimbrel.testkit.scenario.PlannedFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Loads chunks that lack pieces while repair is paused, and measures the time and the CPU time of
+ * all processes from resuming repair until every chunk is complete. Detection is excluded.
+ */
+public final class RepairBenchmark {
+  private static final int SUBSCRIBER_COUNT = 12;
+  static final int MAX_FILE_CHUNKS = 100;
+  private static final int FILE_BYTES = 4 << 20;
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(30);
+
+  private final RepairBenchmarkOptions options;
+  private final LocalCluster cluster;
+  private final ClusterClient client;
+  private final Consumer<String> log;
+  private final int chunkBytes;
+
+  private RepairBenchmark(
+      RepairBenchmarkOptions options, LocalCluster cluster, Consumer<String> log) {
+    this.options = options;
+    this.cluster = cluster;
+    this.log = log;
+    client = cluster.getClient();
+    chunkBytes = options.dataPieces() * options.pieceBytes();
+  }
+
+  public static RepairBenchmarkResult runBenchmark(
+      RepairBenchmarkOptions options, Path directory, Consumer<String> log) {
+    ClusterOptions clusterOptions =
+        new ClusterOptions()
+            .withHostCount(options.hosts())
+            .withConfig("data_pieces", options.dataPieces())
+            .withConfig("total_pieces", options.totalPieces())
+            .withConfig("min_upload_pieces", options.totalPieces() - options.lostPieces())
+            .withConfig("repair_threshold", options.totalPieces() - 1)
+            .withConfig("piece_bytes", options.pieceBytes());
+    log.accept("Starting a local cluster with " + options.hosts() + " hosts");
+    try (LocalCluster cluster = LocalCluster.startTemporary(directory, clusterOptions)) {
+      return new RepairBenchmark(options, cluster, log).runRounds();
+    }
+  }
+
+  private RepairBenchmarkResult runRounds() {
+    NamespaceLoader loader = new NamespaceLoader(client, chunkBytes, EventSink.DISABLED, log);
+    List<Subscriber> subscribers = loader.createSubscribers("repair", SUBSCRIBER_COUNT);
+    RebuiltPieceChecker checker = new RebuiltPieceChecker(client);
+    List<RepairBenchmarkResult.Round> rounds = new ArrayList<>();
+    for (int round = 1; round <= options.rounds(); round++) {
+      log.accept(
+          "Round %d of %d: loading %d chunks".formatted(round, options.rounds(), options.chunks()));
+      client.setRepairPaused(true);
+      checker.addFiles(loader.loadFiles(subscribers, planFiles(round)));
+      long degradedCount = countDegradedChunks();
+      if (degradedCount != options.chunks()) {
+        throw new IllegalStateException(
+            "expected %d degraded chunks before repair resumes, but found %d"
+                .formatted(options.chunks(), degradedCount));
+      }
+      log.accept("Round %d of %d: repairing".formatted(round, options.rounds()));
+      rounds.add(measureRepair());
+    }
+    log.accept("Reading every chunk from its rebuilt pieces");
+    return RepairBenchmarkResult.summarizeRounds(
+        options, rounds, checker.verifyFiles() && client.countMismatches() == 0);
+  }
+
+  private RepairBenchmarkResult.Round measureRepair() {
+    Map<String, Double> initialCpuSeconds = readCpuSeconds();
+    long startNanos = System.nanoTime();
+    client.setRepairPaused(false);
+    Waits.waitUntil("every chunk is complete", REPAIR_TIMEOUT, () -> countDegradedChunks() == 0);
+    double durationS = (System.nanoTime() - startNanos) / 1e9;
+    Map<String, Double> cpuMsPerChunk = readCpuSeconds();
+    cpuMsPerChunk.replaceAll((role, seconds) ->
+        (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / options.chunks());
+    double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
+    return new RepairBenchmarkResult.Round(
+        durationS, options.chunks() / durationS, totalCpuMs, cpuMsPerChunk);
+  }
+
+  private Map<String, Double> readCpuSeconds() {
+    Map<String, Double> cpuSeconds = new TreeMap<>();
+    for (NodeSpec node : cluster.getProcesses().listNodes()) {
+      cpuSeconds.computeIfAbsent(
+          node.role().toString(), _ -> cluster.getProcesses().readUsage(node.role()).cpuSeconds());
+    }
+    return cpuSeconds;
+  }
+
+  private long countDegradedChunks() {
+    return Arrays.stream(client.getHealthHistogram(), 0, options.totalPieces()).sum();
+  }
+
+  private List<PlannedFile> planFiles(int round) {
+    SplittableRandom random = new SplittableRandom();
+    byte[] healths = new byte[Math.clamp(FILE_BYTES / chunkBytes, 1, MAX_FILE_CHUNKS)];
+    Arrays.fill(healths, (byte) (options.totalPieces() - options.lostPieces()));
+    List<PlannedFile> files = new ArrayList<>();
+    for (int remaining = options.chunks(); remaining > 0; remaining -= healths.length) {
+      files.add(
+          new PlannedFile(
+              files.size() % SUBSCRIBER_COUNT,
+              "round-%d/file-%d".formatted(round, files.size()),
+              ByteString.copyFrom(healths, 0, Math.min(remaining, healths.length)),
+              random.nextLong()));
+    }
+    return files;
+  }
+}

@@ -1,0 +1,40 @@
+package io.wimbrel.benchmarks.repair;
+
+import io.wimbrel.codec.ErasureScheme;
+
+/**
+ * The workload of the repair benchmark.
+ *
+ * @param chunks chunks in each round; 0 selects about 6 GiB of pieces, and at most 150,000 chunks
+ */
+public record RepairBenchmarkOptions(
+    int dataPieces,
+    int totalPieces,
+    int lostPieces,
+    int pieceBytes,
+    int hosts,
+    int chunks,
+    int rounds) {
+  private static final long DEFAULT_ROUND_BYTES = 6L << 30;
+  private static final int MAX_DEFAULT_CHUNKS = 150_000;
+
+  public RepairBenchmarkOptions {
+    requireRange("--total-pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
+    requireRange("--data-pieces", dataPieces, 1, totalPieces - 1);
+    requireRange("--lost-pieces", lostPieces, 1, totalPieces - dataPieces);
+    requireRange("--piece-bytes", pieceBytes, 64, 8 << 20);
+    requireRange("--hosts", hosts, totalPieces, 5000);
+    requireRange("--chunks", chunks, 0, 1_000_000);
+    requireRange("--rounds", rounds, 1, 100);
+    if (chunks == 0) {
+      chunks = Math.clamp(DEFAULT_ROUND_BYTES / totalPieces / pieceBytes, 1, MAX_DEFAULT_CHUNKS);
+    }
+  }
+
+  private static void requireRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d, but was %d".formatted(option, minimum, maximum, value));
+    }
+  }
+}

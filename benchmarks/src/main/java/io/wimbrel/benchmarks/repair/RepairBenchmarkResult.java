@@ -1,0 +1,38 @@
+package io.wimbrel.benchmarks.repair;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rates of the last round, and every round. The first round includes JIT compilation.
+ *
+ * @param verified every rebuilt piece decoded to the original content, and fsck found no mismatch
+ */
+public record RepairBenchmarkResult(
+    double rebuiltMibPerS,
+    double chunksPerS,
+    @JsonProperty("cpu_s_per_rebuilt_gib") double cpuSPerRebuiltGib,
+    boolean verified,
+    RepairBenchmarkOptions options,
+    List<Round> rounds) {
+  /** One round, from resuming repair until the last commit. */
+  public record Round(
+      double durationS,
+      double chunksPerS,
+      double cpuMsPerChunk,
+      Map<String, Double> cpuMsPerChunkByRole) {}
+
+  static RepairBenchmarkResult summarizeRounds(
+      RepairBenchmarkOptions options, List<Round> rounds, boolean verified) {
+    Round last = rounds.getLast();
+    double rebuiltMibPerChunk = (double) options.lostPieces() * options.pieceBytes() / (1 << 20);
+    return new RepairBenchmarkResult(
+        last.chunksPerS() * rebuiltMibPerChunk,
+        last.chunksPerS(),
+        last.cpuMsPerChunk() / 1000 * 1024 / rebuiltMibPerChunk,
+        verified,
+        options,
+        rounds);
+  }
+}

@@ -1,0 +1,13 @@
+package io.wimbrel.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** Groups the benchmarks. */
+@Command(
+    name = "bench",
+    description = "Run a benchmark and verify its results.",
+    subcommands = {
+      CodecBenchCommand.class,
+      RepairBenchCommand.class,
+    })
+public final class BenchCommand {}

@@ -1,0 +1,96 @@
+package io.wimbrel.cli.bench;
+
+import io.wimbrel.benchmarks.repair.RepairBenchmark;
+import io.wimbrel.benchmarks.repair.RepairBenchmarkOptions;
+import io.wimbrel.benchmarks.repair.RepairBenchmarkResult;
+import io.wimbrel.cli.OutputOption;
+import io.wimbrel.testkit.cluster.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs {@link RepairBenchmark} in a temporary directory. */
+@Command(name = "repair", description = "Measure repair of real pieces on a local cluster.")
+public final class RepairBenchCommand implements Callable<Integer> {
+  @Mixin private OutputOption output = new OutputOption();
+
+  @Option(names = "--data-pieces", paramLabel = "K", description = "Pieces that rebuild a chunk.")
+  private int dataPieces = 10;
+
+  @Option(names = "--total-pieces", paramLabel = "N", description = "Pieces of a complete chunk.")
+  private int totalPieces = 30;
+
+  @Option(
+      names = "--lost-pieces",
+      paramLabel = "M",
+      description = "Pieces that each chunk lacks. Default: 8, or N - K if that is less.")
+  private @Nullable Integer lostPieces;
+
+  @Option(names = "--piece-bytes", paramLabel = "B", description = "Size of a piece.")
+  private int pieceBytes = 768 * 1024;
+
+  @Option(names = "--hosts", paramLabel = "H", description = "Hosts.")
+  private int hosts = 64;
+
+  @Option(
+      names = "--chunks",
+      paramLabel = "C",
+      description = "Chunks in each round; 0 selects about 6 GiB of pieces.")
+  private int chunks;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "R",
+      description = "Rounds, each on new chunks. The headline figures are from the last one.")
+  private int rounds = 2;
+
+  @Override
+  public Integer call() throws IOException {
+    int lostCount = Objects.requireNonNullElse(lostPieces, Math.min(8, totalPieces - dataPieces));
+    var options =
+        new RepairBenchmarkOptions(
+            dataPieces, totalPieces, lostCount, pieceBytes, hosts, chunks, rounds);
+    Path directory = Files.createTempDirectory("wimbrel-bench-repair");
+    output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
+    RepairBenchmarkResult result =
+        RepairBenchmark.runBenchmark(options, directory, output::printProgress);
+    if (result.verified()) {
+      FileTrees.deleteTree(directory);
+    }
+    output.printResult(result, RepairBenchCommand::formatResult);
+    return result.verified() ? 0 : 1;
+  }
+
+  private static String formatResult(RepairBenchmarkResult result) {
+    StringBuilder text = new StringBuilder();
+    for (RepairBenchmarkResult.Round round : result.rounds()) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%,d chunks in %.2f s: %,.0f chunks/s; CPU ms per chunk: %.3f",
+              result.options().chunks(),
+              round.durationS(),
+              round.chunksPerS(),
+              round.cpuMsPerChunk()));
+      round
+          .cpuMsPerChunkByRole()
+          .forEach(
+              (role, cpuMs) -> text.append(String.format(Locale.ROOT, ", %s %.3f", role, cpuMs)));
+      text.append('\n');
+    }
+    return text
+        + String.format(
+            Locale.ROOT,
+            "Last round: %,.1f MiB/s rebuilt, %.2f CPU s per rebuilt GiB%nVerified: %s",
+            result.rebuiltMibPerS(),
+            result.cpuSPerRebuiltGib(),
+            result.verified());
+  }
+}
