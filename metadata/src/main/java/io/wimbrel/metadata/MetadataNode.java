@@ -84,6 +84,7 @@ public final class MetadataNode implements Node {
             ShardReplicas.start(
                 context,
                 view,
+                shardId -> raft.hostsGroup(shardId + 1),
                 (shardId, stateMachine) ->
                     raft.startGroup("shard-" + shardId, shardId + 1, stateMachine)));
     services.addAll(shards.createServices());

@@ -59,7 +59,9 @@ public final class Maintenance implements AutoCloseable {
             new PieceChecker(client, codecs),
             alerts);
     var maintenance = new Maintenance(context, shards);
-    maintenance.startTasks();
+    if (node.config().maintenanceEnabled()) {
+      maintenance.startTasks();
+    }
     return maintenance;
   }
 

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.BindableService;
+import io.grpc.Status;
 import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
@@ -14,13 +15,14 @@ import io.wimbrel.protocol.v1.ShardReadCounts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +35,7 @@ public final class ShardReplicas implements AutoCloseable {
   private static final Duration READ_COUNT_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final List<ShardReplica> replicas = new ArrayList<>();
+  private final Map<Integer, ShardReplica> replicas = new LinkedHashMap<>();
   private final ResourceStack resources = new ResourceStack();
   private final Map<Integer, Map<String, Long>> recordedReadCounts = new HashMap<>();
 
@@ -41,19 +43,22 @@ public final class ShardReplicas implements AutoCloseable {
     this.context = context;
   }
 
-  /** Opens every shard; startLog starts the log of the shard with the given id. */
+  /** Opens the shards whose ids satisfy hostsShard; startLog starts the log of each. */
   public static ShardReplicas start(
       NodeContext context,
       ClusterView view,
+      IntPredicate hostsShard,
       BiFunction<Integer, ReplicatedStateMachine<ShardResult>, ReplicatedLog<ShardResult>>
           startLog) {
     var shards = new ShardReplicas(context);
-    List<ShardStateMachine> stateMachines = shards.openStateMachines();
+    List<ShardStateMachine> stateMachines = shards.openStateMachines(hostsShard);
     var cluster = new ClusterViewSource(view, context.metadata());
     try {
       for (ShardStateMachine stateMachine : stateMachines) {
         ReplicatedLog<ShardResult> log = startLog.apply(stateMachine.getShardId(), stateMachine);
-        shards.replicas.add(new ShardReplica(stateMachine, log, cluster, InstantSource.system()));
+        shards.replicas.put(
+            stateMachine.getShardId(),
+            new ShardReplica(stateMachine, log, cluster, InstantSource.system()));
       }
     } catch (RuntimeException e) {
       shards.close();
@@ -64,10 +69,11 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   /** Opens the shards concurrently, because each waits for its own disk reads and syncs. */
-  private List<ShardStateMachine> openStateMachines() {
+  private List<ShardStateMachine> openStateMachines(IntPredicate hostsShard) {
     try (var executor = Executors.newFixedThreadPool(Math.min(context.config().shardCount(), 8))) {
       List<CompletableFuture<ShardStateMachine>> openings =
           IntStream.range(0, context.config().shardCount())
+              .filter(hostsShard)
               .mapToObj(shardId ->
                   CompletableFuture.supplyAsync(() -> openStateMachine(shardId), executor))
               .toList();
@@ -98,7 +104,7 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   private void synchronizeHosts(ClusterSnapshot snapshot) {
-    for (ShardReplica replica : replicas) {
+    for (ShardReplica replica : replicas.values()) {
       if (replica.isLeader()) {
         var _ = replica.synchronizeHosts(snapshot);
       }
@@ -106,7 +112,7 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   private void expireUploads() {
-    for (ShardReplica replica : replicas) {
+    for (ShardReplica replica : replicas.values()) {
       if (replica.isLeader()) {
         Rpcs.await(replica.expireUploads());
       }
@@ -114,7 +120,7 @@ public final class ShardReplicas implements AutoCloseable {
   }
 
   private synchronized void recordReadCounts() {
-    for (ShardReplica replica : replicas) {
+    for (ShardReplica replica : replicas.values()) {
       Map<String, Long> counts = replica.getReadCounts();
       if (!counts.equals(recordedReadCounts.put(replica.getShardId(), counts))) {
         context
@@ -128,17 +134,24 @@ public final class ShardReplicas implements AutoCloseable {
     }
   }
 
-  /** Returns the shards by ascending id. */
+  /** Returns this node's shards by ascending id. */
   public List<Shard> getShards() {
-    return List.copyOf(replicas);
+    return List.copyOf(replicas.values());
   }
 
   public ShardReplica getShard(int shardId) {
-    if (shardId < 0 || shardId >= replicas.size()) {
+    if (shardId < 0 || shardId >= context.config().shardCount()) {
       throw new IllegalArgumentException(
-          "shard_id must be from 0 to %d, but was %d".formatted(replicas.size() - 1, shardId));
+          "shard_id must be from 0 to %d, but was %d"
+              .formatted(context.config().shardCount() - 1, shardId));
     }
-    return replicas.get(shardId);
+    ShardReplica replica = replicas.get(shardId);
+    if (replica == null) {
+      throw Status.UNAVAILABLE
+          .withDescription("this node has no replica of shard " + shardId)
+          .asRuntimeException();
+    }
+    return replica;
   }
 
   public List<BindableService> createServices() {

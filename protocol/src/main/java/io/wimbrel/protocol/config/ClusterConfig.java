@@ -21,6 +21,7 @@ public record ClusterConfig(
     int maxPiecesPerProvider,
     int workerMemoryMib,
     int gatewayMemoryMib,
+    boolean maintenanceEnabled,
     int gcIntervalS,
     int trashRetentionS,
     String backupDirectory,

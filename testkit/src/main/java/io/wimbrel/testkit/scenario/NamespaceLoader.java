@@ -95,23 +95,27 @@ public final class NamespaceLoader {
   /** Saves files and returns them in the same order. Pause repair first to keep their health. */
   public List<StoredFile> loadFiles(List<Subscriber> subscribers, List<PlannedFile> files) {
     try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {
-      var batches = new ArrayList<FileBatch>();
-      for (PlannedFile file : files) {
-        if (batches.isEmpty() || !batches.getLast().acceptsFile(file)) {
-          batches.add(
-              new FileBatch(subscribers.get(file.subscriberIndex()), transfers.getWriter()));
-        }
-        batches.getLast().addFile(file);
-      }
-      // A large file is written sequentially, so it must not start last.
-      List<FileBatch> largeFirst =
-          batches.stream()
-              .sorted(
-                  Comparator.comparingInt(batch -> -Math.max(batch.chunkCount, batchChunkCount)))
-              .toList();
-      ParallelTasks.processItems("Loading", largeFirst, THREAD_COUNT, log, FileBatch::saveFiles);
-      return batches.stream().flatMap(batch -> batch.storedFiles.stream()).toList();
+      return loadFiles(subscribers, files, transfers.getWriter());
     }
+  }
+
+  /** Saves files whose pieces writer stores. */
+  public List<StoredFile> loadFiles(
+      List<Subscriber> subscribers, List<PlannedFile> files, ChunkWriter writer) {
+    var batches = new ArrayList<FileBatch>();
+    for (PlannedFile file : files) {
+      if (batches.isEmpty() || !batches.getLast().acceptsFile(file)) {
+        batches.add(new FileBatch(subscribers.get(file.subscriberIndex()), writer));
+      }
+      batches.getLast().addFile(file);
+    }
+    // A large file is written sequentially, so it must not start last.
+    List<FileBatch> largeFirst =
+        batches.stream()
+            .sorted(Comparator.comparingInt(batch -> -Math.max(batch.chunkCount, batchChunkCount)))
+            .toList();
+    ParallelTasks.processItems("Loading", largeFirst, THREAD_COUNT, log, FileBatch::saveFiles);
+    return batches.stream().flatMap(batch -> batch.storedFiles.stream()).toList();
   }
 
   /** Small files of one subscriber that one request saves, or one large file. */

@@ -1,0 +1,41 @@
+package io.wimbrel.benchmarks.scheduler;
+
+/**
+ * The local cluster and workload of the control-plane benchmark.
+ *
+ * @param offlineHosts 0 for a loaded backlog; otherwise the size of an outage in the steady state
+ * @param workerSlots the most concurrent repairs of one worker
+ */
+public record SchedulerBenchmarkOptions(
+    int chunks,
+    int hosts,
+    int offlineHosts,
+    int shards,
+    int workers,
+    int workerProcesses,
+    int workerSlots,
+    long seed) {
+  private static final int MIN_ONLINE_HOSTS = 40;
+
+  public SchedulerBenchmarkOptions {
+    SyntheticLoader.checkChunkCount(chunks);
+    requireRange("--hosts", hosts, MIN_ONLINE_HOSTS, 10_000);
+    requireRange("--offline-hosts", offlineHosts, 0, hosts - MIN_ONLINE_HOSTS);
+    requireRange("--shards", shards, 1, 64);
+    requireRange("--worker-processes", workerProcesses, 1, 16);
+    requireRange("--workers", workers, workerProcesses, 2000);
+    requireRange("--worker-slots", workerSlots, 1, 2000);
+    if (workers % workerProcesses != 0) {
+      throw new IllegalArgumentException(
+          "--workers must be a multiple of --worker-processes (%d), but was %d"
+              .formatted(workerProcesses, workers));
+    }
+  }
+
+  static void requireRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d, but was %d".formatted(option, minimum, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.wimbrel.benchmarks.shard;
+
+import com.google.protobuf.ByteString;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.shard.ShardReplica;
+import io.wimbrel.metadata.shard.ShardResult;
+import io.wimbrel.metadata.shard.ShardStateMachine;
+import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PieceReplacement;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.StoredPiece;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Prints the CPU time that one replica's applying thread spends per uploaded chunk and per repair.
+ * Arguments: the chunk count, and the number of repairs per log entry.
+ */
+public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
+  private static final int TOTAL_PIECES = 30;
+  private static final int MIN_HEALTH = 20;
+  private static final int LEVEL_COUNT = 6;
+  private static final int HOSTS_PER_PIECE_INDEX = 167;
+  private static final int CHUNKS_PER_FILE = 8;
+  private static final int FILES_PER_REQUEST = 16;
+  private static final long BOOT_ID = 0x5eed5eed5eed5eedL;
+
+  /** A prime above every index, so multiplying by it permutes any range. */
+  private static final long PERMUTATION_PRIME = 2_654_435_761L;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final ShardStateMachine stateMachine;
+  private final ShardReplica replica;
+  private long applyCpuNanos;
+  private long logBytes;
+
+  private ApplyBenchmark(ShardStateMachine stateMachine) {
+    this.stateMachine = stateMachine;
+    replica =
+        new ShardReplica(
+            stateMachine,
+            this,
+            _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
+            InstantSource.system());
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    int requestCount = Integer.parseInt(arguments[0]) / (CHUNKS_PER_FILE * FILES_PER_REQUEST);
+    int chunkCount = requestCount * CHUNKS_PER_FILE * FILES_PER_REQUEST;
+    ClusterConfig config =
+        ConfigFiles.createConfig(Map.of("metadata_nodes", List.of("127.0.0.1:1")));
+    Path directory = Files.createTempDirectory("wimbrel-bench-apply");
+    try (var stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED)) {
+      var benchmark = new ApplyBenchmark(stateMachine);
+      benchmark.addHosts();
+      benchmark.measurePhase(
+          "upload",
+          chunkCount,
+          () -> IntStream.range(0, requestCount).forEach(benchmark::putFiles));
+      benchmark.measurePhase(
+          "repair",
+          chunkCount,
+          () -> benchmark.repairChunks(chunkCount, Integer.parseInt(arguments[1])));
+      boolean verified =
+          benchmark.replica.checkShard().getMismatchCount() == 0
+              && benchmark.replica.callLocked(ShardHealth::getHistogram)[TOTAL_PIECES]
+                  == chunkCount;
+      System.out.println("verified: " + verified);
+    } finally {
+      DurableFiles.deleteTree(directory);
+    }
+  }
+
+  private void measurePhase(String name, int chunkCount, Runnable phase) {
+    applyCpuNanos = 0;
+    logBytes = 0;
+    long startNanos = getProcessCpuNanos();
+    phase.run();
+    System.out.printf(
+        Locale.ROOT,
+        "%s, per chunk: %.2f us applying, %.2f us in the whole process, %d log bytes%n",
+        name,
+        applyCpuNanos / 1e3 / chunkCount,
+        (getProcessCpuNanos() - startNanos) / 1e3 / chunkCount,
+        logBytes / chunkCount);
+  }
+
+  private static long getProcessCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private void addHosts() {
+    Rpcs.await(
+        replica.proposeHostStatuses(
+            1,
+            IntStream.rangeClosed(1, TOTAL_PIECES * HOSTS_PER_PIECE_INDEX)
+                .mapToObj(hostId ->
+                    HostStatus.newBuilder()
+                        .setHostId(hostId)
+                        .setOnline(true)
+                        .setBootId(BOOT_ID)
+                        .build())
+                .toList()));
+  }
+
+  private void putFiles(int requestIndex) {
+    var request =
+        PutFilesRequest.newBuilder()
+            .setHeader(
+                RequestHeader.newBuilder()
+                    .setSubscriberId(1 + random.nextInt(100))
+                    .setRequestId(Rpcs.newRequestId()));
+    int chunkIndex = requestIndex * FILES_PER_REQUEST * CHUNKS_PER_FILE;
+    for (int fileNumber = 0; fileNumber < FILES_PER_REQUEST; fileNumber++) {
+      var file =
+          NewFile.newBuilder()
+              .setInfo(
+                  FileInfo.newBuilder()
+                      .setKey(requestIndex + "/" + fileNumber)
+                      .setSize(CHUNKS_PER_FILE));
+      for (int end = chunkIndex + CHUNKS_PER_FILE; chunkIndex < end; chunkIndex++) {
+        byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
+        random.nextBytes(salt);
+        var chunk =
+            NewChunk.newBuilder()
+                .setChunkId(chunkIndex * PERMUTATION_PRIME)
+                .setSalt(ByteString.copyFrom(salt))
+                .setLength(1)
+                .setEpoch(replica.getWriteEpoch());
+        IntStream.range(0, getInitialHealth(chunkIndex))
+            .forEach(pieceIndex -> chunk.addPieces(createPiece(pieceIndex)));
+        file.addChunks(chunk);
+      }
+      request.addFiles(file);
+    }
+    Rpcs.await(replica.putFiles(request.build()));
+  }
+
+  /** Repairs every chunk once, in an order without locality. */
+  private void repairChunks(int chunkCount, int batchSize) {
+    List<RepairCommit> commits = new ArrayList<>();
+    for (int position = 0; position < chunkCount; position++) {
+      int chunkIndex = (int) (position * PERMUTATION_PRIME % chunkCount);
+      var commit =
+          RepairCommit.newBuilder()
+              .setChunkIndex(chunkIndex)
+              .setChunkId(chunkIndex * PERMUTATION_PRIME)
+              .setEpoch(replica.getWriteEpoch());
+      for (int pieceIndex = getInitialHealth(chunkIndex); pieceIndex < TOTAL_PIECES; pieceIndex++) {
+        commit.addReplacements(PieceReplacement.newBuilder().setPiece(createPiece(pieceIndex)));
+      }
+      commits.add(commit.build());
+      if (commits.size() == batchSize || position == chunkCount - 1) {
+        Rpcs.await(replica.commitRepairs(commits));
+        commits.clear();
+      }
+    }
+  }
+
+  private static int getInitialHealth(int chunkIndex) {
+    return MIN_HEALTH + chunkIndex % LEVEL_COUNT;
+  }
+
+  /** Each piece index draws from its own hosts, so a chunk's hosts are distinct. */
+  private StoredPiece createPiece(int pieceIndex) {
+    int hostId = 1 + pieceIndex + TOTAL_PIECES * random.nextInt(HOSTS_PER_PIECE_INDEX);
+    return StoredPiece.newBuilder()
+        .setPieceIndex(pieceIndex)
+        .setHostId(hostId)
+        .setBootId(BOOT_ID)
+        .build();
+  }
+
+  @Override
+  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+    var entry =
+        new ReplicatedStateMachine.Entry(
+            stateMachine.getAppliedIndex() + 1, ByteBuffer.wrap(command));
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    ShardResult result = stateMachine.applyEntries(List.of(entry)).getFirst();
+    applyCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    logBytes += command.length;
+    return CompletableFuture.completedFuture(result);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadIndex() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return true;
+  }
+}
