@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
       ExplainCommand.class,
       ImpactCommand.class,
       FsckCommand.class,
+      SimulateCommand.class,
       GcCommand.class,
       RepairCommand.class,
       HostCommand.class,

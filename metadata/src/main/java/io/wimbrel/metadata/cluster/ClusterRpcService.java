@@ -143,31 +143,10 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     }
     long nowNanos = System.nanoTime();
     SchedulerLease current = stateMachine.getLease();
-    SchedulerLease candidate =
-        request.getCandidate().toBuilder().setTerm(current.getTerm()).build();
+
     LeaseArbiter.Decision decision = arbiter.decideRequest(current, request, nowNanos);
-    SchedulerLease next =
-        switch (decision) {
-          case RENEW ->
-              current.toBuilder()
-                  .putAllShardMinima(candidate.getShardMinimaMap())
-                  .setReachableShardCount(candidate.getReachableShardCount())
-                  .build();
-          case RELEASE ->
-              current.toBuilder()
-                  .putAllShardMinima(candidate.getShardMinimaMap())
-                  .clearHolderId()
-                  .clearHolderAddress()
-                  .build();
-          case TAKE_OVER ->
-              candidate.toBuilder()
-                  .clearShardMinima()
-                  .putAllShardMinima(current.getShardMinimaMap())
-                  .build();
-          case REFUSE -> current;
-        };
-    boolean accepted =
-        decision == LeaseArbiter.Decision.RENEW || decision == LeaseArbiter.Decision.TAKE_OVER;
+    SchedulerLease next = decision.computeNextLease(current, request);
+    boolean accepted = decision.isGranted();
     var response =
         LeaseResponse.newBuilder()
             .setDurationMs((int) LeaseArbiter.LEASE_DURATION.toMillis())

@@ -10,19 +10,49 @@ import java.util.Map;
  * Decides lease requests on the cluster leader's monotonic clock. Renewals are not replicated, so a
  * new leader assumes that the lease was renewed at the moment it began to lead. Not thread-safe.
  */
-final class LeaseArbiter {
-  static final Duration LEASE_DURATION = Duration.ofSeconds(4);
+public final class LeaseArbiter {
+  public static final Duration LEASE_DURATION = Duration.ofSeconds(4);
 
   /** Added before a takeover, for clocks that run at different rates. */
   private static final Duration DRIFT_MARGIN = Duration.ofMillis(400);
 
   private static final long TAKEOVER_NANOS = LEASE_DURATION.plus(DRIFT_MARGIN).toNanos();
 
-  enum Decision {
+  /** The answer to a lease request. */
+  public enum Decision {
     RENEW,
     RELEASE,
     TAKE_OVER,
-    REFUSE
+    REFUSE;
+
+    public boolean isGranted() {
+      return this == RENEW || this == TAKE_OVER;
+    }
+
+    /** Returns the lease to commit. The state machine assigns a new term to a new holder. */
+    public SchedulerLease computeNextLease(SchedulerLease current, LeaseRequest request) {
+      SchedulerLease candidate =
+          request.getCandidate().toBuilder().setTerm(current.getTerm()).build();
+      return switch (this) {
+        case RENEW ->
+            current.toBuilder()
+                .putAllShardMinima(candidate.getShardMinimaMap())
+                .setReachableShardCount(candidate.getReachableShardCount())
+                .build();
+        case RELEASE ->
+            current.toBuilder()
+                .putAllShardMinima(candidate.getShardMinimaMap())
+                .clearHolderId()
+                .clearHolderAddress()
+                .build();
+        case TAKE_OVER ->
+            candidate.toBuilder()
+                .clearShardMinima()
+                .putAllShardMinima(current.getShardMinimaMap())
+                .build();
+        case REFUSE -> current;
+      };
+    }
   }
 
   private record Standby(int reachableShardCount, long seenNanos) {}
@@ -33,11 +63,11 @@ final class LeaseArbiter {
   /** The term whose replacement was proposed. It can no longer be renewed. */
   private long endedTerm = -1;
 
-  LeaseArbiter(long leadershipStartNanos) {
+  public LeaseArbiter(long leadershipStartNanos) {
     renewedNanos = leadershipStartNanos;
   }
 
-  Decision decideRequest(SchedulerLease current, LeaseRequest request, long nowNanos) {
+  public Decision decideRequest(SchedulerLease current, LeaseRequest request, long nowNanos) {
     SchedulerLease candidate = request.getCandidate();
     boolean holder = candidate.getHolderId() == current.getHolderId();
     if (holder || request.getRelease()) {
@@ -70,7 +100,7 @@ final class LeaseArbiter {
   }
 
   /** Returns the most shards that any recently seen standby reaches. */
-  int getStandbyReachableShardCount(long nowNanos) {
+  public int getStandbyReachableShardCount(long nowNanos) {
     standbys
         .values()
         .removeIf(standby -> nowNanos - standby.seenNanos() > LEASE_DURATION.toNanos() / 2);
