@@ -1,12 +1,12 @@
 package io.wimbrel.testkit.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
