@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Run a benchmark and verify its results.",
     subcommands = {
+      ClientBenchCommand.class,
       CodecBenchCommand.class,
       RepairBenchCommand.class,
     })

@@ -157,6 +157,6 @@ final class WriteOperations {
   /** Throws NoSuchUpload before any of the part is stored. */
   private static @Nullable ChecksumAlgorithm fetchUploadAlgorithm(Exchange exchange) {
     return PartAssembly.findAlgorithm(
-        exchange.bucket().getUpload(exchange.getKey(), exchange.getUploadId()));
+        exchange.bucket().getUploadWithoutParts(exchange.getKey(), exchange.getUploadId()));
   }
 }

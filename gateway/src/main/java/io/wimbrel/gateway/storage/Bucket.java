@@ -135,6 +135,12 @@ public final class Bucket {
     return callShard(NamespaceServiceGrpc.getGetUploadMethod(), createUploadRequest(key, uploadId));
   }
 
+  public UploadInfo getUploadWithoutParts(String key, String uploadId) {
+    return callShard(
+        NamespaceServiceGrpc.getGetUploadMethod(),
+        createUploadRequest(key, uploadId).toBuilder().setOmitParts(true).build());
+  }
+
   void appendChunks(String key, String uploadId, AppendChunksRequest.Builder request) {
     callShard(
         NamespaceServiceGrpc.getAppendChunksMethod(),

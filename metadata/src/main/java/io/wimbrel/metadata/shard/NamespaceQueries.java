@@ -145,6 +145,9 @@ final class NamespaceQueries {
 
   static UploadInfo getUpload(ShardRows rows, UploadRequest request) {
     UploadRow upload = rows.requireUpload(request);
+    if (request.getOmitParts()) {
+      return upload.getUpload();
+    }
     return upload.getUpload().toBuilder()
         .addAllParts(rows.readParts(upload).values().stream().map(PartRow::getPart).toList())
         .build();

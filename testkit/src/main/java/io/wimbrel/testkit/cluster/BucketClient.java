@@ -61,12 +61,24 @@ public record BucketClient(HttpClient httpClient, URI endpoint, Subscriber subsc
         != NOT_FOUND;
   }
 
+  /** Streams length bytes from offset to consumer. Returns false if the key does not exist. */
+  public boolean readRange(String key, long offset, long length, Consumer<byte[]> consumer) {
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    return sendRequest(
+            SdkHttpMethod.GET, key, HttpRequest.BodyPublishers.noBody(), consumer, "Range", range)
+        != NOT_FOUND;
+  }
+
   public void deleteObject(String key) {
     sendRequest(SdkHttpMethod.DELETE, key, HttpRequest.BodyPublishers.noBody(), _ -> {});
   }
 
   private int sendRequest(
-      SdkHttpMethod method, String key, HttpRequest.BodyPublisher body, Consumer<byte[]> consumer) {
+      SdkHttpMethod method,
+      String key,
+      HttpRequest.BodyPublisher body,
+      Consumer<byte[]> consumer,
+      String... headerNamesAndValues) {
     URI uri =
         URI.create(
             endpoint.resolve("/")
@@ -74,6 +86,9 @@ public record BucketClient(HttpClient httpClient, URI endpoint, Subscriber subsc
                 + "/"
                 + SdkHttpUtils.urlEncodeIgnoreSlashes(key));
     HttpRequest.Builder request = HttpRequest.newBuilder(uri).method(method.name(), body);
+    if (headerNamesAndValues.length > 0) {
+      request.headers(headerNamesAndValues);
+    }
     signRequest(method, uri)
         .forEachHeader((name, values) -> {
           if (!name.equalsIgnoreCase("Host")) {

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** A discrete probability distribution over the indexes of a list of weights. */
-final class Distribution {
+public final class Distribution {
   private final double[] cumulativeWeights;
 
   Distribution(double[] weights) {
@@ -16,12 +16,12 @@ final class Distribution {
   }
 
   /** Returns the distribution in which index i has weight 1 / (i + 1)^exponent. */
-  static Distribution createZipf(int size, double exponent) {
+  public static Distribution createZipf(int size, double exponent) {
     return new Distribution(
         IntStream.rangeClosed(1, size).mapToDouble(rank -> Math.pow(rank, -exponent)).toArray());
   }
 
-  int drawIndex(RandomGenerator random) {
+  public int drawIndex(RandomGenerator random) {
     int position = Arrays.binarySearch(cumulativeWeights, random.nextDouble(getTotalWeight()));
     return position < 0 ? -position - 1 : position + 1;
   }

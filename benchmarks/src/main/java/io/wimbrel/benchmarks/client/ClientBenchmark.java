@@ -1,0 +1,151 @@
+package io.wimbrel.benchmarks.client;
+
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.testkit.cluster.BucketClient;
+import io.wimbrel.testkit.scenario.Distribution;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.ConcurrentHistogram;
+
+/** Runs a PUT, a GET and a range GET phase for each object size. A failed request ends the run. */
+public final class ClientBenchmark {
+  private static final int RANGE_BYTES = 64 << 10;
+  private static final int WRITES_PER_KEY = 4;
+  private static final int MAX_WARMUP_OBJECT_KIB = 16 << 10;
+
+  private final BucketClient bucket;
+  private final ClientBenchmarkOptions options;
+  private final ContentPool pool;
+  private final SplittableRandom random;
+  private final AtomicInteger mismatchCount = new AtomicInteger();
+
+  /** Unique, so that a run against a bucket in use overwrites nothing. */
+  private final String keyPrefix = "wimbrel-bench-" + UUID.randomUUID() + "/";
+
+  private ClientBenchmark(BucketClient bucket, ClientBenchmarkOptions options) {
+    this.bucket = bucket;
+    this.options = options;
+    pool = new ContentPool(options.seed());
+    random = new SplittableRandom(options.seed());
+  }
+
+  public static ClientBenchmarkResult runBenchmark(
+      BucketClient bucket, ClientBenchmarkOptions options, Consumer<String> progress) {
+    var benchmark = new ClientBenchmark(bucket, options);
+    progress.accept("Warming up");
+    for (int sizeKib :
+        List.of(Collections.min(options.sizesKib()), Collections.max(options.sizesKib()))) {
+      benchmark.measureSize(Math.min(sizeKib, MAX_WARMUP_OBJECT_KIB) * 1024L);
+    }
+    List<ClientBenchmarkResult.Phase> phases = new ArrayList<>();
+    for (int sizeKib : options.sizesKib()) {
+      progress.accept("Measuring objects of " + sizeKib + " KiB");
+      phases.addAll(benchmark.measureSize(sizeKib * 1024L));
+    }
+    return new ClientBenchmarkResult(options, phases, benchmark.mismatchCount.get() == 0);
+  }
+
+  private List<ClientBenchmarkResult.Phase> measureSize(long size) {
+    int keyCount = Math.max(1, options.countRequests(size) / WRITES_PER_KEY);
+    List<KeyVersions> keys = Stream.generate(KeyVersions::new).limit(keyCount).toList();
+    List<ClientBenchmarkResult.Phase> phases = new ArrayList<>();
+    phases.add(measureWrites(keys, size));
+    phases.add(measureReads("get", keys, size, size));
+    if (size > RANGE_BYTES) {
+      phases.add(measureReads("range_get", keys, size, RANGE_BYTES));
+    }
+    runConcurrently(keyCount, keyIndex -> bucket.deleteObject(keyPrefix + keyIndex));
+    return phases;
+  }
+
+  /** Creates every key once, then overwrites keys by popularity. */
+  private ClientBenchmarkResult.Phase measureWrites(List<KeyVersions> keys, long size) {
+    int[] keyIndexes = drawKeyIndexes(keys.size(), options.countRequests(size));
+    int[] contentStarts = random.ints(keyIndexes.length, 0, ContentPool.PERIOD_BYTES).toArray();
+    return measurePhase(
+        "put",
+        size,
+        size,
+        index -> {
+          int keyIndex = index < keys.size() ? index : keyIndexes[index];
+          long invokedAtNanos = System.nanoTime();
+          bucket.putObject(keyPrefix + keyIndex, pool.createPublisher(contentStarts[index], size));
+          keys.get(keyIndex).recordWrite(contentStarts[index], invokedAtNanos, System.nanoTime());
+        });
+  }
+
+  private ClientBenchmarkResult.Phase measureReads(
+      String operation, List<KeyVersions> keys, long size, long length) {
+    int[] keyIndexes = drawKeyIndexes(keys.size(), options.countRequests(length));
+    long[] offsets = random.longs(keyIndexes.length, 0, size - length + 1).toArray();
+    return measurePhase(
+        operation,
+        size,
+        length,
+        index -> {
+          String key = keyPrefix + keyIndexes[index];
+          var verifier =
+              new ReadVerifier(pool, keys.get(keyIndexes[index]), offsets[index], length);
+          boolean found =
+              length == size
+                  ? bucket.readObject(key, verifier::addBlock)
+                  : bucket.readRange(key, offsets[index], length, verifier::addBlock);
+          if (!found || !verifier.isVerified()) {
+            mismatchCount.incrementAndGet();
+          }
+        });
+  }
+
+  private int[] drawKeyIndexes(int keyCount, int requestCount) {
+    Distribution popularity = Distribution.createZipf(keyCount, options.keyZipf());
+    return IntStream.range(0, requestCount).map(_ -> popularity.drawIndex(random)).toArray();
+  }
+
+  private ClientBenchmarkResult.Phase measurePhase(
+      String operation, long objectBytes, long requestBytes, IntConsumer request) {
+    int requestCount = options.countRequests(requestBytes);
+    var latencyNanos = new ConcurrentHistogram(TimeUnit.HOURS.toNanos(1), 3);
+    long startNanos = System.nanoTime();
+    runConcurrently(
+        requestCount,
+        index -> {
+          long invokedAtNanos = System.nanoTime();
+          request.accept(index);
+          latencyNanos.recordValue(System.nanoTime() - invokedAtNanos);
+        });
+    double requestsPerS = requestCount * 1e9 / (System.nanoTime() - startNanos);
+    return new ClientBenchmarkResult.Phase(
+        operation,
+        objectBytes,
+        requestCount,
+        requestsPerS,
+        requestsPerS * requestBytes / (1 << 20),
+        latencyNanos.getValueAtPercentile(50) / 1e6,
+        latencyNanos.getValueAtPercentile(99) / 1e6,
+        latencyNanos.getMaxValue() / 1e6);
+  }
+
+  private void runConcurrently(int requestCount, IntConsumer request) {
+    ExecutorService executor = Executors.newFixedThreadPool(options.concurrency());
+    try {
+      IntStream.range(0, requestCount)
+          .mapToObj(index -> CompletableFuture.runAsync(() -> request.accept(index), executor))
+          .toList()
+          .forEach(Rpcs::await);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}
