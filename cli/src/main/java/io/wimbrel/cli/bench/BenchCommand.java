@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClientBenchCommand.class,
       CodecBenchCommand.class,
+      HealthBenchCommand.class,
       RepairBenchCommand.class,
     })
 public final class BenchCommand {}

@@ -1,0 +1,63 @@
+# Applying host events to 300 million chunks
+
+## Problem
+
+Losing 400 of 5,000 hosts changes 92% of chunks. The budget is 1 s on 8 cores, 100 ms for one host,
+and 2 GiB. Scaled to the 15 million chunks used below, that is 400 ms and 40 ms of CPU.
+
+## Choices made by calculation, not measured
+
+- **Nodes.** Tables from file index to node would bring a file to 29 bytes. Encoding the kind and
+  index in the node id, and storing a file's only extent in the file node, gives 20.
+- **Chunk to file.** An integer per chunk is 1.2 GB. A bitmap of extent starts with a rank lookup is
+  0.2 GB.
+- **Draining.** A counter per chunk is another 300 MB. One bit suffices if the end of a drain rereads
+  the lists of the hosts still draining.
+- **Index encoding.** 16-bit offsets take 2 bytes per piece. Bit-packed differences took 730 MB for
+  420 million pieces (measured), 1.74 bytes each with uncompacted tombstones.
+- **Reads, not mappings.** A disk error becomes an exception, and every block is checksummed.
+
+## Method
+
+One shard: 15 million chunks, 2 million files, 5,000 hosts, half of the chunks repaired once (7 runs;
+10 for the first version), warm page cache. Figures are CPU time of Java threads on a loaded 8-core
+VM (load average 15 to 24). Each row is one process, without alternated repeats. It gives the
+median and range of 15 single-host events, of 6 events of 400 hosts (3 losses, 3 returns) and of 6
+tree recomputations. Three processes of the same version gave 824, 835 and 885 ms for 400 hosts, so
+differences under about 15% mean nothing. Each row adds to the one above.
+
+| Version | One host lost, ms | One host returns, ms | 400 hosts, ms | Tree recomputation, ms |
+| --- | --- | --- | --- | --- |
+| First version (commit 3f99daa) | 43 (36-64) | 84 (71-90) | 792 (724-971) | 289 (244-358) |
+| Delta as a flat log | 52 (40-163) | 98 (73-114) | 824 (729-978) | 335 (321-411) |
+| Minima of 8 chunks per word | 54 (38-169) | 93 (81-113) | 971 (834-1,019) | 376 (288-426) |
+| Prefetch loops before propagation | 31 (22-148) | 74 (53-101) | 938 (854-983) | 428 (333-468) |
+| Several threads within a shard | 29 (23-124) | 66 (54-81) | 893 (833-1,171) | 353 (301-382) |
+| Transparent huge pages (not adopted) | 27 (24-137) | 57 (51-91) | 827 (805-1,045) | 319 (284-336) |
+
+## Findings
+
+- **The delta dominated loading.** With one array per host, appends were about two thirds of the
+  loading profile. One flat log, radix-sorted at flush, cut loading from 33.2 to 18.6 s and 7.5
+  million repairs from 23.7 to 12.2 s (one run each, generation included, finished compaction threads
+  not). The cost is that every index read first filters the whole delta.
+- **Prefetching** is the only clear gain for host events: 54 to 31 ms. Propagation is a chain of
+  dependent cache misses, and short loops over 128 chunks overlap them.
+- **Wrong guess: branch misprediction dominates the recomputation.** The byte loop led the profile,
+  but a branch-free word scan gained nothing on this loaded machine and may be slower. It is still in
+  use and needs a comparison on an idle machine.
+- **Threads within a shard** do not save CPU. They exist because a cluster may have fewer shards than
+  cores, and the largest subscriber holds 9% of all chunks.
+- **A returning host costs twice a lost one.** A lower minimum is a comparison; a higher one rescans
+  siblings through a linked list.
+- Selecting 100,000 chunks took 320 to 490 ms in every version.
+
+## Open
+
+The last profile was led by atomic updates of ancestors and by the ordered merge of runs. Two changes
+address them: ancestors are lowered level by level in batches, and host events resolve tombstones
+with a bitmap instead of a merge. Both are tested for correctness. Their gains are not
+measured.
+
+The single-host loss is within its CPU budget. The 400-host event is about twice its budget in the
+table. How much of that is contention for caches and cores is unknown until it runs on an idle machine.
