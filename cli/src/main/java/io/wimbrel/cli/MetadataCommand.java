@@ -98,8 +98,7 @@ final class MetadataCommand {
           "Warning: the backup is older than trash_retention_s, so files deleted since then may be unreadable.");
     }
     output.printMessage(
-        ("Restored the backup of %s to %s. Start all metadata nodes, restart the other roles, "
-                + "and register hosts newer than the backup again.")
+        "Restored the backup of %s to %s. Start all metadata nodes, then import the hosts that are newer than the backup."
             .formatted(startTime, dataDirectory));
   }
 

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata;
 
 import io.grpc.BindableService;
+import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
 import io.wimbrel.metadata.detection.FailureDetector;
@@ -63,7 +64,7 @@ public final class MetadataNode implements Node {
 
     if (raft.hostsGroup(CLUSTER_GROUP_INDEX)) {
       Path directory =
-          context.dataDirectory().resolve("state").resolve(ClusterStateMachine.GROUP_NAME);
+          RaftRuntime.getStateDirectory(context.dataDirectory(), ClusterStateMachine.GROUP_NAME);
       var cluster =
           stateMachines.addResource(
               new ClusterStateMachine(directory, context.config().shardCount()));
@@ -78,6 +79,7 @@ public final class MetadataNode implements Node {
                   log::isLeader,
                   changes -> ClusterRpcService.proposeHostChanges(log, changes)));
       services.add(new ClusterRpcService(cluster, log, detector::reportSuspects));
+      resources.addResource(BackupSchedule.start(context, alerts));
     }
     ShardReplicas shards =
         stateMachines.addResource(

@@ -129,6 +129,7 @@ final class ClusterTables {
             .putAllShardMinima(lease.getShardMinimaMap())
             .build(),
         logIndex);
+    version.setRestoreVersion(logIndex).setHostEventSequence(logIndex);
     commitChanges(logIndex);
   }
 

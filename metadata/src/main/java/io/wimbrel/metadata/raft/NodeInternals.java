@@ -1,12 +1,17 @@
 package io.wimbrel.metadata.raft;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.locks.Lock;
 
-/** Reads the state that {@link NodeImpl} does not expose, by reflection on the pinned version. */
+/**
+ * Accesses the state that {@link NodeImpl} does not expose, by reflection on the pinned version.
+ */
 final class NodeInternals {
   private NodeInternals() {}
 
@@ -16,6 +21,20 @@ final class NodeInternals {
 
   static SnapshotExecutor getSnapshotExecutor(NodeImpl node) {
     return (SnapshotExecutor) readField(node, "snapshotExecutor");
+  }
+
+  /** Replaces the leader's replicator for a voter with a new one, if it has one. */
+  static void restartReplicator(NodeImpl node, PeerId peerId) {
+    var lock = (Lock) readField(node, "writeLock");
+    var replicators = (ReplicatorGroup) readField(node, "replicatorGroup");
+    lock.lock();
+    try {
+      if (node.isLeader(false) && replicators.stopReplicator(peerId)) {
+        replicators.addReplicator(peerId);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   static long getTerm(NodeImpl node) {

@@ -6,6 +6,7 @@ import io.grpc.Channel;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftMessage;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ final class PeerStreams {
   private final RaftGroup group;
   private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
+  private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
   private volatile boolean enabled;
 
   PeerStreams(RaftGroup group) {
@@ -36,6 +38,10 @@ final class PeerStreams {
     streamsByAddress.values().forEach(PeerStream::finishStream);
   }
 
+  List<String> takeStalledPeers() {
+    return watchdog.takeStalledPeers(System.nanoTime(), group.settings().electionTimeout());
+  }
+
   boolean isSendingSnapshot() {
     return snapshotTransferCount.get() > 0;
   }
@@ -53,6 +59,7 @@ final class PeerStreams {
     int transferCount = type == RaftMessage.Type.INSTALL_SNAPSHOT ? 1 : 0;
     snapshotTransferCount.addAndGet(transferCount);
     var response = new CompletableFuture<RaftMessage>();
+    watchdog.recordRequest(request, response, System.nanoTime());
     var _ =
         response
             .thenApply(RaftMessages::parseResponse)

@@ -146,6 +146,13 @@ final class RaftNode<R> {
     return result;
   }
 
+  void restartStalledReplicators() {
+    for (String peerId : streams.takeStalledPeers()) {
+      LOGGER.warn("Restarting the stalled replication of {} to {}", group.name(), peerId);
+      NodeInternals.restartReplicator(node, PeerId.parsePeer(peerId));
+    }
+  }
+
   void transferLeadership(String replicaId) {
     var status = node.transferLeadershipTo(PeerId.parsePeer(replicaId));
     LOGGER.info("Transferring leadership of {} to {}: {}", group.name(), replicaId, status);

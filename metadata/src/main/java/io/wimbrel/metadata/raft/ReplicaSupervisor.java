@@ -223,6 +223,7 @@ final class ReplicaSupervisor<R> {
       snapshotResult = node.saveSnapshot();
     }
     startEarlyElection(node);
+    node.restartStalledReplicators();
     membership.maintainGroup(node);
   }
 

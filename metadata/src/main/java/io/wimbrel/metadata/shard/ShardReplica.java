@@ -309,11 +309,23 @@ public final class ShardReplica implements Shard {
       hostUpdate = update;
       hostUpdateSequence = eventSequence;
     }
-    statuses.complete(
+    Stream<HostStatus> changedHosts =
         snapshot.getHosts().stream()
             .map(HostRecord::getStatus)
-            .filter(status -> status.getEventSequence() > appliedSequence)
-            .toList());
+            .filter(status -> status.getEventSequence() > appliedSequence);
+    // A recovery of the cluster group can lose registrations that this shard has applied.
+    Stream<HostStatus> lostHosts =
+        snapshot.getRestoreVersion() <= appliedSequence
+            ? Stream.empty()
+            : getHostTable().getStatuses().stream()
+                .filter(status -> snapshot.findHost(status.getHostId()) == null)
+                .map(status ->
+                    status.toBuilder()
+                        .setOnline(false)
+                        .setRemoved(true)
+                        .setEventSequence(eventSequence)
+                        .build());
+    statuses.complete(Stream.concat(changedHosts, lostHosts).toList());
     return update;
   }
 

@@ -172,6 +172,18 @@ final class TestGroup implements AutoCloseable {
    * Waits until the configured nodes are the voters and hold identical values, and returns those.
    */
   List<String> awaitConvergence() {
+    awaitVoters();
+    List<List<String>> copies =
+        configuredNodes.stream()
+            .map(index -> getMember(index).state().listValues())
+            .distinct()
+            .toList();
+    assertThat(copies).hasSize(1);
+    return copies.getFirst().stream().filter(value -> !value.equals("marker")).distinct().toList();
+  }
+
+  /** Waits until the configured nodes are the voters and have applied every earlier write. */
+  void awaitVoters() {
     List<Member> voters = configuredNodes.stream().map(members::get).toList();
     long markerIndex = writeValue("marker");
     waitUntilAsserted(() -> {
@@ -179,13 +191,8 @@ final class TestGroup implements AutoCloseable {
       for (Member member : voters) {
         assertThat(member.getStatus().getVoterIdsList()).containsExactlyInAnyOrderElementsOf(ids);
         assertThat(member.state().getAppliedIndex()).isGreaterThanOrEqualTo(markerIndex);
-        assertThat(member.state().listValues()).isEqualTo(voters.getFirst().state().listValues());
       }
     });
-    return voters.getFirst().state().listValues().stream()
-        .filter(value -> !value.equals("marker"))
-        .distinct()
-        .toList();
   }
 
   void awaitAlert(int index, String name) {

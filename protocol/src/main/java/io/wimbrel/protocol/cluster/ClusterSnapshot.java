@@ -81,10 +81,17 @@ public final class ClusterSnapshot {
 
   /** Returns this snapshot with the records of update replaced. */
   public ClusterSnapshot applyUpdate(ClusterUpdate update) {
+    // Records that a restore did not republish no longer exist.
+    ClusterSnapshot base = update.getVersion().getRestoreVersion() > getVersion() ? EMPTY : this;
     return new ClusterSnapshot(
         update,
-        hosts.applyChanges(update.getHostsList()),
-        subscribers.applyChanges(update.getSubscribersList()));
+        base.hosts.applyChanges(update.getHostsList()),
+        base.subscribers.applyChanges(update.getSubscribersList()));
+  }
+
+  /** Returns the version of the cluster group's last restore or recovery, or 0. */
+  public long getRestoreVersion() {
+    return version.getRestoreVersion();
   }
 
   public long getVersion() {

@@ -1,0 +1,213 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.metadata.backup.BackupDirectory;
+import io.wimbrel.metadata.raft.ReplicaListing;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.HostList;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.cluster.BucketClient;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.LocalHost;
+import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.hosts.v1.HostFault;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final Map<String, byte[]> savedFiles = new HashMap<>();
+  private LocalCluster cluster;
+  private ClusterProcesses processes;
+  private List<NodeSpec> metadataNodes;
+
+  @BeforeEach
+  void startCluster() {
+    cluster =
+        LocalCluster.startTemporary(
+            directory.resolve("cluster"),
+            new ClusterOptions()
+                .withHostCount(30)
+                .withProcessCount(Role.SCHEDULER, 1)
+                .withProcessCount(Role.WORKER, 1)
+                .withConfig("piece_bytes", 1024)
+                .withConfig("backup_interval_s", 5)
+                .withConfig("backup_retention_count", 2));
+    processes = cluster.getProcesses();
+    metadataNodes = processes.listNodes(Role.METADATA);
+    for (int index = 0; index < 10; index++) {
+      saveFile("directory/file-" + index, index * 3_001);
+    }
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void restoresMovedAndDeletedFilesAfterAllReplicasAreDestroyed() throws IOException {
+    BucketClient bucket = cluster.getDefaultBucket();
+    Path backups = directory.resolve("manual-backups");
+    assertThat(runCommand("metadata", "backup", "--output-dir", backups)).isZero();
+    Subscriber lostSubscriber = cluster.getClient().createSubscriber("after-backup");
+
+    // Repair moves every piece to hosts that the backup does not know.
+    List<Integer> oldHostIds =
+        cluster.getHosts().listHosts().stream().map(LocalHost::hostId).toList();
+    cluster.getHosts().addHosts(ClusterOptions.createHostSpecs(35));
+    cluster.getHosts().awaitOnline();
+    replaceHosts(oldHostIds.subList(0, 15));
+    replaceHosts(oldHostIds);
+    bucket.deleteObject("directory/file-9");
+    assertThat(runCommand("gc", "--grace-s", 0)).isZero();
+    List<HostRecord> newHosts =
+        cluster.getClient().refreshSnapshot().getHosts().stream()
+            .filter(host -> !oldHostIds.contains(host.getStatus().getHostId()))
+            .toList();
+
+    destroyNodes(metadataNodes);
+    // A third file exists between a backup's completion and the deletion of the oldest.
+    assertThat(
+            new BackupDirectory(Path.of(cluster.getClient().getConfig().backupDirectory()))
+                .listBackups())
+        .hasSizeBetween(2, 3);
+    Path dataDirectory = cluster.getLayout().getDataDirectory(metadataNodes.getLast().name());
+    assertThat(runCommand("metadata", "restore", "--data-dir", dataDirectory, backups)).isZero();
+    assertThat(runCommand("metadata", "restore", "--data-dir", dataDirectory, backups))
+        .isEqualTo(2);
+    processes.startNodes(metadataNodes);
+    HostList registered =
+        cluster
+            .getClient()
+            .callCluster(
+                ClusterServiceGrpc.getRegisterHostsMethod(),
+                HostList.newBuilder().addAllHosts(newHosts).build());
+    List<Integer> registeredIds =
+        registered.getHostsList().stream().map(host -> host.getStatus().getHostId()).toList();
+
+    assertThat(registeredIds)
+        .allMatch(hostId -> hostId > newHosts.getLast().getStatus().getHostId());
+
+    assertThat(cluster.getClient().refreshSnapshot().findSubscriber(lostSubscriber.getName()))
+        .isNull();
+    awaitRepair(oldHostIds);
+    assertThat(cluster.getClient().createSubscriber("after-restore").getSubscriberId())
+        .isGreaterThan(lostSubscriber.getSubscriberId());
+    saveFile("after-restore", 20_000);
+    replaceHosts(registeredIds.subList(0, 5));
+    assertFilesReadable();
+  }
+
+  @Test
+  void replacesEmptyAndOldDisksAndRecoversFromOneSurvivor() {
+    processes.saveDisk(metadataNodes.get(1));
+    saveFile("after-copy", 100);
+    destroyNodes(metadataNodes.subList(0, 1));
+    saveFile("without-first-node", 100);
+    processes.startNodes(metadataNodes);
+    awaitVoters();
+
+    processes.killNodes(metadataNodes.subList(1, 2));
+    processes.restoreDisk(metadataNodes.get(1));
+    processes.startNodes(metadataNodes);
+    awaitVoters();
+
+    destroyNodes(List.of(metadataNodes.get(0), metadataNodes.get(2)));
+    assertThat(runCommand("metadata", "recover")).isZero();
+    saveFile("on-sole-survivor", 100);
+    processes.startNodes(metadataNodes);
+    awaitVoters();
+    assertThat(runCommand("metadata", "status")).isZero();
+    processes.killNodes(metadataNodes.subList(1, 2));
+    assertFilesReadable();
+  }
+
+  private void saveFile(String key, int length) {
+    byte[] content = Secrets.generateBytes(length);
+    cluster.getDefaultBucket().putObject(key, content);
+    savedFiles.put(key, content);
+  }
+
+  private void assertFilesReadable() {
+    savedFiles.forEach(
+        (key, content) -> assertThat(cluster.getDefaultBucket().getObject(key)).isEqualTo(content));
+    assertThat(cluster.getClient().countMismatches()).isZero();
+  }
+
+  private void destroyNodes(List<NodeSpec> nodes) {
+    processes.killNodes(nodes);
+    nodes.forEach(processes::eraseDisk);
+  }
+
+  private void replaceHosts(List<Integer> hostIds) {
+    cluster.getHosts().injectFault(hostIds, HostFault.Action.OFFLINE);
+    awaitRepair(hostIds);
+  }
+
+  private void awaitRepair(List<Integer> offlineHostIds) {
+    ClusterClient client = cluster.getClient();
+    Waits.waitUntil(
+        "the outage is detected", TIMEOUT, () -> client.hasAppliedOutage(offlineHostIds));
+    Waits.waitUntil(
+        "no chunk needs repair",
+        TIMEOUT,
+        () ->
+            Arrays.stream(client.getHealthHistogram(), 0, client.getConfig().repairThreshold() + 1)
+                    .sum()
+                == 0);
+  }
+
+  /** Waits until every group has three active voters with the same applied index. */
+  private void awaitVoters() {
+    int groupCount = cluster.getClient().getConfig().shardCount() + 1;
+    Waits.waitUntil(
+        "all replicas vote",
+        TIMEOUT,
+        () -> {
+          List<ReplicaListing.Row> voters =
+              ReplicaListing.queryReplicas(cluster.getClient().getContext()).replicas().stream()
+                  .filter(row -> row.phase().equals("active") && !row.role().equals("non-voter"))
+                  .toList();
+          return voters.size() == 3 * groupCount
+              && voters.stream()
+                      .map(row -> List.of(row.groupIndex(), row.appliedIndex()))
+                      .distinct()
+                      .count()
+                  == groupCount;
+        });
+  }
+
+  private int runCommand(Object... arguments) {
+    return Main.createCommandLine()
+        .execute(
+            Stream.concat(
+                    Stream.of(arguments),
+                    Stream.of("--config", cluster.getLayout().getConfigFile()))
+                .map(Object::toString)
+                .toArray(String[]::new));
+  }
+}
