@@ -11,5 +11,6 @@ import picocli.CommandLine.Command;
       CodecBenchCommand.class,
       HealthBenchCommand.class,
       RepairBenchCommand.class,
+      SchedulerBenchCommand.class,
     })
 public final class BenchCommand {}
