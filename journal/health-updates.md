@@ -44,20 +44,25 @@ differences under about 15% mean nothing. Each row adds to the one above.
 - **Prefetching** is the only clear gain for host events: 54 to 31 ms. Propagation is a chain of
   dependent cache misses, and short loops over 128 chunks overlap them.
 - **Wrong guess: branch misprediction dominates the recomputation.** The byte loop led the profile,
-  but a branch-free word scan gained nothing on this loaded machine and may be slower. It is still in
-  use and needs a comparison on an idle machine.
+  but a branch-free word scan gained nothing on this loaded machine and was slower in both
+  comparisons. It was removed; commit 72a84b7 has it.
 - **Threads within a shard** do not save CPU. They exist because a cluster may have fewer shards than
   cores, and the largest subscriber holds 9% of all chunks.
 - **A returning host costs twice a lost one.** A lower minimum is a comparison; a higher one rescans
   siblings through a linked list.
 - Selecting 100,000 chunks took 320 to 490 ms in every version.
 
-## Open
+## Second round
 
-The last profile was led by atomic updates of ancestors and by the ordered merge of runs. Two changes
-address them: ancestors are lowered level by level in batches, and host events resolve tombstones
-with a bitmap instead of a merge. Both are tested for correctness. Their gains are not
-measured.
+The next profile was led by atomic updates of ancestors and by the ordered merge of runs. Same
+method, at load average 43 to 48.
 
-The single-host loss is within its CPU budget. The 400-host event is about twice its budget in the
-table. How much of that is contention for caches and cores is unknown until it runs on an idle machine.
+| Version | One host lost, ms | One host returns, ms | 400 hosts, ms | Tree recomputation, ms |
+| --- | --- | --- | --- | --- |
+| Several threads within a shard, again | 26 (22-128) | 56 (45-72) | 740 (645-876) | 257 (239-305) |
+| Tombstones resolved by a bitmap instead of a merge | 23 (20-138) | 51 (46-76) | 602 (569-759) | 282 (257-317) |
+| Ancestors lowered level by level in batches | 22 (20-155) | 51 (48-78) | 590 (546-1,123) | 224 (208-238) |
+| Word scan replaced by the byte loop (chosen) | 23 (21-121) | 54 (47-70) | 503 (447-859) | 194 (174-212) |
+
+The single-host loss is within its CPU budget. The 400-host event is 26% over it at the median. How
+much of that is contention for caches and cores is unknown until it runs on an idle machine.

@@ -30,7 +30,6 @@ final class ChunkStates {
   private final int[] countByState = new int[STATE_COUNT];
   private byte[][] pages = new byte[0][];
   private int repairThreshold = -1;
-  private MinimaScanner scanner = new MinimaScanner(0, 0);
 
   ChunkStates(HealthOptions options) {
     this.options = options;
@@ -48,7 +47,6 @@ final class ChunkStates {
       return false;
     }
     repairThreshold = threshold;
-    scanner = new MinimaScanner(options.dataPieces(), threshold);
     for (int state = 0; state < STATE_COUNT; state++) {
       boolean schedulable = needsRepair(state) && (state & EXCLUDED) == 0;
       minimaByState[state] =
@@ -112,8 +110,16 @@ final class ChunkStates {
 
   /** Returns the packed minima of chunkCount chunks that lie in one page. */
   int scanMinima(int firstChunkIndex, int chunkCount) {
-    return scanner.scanMinima(
-        pages[firstChunkIndex >>> PAGE_SHIFT], firstChunkIndex & (PAGE_SIZE - 1), chunkCount);
+    byte[] page = pages[firstChunkIndex >>> PAGE_SHIFT];
+    int start = firstChunkIndex & (PAGE_SIZE - 1);
+    int trueHealth = NO_HEALTH;
+    int lowestPacked = Minima.EMPTY;
+    for (int i = start; i < start + chunkCount; i++) {
+      trueHealth = Math.min(trueHealth, getHealth(page[i]));
+      // Schedulable health is the high byte, so it orders the packed values.
+      lowestPacked = Math.min(lowestPacked, minimaByState[page[i] & 0xFF]);
+    }
+    return Minima.packMinima(trueHealth, Minima.getSchedulable(lowestPacked));
   }
 
   /** Changes count chunks that lie in one page. Call {@link #recountStates} after the last page. */
@@ -150,7 +156,7 @@ final class ChunkStates {
   void writeCheckpoint(CheckpointWriter writer) {
     writer.writeInts(options.dataPieces(), options.totalPieces(), pages.length);
     for (byte[] page : pages) {
-      writer.writeBytes(Arrays.copyOf(page, PAGE_SIZE));
+      writer.writeBytes(page);
     }
   }
 
@@ -163,7 +169,7 @@ final class ChunkStates {
     }
     pages = new byte[header[2]][];
     for (int i = 0; i < pages.length; i++) {
-      byte[] page = Arrays.copyOf(reader.readBytes(), PAGE_SIZE + MinimaScanner.PADDING_BYTES);
+      byte[] page = reader.readBytes();
       for (int offset = 0; offset < page.length; offset++) {
         page[offset] = (byte) (page[offset] & ~EXCLUDED);
       }
@@ -186,7 +192,7 @@ final class ChunkStates {
     if (pageCount > oldCount) {
       pages = Arrays.copyOf(pages, pageCount);
       for (int i = oldCount; i < pageCount; i++) {
-        pages[i] = new byte[PAGE_SIZE + MinimaScanner.PADDING_BYTES];
+        pages[i] = new byte[PAGE_SIZE];
         Arrays.fill(pages[i], (byte) ABSENT);
         countByState[ABSENT] += PAGE_SIZE;
       }
