@@ -12,7 +12,8 @@ const samples = [[], [], []];
 const renderedResults = new Map();
 let thresholds;
 let charts;
-let browsedPath = "";
+const linkParameters = new URLSearchParams(location.hash.slice(1));
+let browsedPath = linkParameters.get("path") ?? "";
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
@@ -220,7 +221,7 @@ getElement("impact-form").onsubmit = (event) => {
 };
 
 // A token in the fragment never reaches a server log; it is removed from the address bar at once.
-const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
+const linkedToken = linkParameters.get("token");
 if (linkedToken) {
   sessionStorage.setItem("token", linkedToken);
   history.replaceState(null, "", location.pathname);

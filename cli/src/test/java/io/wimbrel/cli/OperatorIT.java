@@ -1,0 +1,224 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.cluster.BucketClient;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.hosts.v1.HostFault;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The operator commands, the admin API and the dashboard, on one running cluster. */
+class OperatorIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        LocalCluster.startTemporary(
+            directory.resolve("cluster"),
+            new ClusterOptions().withHostCount(60).withConfig("piece_bytes", 1024));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void predictsExplainsAndRepairsOutage() {
+    List<Integer> failingHosts = uploadFile("outage/a/file").subList(0, 12);
+    String hostIds = joinIds(failingHosts);
+    JsonNode impact = queryJson("impact --hosts " + hostIds);
+    assertThat(impact.at("/worst_files/0/path").asString()).isEqualTo("backup/outage/a/file");
+    assertThat(queryJson("explain backup/outage").get("state").asString()).isEqualTo("healthy");
+    runCommand("host remove " + hostIds).assertFailure(1, "fewer than 20 live pieces");
+
+    queryJson("repair pause");
+    cluster.getHosts().injectFault(failingHosts, HostFault.Action.OFFLINE);
+    Waits.waitUntil(
+        "the predicted health is reached",
+        TIMEOUT,
+        () -> queryJson("status").get("health_histogram").equals(impact.get("health_histogram")));
+
+    assertThat(queryJson("host list --condition offline")).hasSize(12);
+    assertThat(queryJson("health").get("health").asInt()).isEqualTo(18);
+    assertThat(runCommand("files --limit 1").output()).contains("18", "backup/outage/a/file");
+    assertThat(runCommand("explain backup/outage").output())
+        .contains("backup/outage/a/file", "paused");
+    assertThat(runCommand("status --runbook").output())
+        .contains("1 chunks at risk", "chunks_unsafe", "Add workers");
+    queryJson("repair resume");
+    Waits.waitUntil(
+        "no chunk needs repair",
+        TIMEOUT,
+        () -> queryJson("status").get("degraded_chunks").asInt() == 0);
+    assertThat(queryJson("fsck").get("mismatch_count").asInt()).isZero();
+  }
+
+  @Test
+  void drainsAndRemovesHosts() {
+    List<Integer> hostIds = uploadFile("drain/file").subList(0, 2);
+
+    assertThat(queryJson("host drain --wait " + joinIds(hostIds)).get("remaining_pieces").asInt())
+        .isZero();
+    queryJson("host remove " + joinIds(hostIds));
+
+    assertThat(listLiveHosts("drain/file")).hasSize(30).doesNotContainAnyElementsOf(hostIds);
+    assertThat(cluster.getDefaultBucket().getObject("drain/file"))
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("drain/file");
+    runCommand("host drain " + joinIds(IntStream.rangeClosed(1, 45).boxed().toList()))
+        .assertFailure(1, "add hosts first");
+    runCommand("host drain 999").assertFailure(2, "host 999 is not registered");
+  }
+
+  @Test
+  void managesSubscribers() {
+    BucketClient original = openBucket(queryJson("subscriber create acme"));
+    original.putObject("file", new byte[] {1});
+    runCommand("subscriber create acme").assertFailure(1, "already exists");
+    runCommand("subscriber create A").assertFailure(2, "3 to 63");
+    runCommand("subscriber delete acme").assertFailure(1, "not empty");
+    assertThat(runCommand("subscriber list --json").output())
+        .contains("acme")
+        .doesNotContain(original.subscriber().getSecretAccessKey());
+
+    BucketClient rotated = openBucket(queryJson("subscriber rotate-key acme"));
+
+    assertThat(rotated.getObject("file")).containsExactly(1);
+    assertThatThrownBy(() -> original.getObject("file")).hasMessageContaining("403");
+    rotated.deleteObject("file");
+    queryJson("subscriber delete acme");
+    runCommand("health acme").assertFailure(1, "does not exist");
+  }
+
+  @Test
+  void adminApiRequiresToken() throws Exception {
+    assertThat(sendRequest("/-/ready", "none").statusCode()).isEqualTo(200);
+    for (String path : List.of("/api/v1/status", "/api/v1/hosts", "/metrics", "/metrics/cluster")) {
+      assertThat(sendRequest(path, "wrong").statusCode()).isEqualTo(401);
+      assertThat(sendRequest(path, getToken()).statusCode()).isEqualTo(200);
+    }
+    assertThat(sendRequest("/metrics/cluster", getToken()).body())
+        .contains("wimbrel_cluster_chunks{health=\"30\"}", "wimbrel_cluster_repaired_chunks_total");
+    assertThat(sendRequest("/api/v1/files?limit=many", getToken()).body())
+        .contains("limit", "many");
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = "WIMBREL_NO_BROWSER", matches = "1")
+  void dashboardShowsMarkupInFileNameAsText() throws Exception {
+    String key = "<img src=x onerror=alert(1)>";
+    uploadFile(key);
+    var command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("browser"),
+                "--virtual-time-budget=1500",
+                "--dump-dom",
+                cluster.getAdminUri() + "/#path=backup&token=" + getToken()));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add(1, "--no-sandbox");
+    }
+    Path pageFile = directory.resolve("page.html");
+    Process browser =
+        new ProcessBuilder(command)
+            .redirectOutput(pageFile.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(browser.waitFor(TIMEOUT)).isTrue();
+    } finally {
+      browser.destroyForcibly();
+    }
+    assertThat(Files.readString(pageFile))
+        .contains("backup/&lt;img src=x onerror=alert(1)&gt;", "<canvas", "Worst health")
+        .doesNotContain("<img");
+  }
+
+  private static List<Integer> uploadFile(String key) {
+    cluster.getDefaultBucket().putObject(key, key.getBytes(StandardCharsets.UTF_8));
+    return listLiveHosts(key);
+  }
+
+  private static List<Integer> listLiveHosts(String key) {
+    return CommandResult.runCommand(List.of("health", "backup/" + key, "--json", getConfigOption()))
+        .parseJson()
+        .at("/chunks/0/hosts")
+        .valueStream()
+        .map(JsonNode::asInt)
+        .toList();
+  }
+
+  private static BucketClient openBucket(JsonNode keys) {
+    return cluster.getBucket(
+        Subscriber.newBuilder()
+            .setName(keys.get("name").asString())
+            .setAccessKeyId(keys.get("access_key_id").asString())
+            .setSecretAccessKey(keys.get("secret_access_key").asString())
+            .build());
+  }
+
+  private static HttpResponse<String> sendRequest(String path, String token) throws Exception {
+    try (var client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(cluster.getAdminUri().resolve(path))
+              .header("Authorization", "Bearer " + token)
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static String getToken() {
+    return cluster.getClient().getContext().credentials().getAdminToken();
+  }
+
+  private static String joinIds(List<Integer> hostIds) {
+    return hostIds.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  private static JsonNode queryJson(String command) {
+    return runCommand(command + " --json").parseJson();
+  }
+
+  private static CommandResult runCommand(String command) {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(command.split(" ")), Stream.of(getConfigOption())).toList());
+  }
+
+  private static String getConfigOption() {
+    return "--config=" + cluster.getLayout().getConfigFile();
+  }
+}
