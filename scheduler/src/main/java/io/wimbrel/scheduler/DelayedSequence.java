@@ -23,6 +23,13 @@ final class DelayedSequence {
     }
   }
 
+  /** Treats every recorded change as old. */
+  void skipDelay() {
+    while (!changes.isEmpty()) {
+      delayedSequence = changes.removeFirst().sequence();
+    }
+  }
+
   long getDelayedSequence(long nowNanos) {
     while (!changes.isEmpty() && nowNanos - changes.getFirst().timeNanos() >= delayNanos) {
       delayedSequence = changes.removeFirst().sequence();

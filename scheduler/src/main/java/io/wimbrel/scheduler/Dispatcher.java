@@ -80,6 +80,11 @@ final class Dispatcher {
     }
   }
 
+  /** Stops dispatch until every reachable shard has applied the host events known now. */
+  void requireLatestHostEvent() {
+    requiredHostEvent.skipDelay();
+  }
+
   private void applySettings() {
     Set<Integer> excludedIds = Set.copyOf(settings.getExcludedShards().getShardIdsList());
     shards.forEach(shard -> shard.setExcluded(excludedIds.contains(shard.getShardId())));

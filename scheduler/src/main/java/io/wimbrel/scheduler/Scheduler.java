@@ -136,6 +136,10 @@ public final class Scheduler {
       endTerm();
       return;
     }
+    if (dispatcher != null && environment.getTimeNanos() - leaseDeadlineNanos >= 0) {
+      // The cluster group was unreachable, so a host event that just arrived may be old.
+      dispatcher.requireLatestHostEvent();
+    }
     leaseDeadlineNanos = sentNanos + TimeUnit.MILLISECONDS.toNanos(response.getDurationMs());
     if (dispatcher == null || dispatcher.getTerm() != response.getLease().getTerm()) {
       endTerm();

@@ -144,6 +144,9 @@ public final class SchedulerNode implements Node {
   }
 
   private final class MetadataRpcs implements SchedulerRpcs {
+    private volatile long grantedTerm;
+    private volatile long grantedNanos;
+
     @Override
     public void acquireLease(LeaseRequest request, ResultCallback<LeaseResponse> callback) {
       loop.forwardResult(
@@ -154,12 +157,21 @@ public final class SchedulerNode implements Node {
           });
     }
 
-    /** A term must not start with settings or host events that are older than its lease. */
+    /** Dispatch must not start or resume with settings or host events from before an outage. */
     private CompletableFuture<LeaseResponse> awaitCurrentView(LeaseResponse response) {
-      return response.getGranted()
-              && view.getSnapshot().getLease().getTerm() < response.getLease().getTerm()
-          ? view.refreshSnapshot().thenApply(_ -> response)
-          : CompletableFuture.completedFuture(response);
+      long nowNanos = System.nanoTime();
+      if (!response.getGranted()
+          || (response.getLease().getTerm() == grantedTerm
+              && nowNanos - grantedNanos < TIMEOUT.toNanos())) {
+        grantedNanos = nowNanos;
+        return CompletableFuture.completedFuture(response);
+      }
+      return view.refreshSnapshot()
+          .thenApply(_ -> {
+            grantedTerm = response.getLease().getTerm();
+            grantedNanos = nowNanos;
+            return response;
+          });
     }
 
     @Override

@@ -146,6 +146,19 @@ class SchedulerTest {
   }
 
   @Test
+  void hostEventMissedDuringALeaseOutageGatesAtOnce() {
+    addBacklog();
+    fixture.leaseReachable = false;
+    fixture.advanceTime(10_000);
+    fixture.leaseReachable = true;
+    fixture.scheduler.updateCluster(5, Settings.getDefaultInstance());
+    fixture.advanceTime(600);
+
+    assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isPositive();
+    assertThat(fixture.pollGrants(10)).isEmpty();
+  }
+
+  @Test
   void briefPauseRequiresFreshReports() {
     addBacklog();
     fixture.pauseProcess(2000);
