@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
       ScenarioCommand.class,
       BenchCommand.class,
       InitCommand.class,
+      ServerCommand.class,
       StatusCommand.class,
       HealthCommand.class,
       FilesCommand.class,
