@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -15,11 +16,13 @@ import tools.jackson.core.json.JsonFactory;
 public final class HistoryReader {
   private final JsonParser parser;
   private final Path historyFile;
+  private final Predicate<String> processFilter;
   private boolean headerRead;
   private boolean trailerRead;
   private long eventCount;
 
-  private HistoryReader(JsonParser parser, Path historyFile) {
+  private HistoryReader(JsonParser parser, Path historyFile, Predicate<String> processFilter) {
+    this.processFilter = processFilter;
     this.parser = parser;
     this.historyFile = historyFile;
   }
@@ -30,11 +33,17 @@ public final class HistoryReader {
    * @throws IllegalArgumentException if the file is missing, malformed or truncated
    */
   public static void readHistory(Path historyFile, Consumer<HistoryEvent> consumer) {
+    readHistory(historyFile, _ -> true, consumer);
+  }
+
+  /** As {@link #readHistory(Path, Consumer)}, for the process names that processFilter accepts. */
+  public static void readHistory(
+      Path historyFile, Predicate<String> processFilter, Consumer<HistoryEvent> consumer) {
     if (!Files.isRegularFile(historyFile)) {
       throw new IllegalArgumentException("History file " + historyFile + " does not exist");
     }
     try (var parser = new JsonFactory().createParser(ObjectReadContext.empty(), historyFile)) {
-      var reader = new HistoryReader(parser, historyFile);
+      var reader = new HistoryReader(parser, historyFile, processFilter);
       for (HistoryEvent event = reader.readEvent(); event != null; event = reader.readEvent()) {
         consumer.accept(event);
       }
@@ -52,7 +61,6 @@ public final class HistoryReader {
           throw new IllegalArgumentException("format_version must be on the first line");
         }
         if (event != null) {
-          eventCount++;
           return event;
         }
       }
@@ -88,9 +96,15 @@ public final class HistoryReader {
           requireValue(name, eventCount);
           trailerRead = true;
         }
-        default ->
+        default -> {
+          eventCount++;
+          if (processFilter.test(process)) {
             message =
                 MessageJson.readMessage(parser, EventTypes.getPrototype(name).newBuilderForType());
+          } else {
+            parser.skipChildren();
+          }
+        }
       }
     }
     return message == null

@@ -1,14 +1,13 @@
 package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.testkit.checker.HistoryChecker;
 import io.wimbrel.testkit.cluster.Resources;
-import io.wimbrel.testkit.history.HistoryReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Combines the runner's figures with the history checker's into report.json and report.html. */
@@ -47,7 +46,8 @@ public final class ScenarioReport {
   }
 
   private static ObjectNode createReport(Path directory) {
-    ObjectNode report = checkHistory(directory.resolve(HISTORY_FILE));
+    ObjectNode report =
+        Json.MAPPER.valueToTree(HistoryChecker.checkHistory(directory.resolve(HISTORY_FILE)));
     if (Files.exists(directory.resolve(FIGURES_FILE))) {
       ObjectNode figures = Json.readFile(directory.resolve(FIGURES_FILE), ObjectNode.class);
       if (figures.has("external_cluster")) {
@@ -59,11 +59,5 @@ public final class ScenarioReport {
       }
     }
     return report;
-  }
-
-  private static ObjectNode checkHistory(Path historyFile) {
-    var eventCount = new AtomicLong();
-    HistoryReader.readHistory(historyFile, _ -> eventCount.incrementAndGet());
-    return Json.MAPPER.createObjectNode().put("event_count", eventCount.get());
   }
 }

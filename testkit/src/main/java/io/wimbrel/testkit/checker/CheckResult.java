@@ -1,0 +1,64 @@
+package io.wimbrel.testkit.checker;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of report.json that derive from the history; docs/guarantees.md defines them. */
+public record CheckResult(
+    boolean passed,
+    Map<String, Counts> guarantees,
+    Map<String, Counts> conditions,
+    List<String> violations,
+    List<@Nullable Double> timeToSafetyS,
+    @Nullable Double detectionS,
+    @Nullable Double drainS,
+    double maxInversionS,
+    String maxInversion,
+    int maxStartedChunks,
+    @Nullable Double repairP99S,
+    int maxQueuedChunks,
+    double metadataReadsPerRepair,
+    Map<String, Long> metadataReads,
+    long repairedChunks,
+    long lostChunks,
+    long unrecoverableChunks,
+    long repairBytes,
+    long undetectedBadPieces,
+    double maxStallS,
+    Map<String, Long> grantOutcomes,
+    List<CommitGap> commitGaps,
+    List<StaleHealth> staleHealth,
+    long eventCount,
+    Series series) {
+
+  /** How often a rule was evaluated, and how often it was violated. */
+  public record Counts(long checked, long violations) {}
+
+  /** The longest interval without a repair commit after a process fault; null without a backlog. */
+  public record CommitGap(
+      String action, List<String> processes, double atS, @Nullable Double maxGapS) {}
+
+  /**
+   * The repair of the chunk whose holders an outage selected. Delays count from the commit that
+   * made it the least healthy waiting chunk.
+   *
+   * @param result "met", "missed" or "inconclusive"
+   */
+  public record StaleHealth(
+      String result,
+      int livePieces,
+      @Nullable Double startDelayS,
+      @Nullable Double safetyDelayS,
+      long waitingChunksAtOutage,
+      long waitingChunksAtSafety) {}
+
+  /** The time series of report.html. Times count from the end of loading. */
+  public record Series(List<HealthSample> health, List<StartCount> starts) {}
+
+  /** Chunk counts by actual health. */
+  public record HealthSample(double timeS, List<Long> histogram) {}
+
+  /** The number of chunks of one health that started in one sampling interval. */
+  public record StartCount(double timeS, int health, int count) {}
+}

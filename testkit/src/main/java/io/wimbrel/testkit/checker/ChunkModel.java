@@ -1,0 +1,171 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.ScenarioStarted;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A chunk's committed record, its copies on hosts, and the health values derived from both. */
+final class ChunkModel {
+  /** A rise of the recorded health, linked to the preceding one. */
+  private record Increase(long time, int oldHealth, @Nullable Increase previous) {}
+
+  final int shardId;
+  final long id;
+  final PieceCopies copies;
+
+  /** The committed host of each piece. */
+  final @Nullable ShardHost[] locations;
+
+  /** The chunk is in the chunk table. */
+  boolean committed;
+
+  long unreadableMask;
+  long verifiedMask;
+  int activeGrantCount;
+
+  /** The number of the last bulk update that visited the chunk. */
+  int updateNumber;
+
+  /** Live pieces according to the committed metadata. */
+  int recordedHealth;
+
+  /** Committed, valid, unmarked pieces on hosts that answer. */
+  int actualHealth;
+
+  /** Committed, valid pieces on hosts that answer or whose process is only interrupted. */
+  int onlinePieceCount;
+
+  /** Committed, valid pieces on hosts that answer now or later. */
+  int durablePieceCount;
+
+  /** By the committed metadata: recoverable, and at or below the threshold or being drained. */
+  boolean needsRepair;
+
+  /** The end of the last period with too few reachable valid pieces for a read. */
+  long unreadableUntil = Times.ORIGIN;
+
+  WaitingIndex.@Nullable Entry waitingEntries;
+
+  /** The pieces whose committed host has a valid copy. */
+  private long validMask;
+
+  private @Nullable Increase lastIncrease;
+
+  ChunkModel(int shardId, long id, int totalPieces) {
+    this.shardId = shardId;
+    this.id = id;
+    copies = new PieceCopies(totalPieces);
+    locations = new ShardHost[totalPieces];
+  }
+
+  /** Returns 0 if the piece has no committed host. */
+  int getHostId(int piece) {
+    ShardHost location = locations[piece];
+    return location == null ? 0 : location.host.id;
+  }
+
+  IntStream listPieces() {
+    return IntStream.range(0, locations.length).filter(piece -> locations[piece] != null);
+  }
+
+  boolean isWaiting() {
+    return needsRepair && activeGrantCount == 0;
+  }
+
+  boolean isConfirmed(int piece) {
+    return hasBit(validMask, piece) || copies.isConfirmed(getHostId(piece), piece);
+  }
+
+  boolean isRecordedLive(int piece) {
+    ShardHost location = locations[piece];
+    return location != null
+        && location.isRecordedOnline()
+        && !hasBit(unreadableMask, piece)
+        && (!location.status.getQuarantined() || hasBit(verifiedMask, piece));
+  }
+
+  /** Counts the missing or corrupt pieces on online hosts that the metadata records as live. */
+  int countUndetectedBadPieces() {
+    int count = 0;
+    for (int piece = 0; piece < locations.length; piece++) {
+      ShardHost location = locations[piece];
+      if (location != null
+          && !hasBit(validMask, piece)
+          && location.host.isOnline()
+          && isRecordedLive(piece)) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the time since which the recorded health has been at least health. */
+  long getTimeOfIncreaseTo(int health) {
+    for (Increase increase = lastIncrease; increase != null; increase = increase.previous()) {
+      if (increase.oldHealth() < health) {
+        return increase.time();
+      }
+    }
+    return Times.ORIGIN;
+  }
+
+  void setLocation(int piece, ShardHost location) {
+    locations[piece] = location;
+    location.chunks.add(this);
+    updateValidity(piece);
+  }
+
+  void updateValidity(int piece) {
+    validMask &= ~(1L << piece);
+    if (copies.isValid(getHostId(piece), piece)) {
+      validMask |= 1L << piece;
+    }
+  }
+
+  /** Recounts every derived value from the pieces. */
+  void recountHealth(ScenarioStarted parameters, long time) {
+    int oldHealth = recordedHealth;
+    recordedHealth = 0;
+    actualHealth = 0;
+    onlinePieceCount = 0;
+    durablePieceCount = 0;
+    int readableCount = 0;
+    boolean draining = false;
+    for (int piece = 0; piece < locations.length; piece++) {
+      ShardHost location = locations[piece];
+      if (location == null) {
+        continue;
+      }
+      if (isRecordedLive(piece)) {
+        recordedHealth++;
+        draining |= location.status.getDraining();
+      }
+      if (hasBit(validMask, piece) && !location.host.destroyed) {
+        durablePieceCount++;
+        onlinePieceCount += location.host.isOnline() ? 1 : 0;
+        if (location.host.isReachable()) {
+          readableCount++;
+          actualHealth += hasBit(unreadableMask, piece) ? 0 : 1;
+        }
+      }
+    }
+    needsRepair =
+        committed
+            && recordedHealth >= parameters.getDataPieces()
+            && (recordedHealth <= parameters.getRepairThreshold() || draining);
+    unreadableUntil =
+        readableCount < parameters.getDataPieces() ? Times.NEVER : Math.min(unreadableUntil, time);
+    if (recordedHealth > oldHealth) {
+      lastIncrease = new Increase(time, oldHealth, lastIncrease);
+    }
+  }
+
+  static boolean hasBit(long mask, int piece) {
+    return ((mask >>> piece) & 1) != 0;
+  }
+
+  @Override
+  public String toString() {
+    return "chunk " + id + " of shard " + shardId;
+  }
+}

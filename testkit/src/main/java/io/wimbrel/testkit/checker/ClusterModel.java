@@ -1,0 +1,107 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.ScenarioStarted;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The checker's own view of shards, chunks and hosts at the time of the current event. */
+final class ClusterModel {
+  final ScenarioStarted parameters;
+  final HealthTotals totals;
+
+  /** Chunks that became unrecoverable through anything but an event of the scenario file. */
+  final Set<ChunkModel> lostChunks = new LinkedHashSet<>();
+
+  private final Int2ObjectMap<ShardModel> shards = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<HostModel> hosts = new Int2ObjectOpenHashMap<>();
+  private long time;
+  private boolean injected;
+  private int updateNumber;
+
+  ClusterModel(ScenarioStarted parameters) {
+    this.parameters = parameters;
+    totals = new HealthTotals(parameters);
+  }
+
+  /** Sets the time of the following updates. */
+  void beginEvent(long eventTime) {
+    time = eventTime;
+    injected = false;
+  }
+
+  /** Attributes the updates of the current event to an event of the scenario file. */
+  void markInjected() {
+    injected = true;
+  }
+
+  ShardModel getShard(int shardId) {
+    ShardModel shard = shards.get(shardId);
+    if (shard == null) {
+      shard = new ShardModel(shardId, parameters.getTotalPieces());
+      shards.put(shardId, shard);
+    }
+    return shard;
+  }
+
+  HostModel getHost(int hostId) {
+    HostModel host = hosts.get(hostId);
+    if (host == null) {
+      host = new HostModel(hostId);
+      hosts.put(hostId, host);
+    }
+    return host;
+  }
+
+  Collection<ShardModel> listShards() {
+    return shards.values();
+  }
+
+  Collection<HostModel> listHosts() {
+    return hosts.values();
+  }
+
+  Stream<ChunkModel> listCommittedChunks() {
+    return listShards().stream().flatMap(shard -> shard.chunksByIndex.values().stream());
+  }
+
+  /** Runs mutation, which changes chunk, and updates everything that derives from the chunk. */
+  void updateChunk(ChunkModel chunk, Runnable mutation) {
+    WaitingIndex waitingIndex = getShard(chunk.shardId).waitingIndex;
+    boolean wasRecoverable = chunk.committed && isRecoverable(chunk);
+    totals.countChunk(chunk, -1);
+    waitingIndex.removeChunk(chunk);
+    mutation.run();
+    chunk.recountHealth(parameters, time);
+    waitingIndex.addChunk(chunk, time);
+    totals.countChunk(chunk, 1);
+    if (!chunk.committed || isRecoverable(chunk)) {
+      lostChunks.remove(chunk);
+    } else if (wasRecoverable && !injected) {
+      lostChunks.add(chunk);
+    }
+  }
+
+  /** Recounts each committed chunk of changedHosts once. */
+  void recountChunks(List<ShardHost> changedHosts) {
+    updateNumber++;
+    for (ShardHost host : changedHosts) {
+      for (ChunkModel chunk : host.chunks) {
+        if (chunk.committed && chunk.updateNumber != updateNumber) {
+          chunk.updateNumber = updateNumber;
+          updateChunk(chunk, () -> {});
+        }
+      }
+    }
+  }
+
+  /** Returns whether enough valid pieces exist on hosts that answer now or later. */
+  boolean isRecoverable(ChunkModel chunk) {
+    return chunk.durablePieceCount >= parameters.getDataPieces();
+  }
+}

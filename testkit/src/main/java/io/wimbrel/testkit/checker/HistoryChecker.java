@@ -1,0 +1,143 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.protocol.v1.ShardEntryApplied;
+import io.wimbrel.testkit.history.HistoryEvent;
+import io.wimbrel.testkit.history.HistoryReader;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Replays a history through the checker's own model of the cluster and through every check. */
+public final class HistoryChecker {
+  private static final long SAMPLE_INTERVAL_NANOS = Times.SECOND / 4;
+
+  private final RunOutline outline;
+  private final Findings findings;
+  private final ClusterModel model;
+  private final IntegrityCheck integrity;
+  private final GrantCheck grants;
+  private final PriorityCheck priority;
+  private final QueueCheck queue;
+  private final ReadCountCheck readCounts;
+  private final StallCheck stalls;
+  private final LossCheck losses;
+  private final OutageTimes outages;
+  private final CommitGaps commitGaps;
+  private final StaleHealthTimes staleHealth;
+  private final SeriesRecorder series;
+  private final List<EventHandler> handlers;
+  private long nextSampleTime;
+
+  private HistoryChecker(RunOutline outline) {
+    this.outline = outline;
+    nextSampleTime = outline.loadingEnd;
+    findings = new Findings(outline.loadingEnd);
+    model = new ClusterModel(outline.parameters);
+    integrity = new IntegrityCheck(outline, findings);
+    grants = new GrantCheck(model, findings);
+    priority = new PriorityCheck(model, grants, outline, findings);
+    queue = new QueueCheck(findings);
+    readCounts = new ReadCountCheck(findings);
+    stalls = new StallCheck(model, outline, findings);
+    losses = new LossCheck(model, findings);
+    outages = new OutageTimes(model, outline);
+    commitGaps = new CommitGaps(model, outline);
+    staleHealth = new StaleHealthTimes(model);
+    series = new SeriesRecorder(model, outline.loadingEnd);
+    var versions = new FileVersions();
+    var clientOrder = new ClientOrderCheck(findings);
+    var linearizability = new LinearizabilityCheck(versions, outline, findings);
+    List<ClientOperations.Listener> clientChecks =
+        outline.parameters.getExternalCluster()
+            ? List.of(clientOrder)
+            : List.of(clientOrder, linearizability);
+    handlers =
+        List.of(
+            integrity,
+            new ReplacementCheck(model, outline, findings),
+            // These four update the model. The handlers after them see the state after the event.
+            new MetadataReplay(model, findings),
+            new HostReplay(model, outline, findings),
+            versions,
+            grants,
+            new UploadCheck(model, versions, findings),
+            new ClientOperations(clientChecks, findings),
+            linearizability,
+            priority,
+            queue,
+            readCounts,
+            stalls,
+            losses,
+            outages,
+            commitGaps,
+            staleHealth,
+            series);
+  }
+
+  /**
+   * Checks a history.jsonl file.
+   *
+   * @throws IllegalArgumentException if the file is missing, malformed or truncated
+   */
+  public static CheckResult checkHistory(Path historyFile) {
+    var checker = new HistoryChecker(RunOutline.readOutline(historyFile));
+    HistoryReader.readHistory(historyFile, checker::handleEvent);
+    checker.handlers.forEach(EventHandler::finishHistory);
+    return checker.createResult();
+  }
+
+  private void handleEvent(HistoryEvent event) {
+    long time = event.timeNanos();
+    while (nextSampleTime < time && nextSampleTime <= outline.runEnd) {
+      findings.setTime(nextSampleTime);
+      handlers.forEach(handler -> handler.sampleState(nextSampleTime));
+      nextSampleTime += SAMPLE_INTERVAL_NANOS;
+    }
+    findings.setTime(time);
+    model.beginEvent(time);
+    try {
+      if (event.message() instanceof ShardEntryApplied entry
+          && integrity.registerEntry(event.process(), entry)) {
+        ShardModel shard = model.getShard(entry.getShardId());
+        for (ShardChange change : entry.getChangesList()) {
+          handlers.forEach(handler -> handler.handleChange(shard, change, time));
+        }
+      }
+      handlers.forEach(handler -> handler.handleEvent(event));
+    } catch (IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(
+          "Event %d of %s has parallel lists of unequal length or a piece index out of range"
+              .formatted(event.sequence(), event.process()),
+          e);
+    }
+  }
+
+  private CheckResult createResult() {
+    return new CheckResult(
+        findings.getSamples().isEmpty(),
+        findings.getCounts(Rule::isGuarantee),
+        findings.getCounts(rule -> !rule.isGuarantee()),
+        findings.getSamples(),
+        outages.listSafetySeconds(),
+        outages.getDetectionSeconds(),
+        outages.getDrainSeconds(),
+        priority.getMaxInversionSeconds(),
+        priority.getMaxInversionDescription(),
+        grants.getMaxStartedCount(),
+        grants.computeRepairP99Seconds(),
+        queue.getMaxQueuedCount(),
+        readCounts.getReadsPerRepair(),
+        readCounts.getReadsByPurpose(),
+        readCounts.getRepairCount(),
+        model.lostChunks.size(),
+        losses.countUnrecoverableChunks(),
+        readCounts.getReplacedPieceCount() * outline.parameters.getPieceBytes(),
+        losses.getUndetectedBadPieceCount(),
+        stalls.getMaxStallSeconds(),
+        grants.getOutcomeCounts(),
+        commitGaps.listGaps(),
+        staleHealth.listResults(grants.getMaxStartedCount()),
+        integrity.getEventCount(),
+        series.getSeries());
+  }
+}

@@ -1,0 +1,174 @@
+package io.wimbrel.testkit.checker;
+
+import static io.wimbrel.protocol.v1.ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTED;
+import static java.util.Objects.requireNonNull;
+
+import io.wimbrel.protocol.v1.HostCorruptionEnded;
+import io.wimbrel.protocol.v1.HostPiecesChanged;
+import io.wimbrel.protocol.v1.HostWiped;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
+import io.wimbrel.protocol.v1.ScenarioHostFault;
+import io.wimbrel.protocol.v1.ScenarioHostsAdded;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
+import io.wimbrel.testkit.history.HistoryEvent;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Applies the hosts' acknowledgements and the injected faults to the model. */
+final class HostReplay implements EventHandler {
+  private final ClusterModel model;
+  private final RunOutline outline;
+  private final Findings findings;
+  private final Map<Integer, List<HostModel>> hostsByProcessFaultId = new HashMap<>();
+
+  HostReplay(ClusterModel model, RunOutline outline, Findings findings) {
+    this.model = model;
+    this.outline = outline;
+    this.findings = findings;
+  }
+
+  @Override
+  public void handleEvent(HistoryEvent event) {
+    switch (event.message()) {
+      case HostPiecesChanged changed ->
+          changePieces(changed, event.timeNanos() > outline.loadingEnd);
+      case ScenarioHostsAdded added ->
+          added
+              .getHostIdsList()
+              .forEach(id -> model.getHost(id).processName = added.getProcessName());
+      case HostCorruptionEnded ended -> {
+        int hostId = outline.hostIdsByDiskId.get(ended.getDiskId());
+        updateAllCopies(copies -> copies.endCorruption(id -> id == hostId));
+      }
+      case HostWiped wiped -> {
+        model.markInjected();
+        HostModel host = model.getHost(outline.hostIdsByDiskId.get(wiped.getOldDiskId()));
+        host.destroyed = true;
+        recountChunks(List.of(host));
+      }
+      case ScenarioHostFault fault when getCountDelta(fault.getPhase()) != 0 ->
+          applyHostFault(fault);
+      case ScenarioProcessFault fault when getCountDelta(fault.getPhase()) != 0 ->
+          applyProcessFault(fault);
+      case ScenarioProcessFault fault
+          when fault.getPhase() == SCENARIO_FAULT_PHASE_STARTED && fault.getDisk().equals("old") ->
+          revertDisks(fault);
+      default -> {}
+    }
+  }
+
+  private void changePieces(HostPiecesChanged changed, boolean afterLoading) {
+    HostPiecesChanged.Change change = changed.getChange();
+    if (change == HostPiecesChanged.Change.DROPPED
+        || change == HostPiecesChanged.Change.CORRUPTED) {
+      model.markInjected();
+    }
+    for (int index = 0; index < changed.getDiskIdsCount(); index++) {
+      int hostId = outline.hostIdsByDiskId.get(changed.getDiskIds(index));
+      if (hostId == 0) {
+        findings.addViolation(
+            Rule.COMPLETE_HISTORY,
+            "disk %d has no HostsRegistered event",
+            changed.getDiskIds(index));
+        continue;
+      }
+      ChunkModel chunk =
+          model.getShard(changed.getShardIds(index)).getChunk(changed.getChunkIds(index));
+      int piece = changed.getPieceIndexes(index);
+      switch (change) {
+        case STORED -> chunk.copies.addCopy(hostId, piece, afterLoading);
+        case TRASHED, EXPIRED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0);
+        case RESTORED -> chunk.copies.updateFlags(hostId, piece, 0, PieceCopies.TRASHED);
+        case DROPPED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.DROPPED, 0);
+        case CORRUPTED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.CORRUPTED, 0);
+        default ->
+            findings.addViolation(
+                Rule.CONSISTENT_HISTORY, "a piece of %s has the change %s", chunk, change);
+      }
+      if (chunk.committed && chunk.getHostId(piece) == hostId) {
+        model.updateChunk(chunk, () -> chunk.updateValidity(piece));
+      }
+    }
+  }
+
+  private void applyHostFault(ScenarioHostFault fault) {
+    if (fault.getEventIndex() >= 0) {
+      model.markInjected();
+    }
+    int delta = getCountDelta(fault.getPhase());
+    boolean permanent =
+        requireNonNull(outline.hostFaults.get(fault.getFaultId())).end == Times.NEVER;
+    List<HostModel> hosts = fault.getHostIdsList().stream().map(model::getHost).toList();
+    for (HostModel host : hosts) {
+      switch (fault.getAction()) {
+        case "hosts_offline", "hosts_flap", "churn" -> {
+          host.offlineFaultCount += delta;
+          host.destroyed |= permanent;
+        }
+        case "hosts_wipe" -> host.destroyed = true;
+        case "hosts_full" -> host.fullFaultCount += delta;
+        default -> {}
+      }
+    }
+    recountChunks(hosts);
+  }
+
+  private void applyProcessFault(ScenarioProcessFault fault) {
+    List<HostModel> hosts =
+        hostsByProcessFaultId.computeIfAbsent(
+            fault.getFaultId(),
+            _ ->
+                model.listHosts().stream()
+                    .filter(host -> fault.getProcessNamesList().contains(host.processName))
+                    .toList());
+    if (hosts.isEmpty() || !Reachability.blocksReads(fault)) {
+      return;
+    }
+    model.markInjected();
+    int delta = getCountDelta(fault.getPhase());
+    for (HostModel host : hosts) {
+      host.processFaultCount += delta;
+      host.destroyed |= fault.getDisk().equals("empty");
+    }
+    recountChunks(hosts);
+  }
+
+  /** Call when the killed processes have stopped, so that their last writes are reverted too. */
+  private void revertDisks(ScenarioProcessFault fault) {
+    var hostIds = new IntOpenHashSet();
+    hostsByProcessFaultId
+        .getOrDefault(fault.getFaultId(), List.of())
+        .forEach(host -> hostIds.add(host.id));
+    if (!hostIds.isEmpty()) {
+      model.markInjected();
+      updateAllCopies(copies -> copies.revertDisks(hostIds::contains));
+    }
+  }
+
+  /** The update returns whether it may have changed a copy. */
+  private void updateAllCopies(Predicate<PieceCopies> update) {
+    for (ShardModel shard : model.listShards()) {
+      for (ChunkModel chunk : shard.chunksById.values()) {
+        if (update.test(chunk.copies) && chunk.committed) {
+          model.updateChunk(chunk, () -> chunk.listPieces().forEach(chunk::updateValidity));
+        }
+      }
+    }
+  }
+
+  private void recountChunks(List<HostModel> hosts) {
+    model.recountChunks(hosts.stream().flatMap(host -> host.shardHosts.stream()).toList());
+  }
+
+  /** Returns how phase changes the number of active faults. */
+  private static int getCountDelta(ScenarioFaultPhase phase) {
+    return switch (phase) {
+      case SCENARIO_FAULT_PHASE_STARTING -> 1;
+      case SCENARIO_FAULT_PHASE_ENDED -> -1;
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.ChunksAdded;
+import io.wimbrel.protocol.v1.ChunksRemoved;
+import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.HostStatusesApplied;
+import io.wimbrel.protocol.v1.PiecesMarked;
+import io.wimbrel.protocol.v1.ShardChange;
+import java.util.ArrayList;
+import java.util.function.IntUnaryOperator;
+
+/** Applies committed metadata changes to the model. */
+final class MetadataReplay implements EventHandler {
+  private final ClusterModel model;
+  private final Findings findings;
+
+  MetadataReplay(ClusterModel model, Findings findings) {
+    this.model = model;
+    this.findings = findings;
+  }
+
+  @Override
+  public void handleChange(ShardModel shard, ShardChange change, long time) {
+    switch (change.getChangeCase()) {
+      case HOST_STATUSES -> applyStatuses(shard, change.getHostStatuses());
+      case CHUNKS_ADDED -> addChunks(shard, change.getChunksAdded());
+      case CHUNKS_REMOVED -> removeChunks(shard, change.getChunksRemoved());
+      case PIECES_MARKED -> markPieces(shard, change.getPiecesMarked());
+      case PIECES_REPLACED -> {
+        for (Replacement replacement :
+            Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+          ChunkModel chunk = replacement.chunk();
+          updateCommittedChunk(
+              chunk, () -> setLocations(shard, chunk, replacement.newHostIds()::getInt));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void applyStatuses(ShardModel shard, HostStatusesApplied applied) {
+    var changedHosts = new ArrayList<ShardHost>();
+    for (HostStatus status : applied.getStatusesList()) {
+      ShardHost host = shard.getHost(model.getHost(status.getHostId()));
+      host.status = status;
+      changedHosts.add(host);
+    }
+    model.recountChunks(changedHosts);
+  }
+
+  private void addChunks(ShardModel shard, ChunksAdded added) {
+    for (int index = 0; index < added.getChunkIdsCount(); index++) {
+      ChunkModel chunk = shard.getChunk(added.getChunkIds(index));
+      if (shard.chunksByIndex.put(added.getChunkIndexes(index), chunk) != null || chunk.committed) {
+        findings.addViolation(
+            Rule.CONSISTENT_HISTORY,
+            "%s was added at index %d, but the id or the index is in use",
+            chunk,
+            added.getChunkIndexes(index));
+      }
+      int offset = index * chunk.locations.length;
+      model.updateChunk(
+          chunk,
+          () -> {
+            chunk.committed = true;
+            setLocations(shard, chunk, piece -> added.getHostIds(offset + piece));
+          });
+    }
+  }
+
+  private void removeChunks(ShardModel shard, ChunksRemoved removed) {
+    for (int index = 0; index < removed.getChunkIdsCount(); index++) {
+      ChunkModel chunk = shard.getChunk(removed.getChunkIds(index));
+      shard.chunksByIndex.remove(removed.getChunkIndexes(index));
+      updateCommittedChunk(chunk, () -> chunk.committed = false);
+    }
+  }
+
+  private void markPieces(ShardModel shard, PiecesMarked marked) {
+    for (int index = 0; index < marked.getChunkIdsCount(); index++) {
+      ChunkModel chunk = shard.getChunk(marked.getChunkIds(index));
+      long unreadableMask = marked.getUnreadableMasks(index);
+      long verifiedMask = marked.getVerifiedMasks(index);
+      updateCommittedChunk(
+          chunk,
+          () -> {
+            chunk.unreadableMask = unreadableMask;
+            chunk.verifiedMask = verifiedMask;
+          });
+    }
+  }
+
+  /** Host id 0 leaves a piece unchanged. */
+  private void setLocations(ShardModel shard, ChunkModel chunk, IntUnaryOperator hostIdByPiece) {
+    for (int piece = 0; piece < chunk.locations.length; piece++) {
+      int hostId = hostIdByPiece.applyAsInt(piece);
+      if (hostId != 0) {
+        chunk.setLocation(piece, shard.getHost(model.getHost(hostId)));
+      }
+    }
+  }
+
+  private void updateCommittedChunk(ChunkModel chunk, Runnable mutation) {
+    if (chunk.committed) {
+      model.updateChunk(chunk, mutation);
+    } else {
+      findings.addViolation(
+          Rule.CONSISTENT_HISTORY, "%s was changed, but is not in the chunk table", chunk);
+    }
+  }
+}

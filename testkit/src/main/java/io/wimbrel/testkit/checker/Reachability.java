@@ -1,0 +1,128 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Decides from the injected process faults alone which roles could reach each other. */
+final class Reachability {
+  /** The time that a replica gets after a fault to catch up and to elect a leader. */
+  private static final long RECOVERY_NANOS = 10 * Times.SECOND;
+
+  private static final String METADATA = "metadata";
+  private static final String SCHEDULER = "scheduler";
+  private static final String WORKER = "worker";
+  private static final String GATEWAY = "gateway";
+  private static final String HOST = "host";
+
+  private final Collection<Fault<ScenarioProcessFault>> faults;
+  private final Set<String> processes;
+
+  Reachability(RunOutline outline) {
+    faults = outline.processFaults.values();
+    processes = outline.incarnationCounts.keySet();
+  }
+
+  /** Returns whether fault separates its processes from clients' reads. */
+  static boolean blocksReads(ScenarioProcessFault fault) {
+    return separatesFrom(fault, GATEWAY);
+  }
+
+  /** Returns whether gateway was up and could reach the metadata throughout the interval. */
+  boolean canServeReads(String gateway, long from, long to) {
+    return isConnected(gateway, from, to, METADATA, HOST) && isMetadataReachable(from, to, GATEWAY);
+  }
+
+  /** Returns whether every shard, a scheduler and a worker were reachable at time. */
+  boolean canRepair(long time) {
+    return isMetadataReachable(time, time, SCHEDULER, WORKER)
+        && listProcesses(SCHEDULER)
+            .anyMatch(name -> isConnected(name, time, time, METADATA, WORKER))
+        && listProcesses(WORKER)
+            .anyMatch(name -> isConnected(name, time, time, METADATA, SCHEDULER, HOST));
+  }
+
+  boolean isReachableByWorkers(String hostProcess, long time) {
+    return isConnected(hostProcess, time, time, WORKER);
+  }
+
+  /** Returns whether a fault can have delayed shard reports during the interval. */
+  boolean hasControlPlaneFault(long from, long to) {
+    return faults.stream()
+        .filter(fault -> fault.start <= to && from < getRecoveryTime(fault))
+        .flatMap(fault -> fault.description.getProcessNamesList().stream())
+        .anyMatch(name -> name.startsWith(METADATA) || name.startsWith(SCHEDULER));
+  }
+
+  private boolean isConnected(String process, long from, long to, String... peerRoles) {
+    return faults.stream()
+        .noneMatch(fault ->
+            fault.overlapsInterval(from, to)
+                && fault.description.getProcessNamesList().contains(process)
+                && separatesFrom(fault.description, peerRoles));
+  }
+
+  private boolean isMetadataReachable(long from, long to, String... clientRoles) {
+    for (Fault<ScenarioProcessFault> fault : faults) {
+      if (!affectsMetadata(fault) || fault.start > to || from >= getRecoveryTime(fault)) {
+        continue;
+      }
+      // A leader that still reaches its peers is not replaced, although its clients cannot reach
+      // it.
+      boolean unreachable =
+          separatesFrom(fault.description, METADATA)
+              ? !hasQuorum(Math.max(from, fault.start))
+              : separatesFrom(fault.description, clientRoles);
+      if (unreachable) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A group has at most three replicas, so two unavailable nodes can be a majority of one. */
+  private boolean hasQuorum(long time) {
+    long unavailableCount =
+        faults.stream()
+            .filter(fault ->
+                isReplicaOutage(fault) && fault.start <= time && time < getRecoveryTime(fault))
+            .flatMap(fault -> fault.description.getProcessNamesList().stream())
+            .distinct()
+            .count();
+    return 2 * unavailableCount < Math.min(3, listProcesses(METADATA).count());
+  }
+
+  /** A restarted replica needs an answer from both peers, so it also waits for their faults. */
+  private long getRecoveryTime(Fault<ScenarioProcessFault> fault) {
+    long end = fault.end;
+    if (affectsMetadata(fault) && fault.description.getAction().equals("process_kill")) {
+      for (Fault<ScenarioProcessFault> other : faults) {
+        if (isReplicaOutage(other)
+            && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)) {
+          end = Math.max(end, other.end);
+        }
+      }
+    }
+    return end + RECOVERY_NANOS;
+  }
+
+  private Stream<String> listProcesses(String role) {
+    return processes.stream().filter(name -> name.startsWith(role));
+  }
+
+  private static boolean isReplicaOutage(Fault<ScenarioProcessFault> fault) {
+    return affectsMetadata(fault) && separatesFrom(fault.description, METADATA);
+  }
+
+  private static boolean affectsMetadata(Fault<ScenarioProcessFault> fault) {
+    return fault.description.getProcessNamesList().stream()
+        .anyMatch(name -> name.startsWith(METADATA));
+  }
+
+  /** A kill, a pause and a complete partition have no from_roles. */
+  private static boolean separatesFrom(ScenarioProcessFault fault, String... roles) {
+    return fault.getFromRolesCount() == 0
+        || Stream.of(roles).anyMatch(fault.getFromRolesList()::contains);
+  }
+}

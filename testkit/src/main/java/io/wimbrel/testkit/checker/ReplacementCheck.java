@@ -1,0 +1,89 @@
+package io.wimbrel.testkit.checker;
+
+import io.wimbrel.protocol.v1.HostPiecesChanged;
+import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.testkit.history.HistoryEvent;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/** Checks safe_replacement. It must see each event before the model applies it. */
+final class ReplacementCheck implements EventHandler {
+  private final ClusterModel model;
+  private final RunOutline outline;
+  private final Findings findings;
+
+  ReplacementCheck(ClusterModel model, RunOutline outline, Findings findings) {
+    this.model = model;
+    this.outline = outline;
+    this.findings = findings;
+  }
+
+  @Override
+  public void handleEvent(HistoryEvent event) {
+    if (event.message() instanceof HostPiecesChanged changed
+        && (changed.getChange() == HostPiecesChanged.Change.TRASHED
+            || changed.getChange() == HostPiecesChanged.Change.EXPIRED)) {
+      findings.countChecks(Rule.SAFE_REPLACEMENT, changed.getDiskIdsCount());
+      for (int index = 0; index < changed.getDiskIdsCount(); index++) {
+        ChunkModel chunk =
+            model.getShard(changed.getShardIds(index)).getChunk(changed.getChunkIds(index));
+        int piece = changed.getPieceIndexes(index);
+        int hostId = outline.hostIdsByDiskId.get(changed.getDiskIds(index));
+        if (chunk.committed && chunk.getHostId(piece) == hostId) {
+          findings.addViolation(
+              Rule.SAFE_REPLACEMENT,
+              "host %d deleted piece %d of %s, which the metadata references",
+              hostId,
+              piece,
+              chunk);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleChange(ShardModel shard, ShardChange change, long time) {
+    for (Replacement replacement :
+        Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+      for (int piece = 0; piece < replacement.newHostIds().size(); piece++) {
+        if (replacement.newHostIds().getInt(piece) != 0) {
+          checkPiece(replacement.chunk(), replacement.newHostIds(), piece);
+        }
+      }
+    }
+  }
+
+  private void checkPiece(ChunkModel chunk, IntList newHostIds, int piece) {
+    findings.countChecks(Rule.SAFE_REPLACEMENT, 1);
+    int hostId = newHostIds.getInt(piece);
+    if (!chunk.copies.isConfirmed(hostId, piece)) {
+      findings.addViolation(
+          Rule.SAFE_REPLACEMENT,
+          "piece %d of %s moved to host %d, which has no confirmed copy",
+          piece,
+          chunk,
+          hostId);
+    }
+    ShardHost oldLocation = chunk.locations[piece];
+    if (oldLocation != null && chunk.isRecordedLive(piece) && !oldLocation.status.getDraining()) {
+      findings.addViolation(
+          Rule.SAFE_REPLACEMENT,
+          "piece %d of %s was replaced while live on host %d",
+          piece,
+          chunk,
+          oldLocation.host.id);
+    }
+    for (int other = 0; other < newHostIds.size(); other++) {
+      int otherHostId =
+          newHostIds.getInt(other) == 0 ? chunk.getHostId(other) : newHostIds.getInt(other);
+      if (other != piece && otherHostId == hostId) {
+        findings.addViolation(
+            Rule.SAFE_REPLACEMENT,
+            "pieces %d and %d of %s are both on host %d",
+            piece,
+            other,
+            chunk,
+            hostId);
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.wimbrel.testkit.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wimbrel.protocol.v1.GrantsEndedEvent;
+import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.testkit.history.HistoryEvent;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Checks that repair never goes 30 s without a commit while it has work and the means to do it. */
+final class StallCheck implements EventHandler {
+  private static final long MAX_STALL_NANOS = 30 * Times.SECOND;
+
+  private final ClusterModel model;
+  private final Reachability reachability;
+  private final Findings findings;
+  private long stallStart = Times.NEVER;
+  private long maxStallNanos;
+  private boolean stallReported;
+
+  /** A chunk that is retried at once waits too briefly for a sample to see it. */
+  private boolean attemptFailed;
+
+  StallCheck(ClusterModel model, RunOutline outline, Findings findings) {
+    this.model = model;
+    this.findings = findings;
+    reachability = new Reachability(outline);
+  }
+
+  double getMaxStallSeconds() {
+    return Times.toSeconds(maxStallNanos);
+  }
+
+  @Override
+  public void handleEvent(HistoryEvent event) {
+    if (event.message() instanceof GrantsEndedEvent ended) {
+      attemptFailed |= !ended.getOutcomesList().stream().allMatch(GrantCheck::impliesCommit);
+    }
+  }
+
+  @Override
+  public void handleChange(ShardModel shard, ShardChange change, long time) {
+    if (change.hasPiecesReplaced()) {
+      resetStall(time);
+    }
+  }
+
+  @Override
+  public void sampleState(long time) {
+    boolean waiting =
+        model.totals.countWaitingChunks() > 0 || (attemptFailed && model.totals.backlogCount > 0);
+    if (!waiting || !reachability.canRepair(time) || isBlocked(time)) {
+      resetStall(Times.NEVER);
+      return;
+    }
+    findings.countChecks(Rule.NO_STALL, 1);
+    stallStart = Math.min(stallStart, time);
+    maxStallNanos = Math.max(maxStallNanos, time - stallStart);
+    if (time - stallStart >= MAX_STALL_NANOS && !stallReported) {
+      stallReported = true;
+      findings.addViolation(
+          Rule.NO_STALL,
+          "no repair was committed for %s s while %d chunks needed repair, of which %d were waiting",
+          Times.toSeconds(time - stallStart),
+          model.totals.backlogCount,
+          model.totals.countWaitingChunks());
+    }
+  }
+
+  private void resetStall(long start) {
+    stallStart = start;
+    stallReported = false;
+    attemptFailed = false;
+  }
+
+  /** Returns whether no host can accept a piece of any of the least healthy chunks. */
+  private boolean isBlocked(long time) {
+    var reachableProcesses = new HashMap<String, Boolean>();
+    Predicate<ShardHost> isTarget =
+        host ->
+            host.acceptsPieces()
+                && reachableProcesses.computeIfAbsent(
+                    host.host.processName, name -> reachability.isReachableByWorkers(name, time));
+    int totalPieces = model.parameters.getTotalPieces();
+    var targetCounts = new Int2IntOpenHashMap();
+    for (ShardModel shard : model.listShards()) {
+      targetCounts.put(
+          shard.id,
+          (int) shard.hosts.values().stream().filter(isTarget).limit(totalPieces + 1L).count());
+    }
+    if (targetCounts.values().intStream().allMatch(count -> count > totalPieces)) {
+      return false;
+    }
+    List<ChunkModel> backlog =
+        model.listCommittedChunks().filter(chunk -> chunk.needsRepair).toList();
+    int minimum = backlog.stream().mapToInt(chunk -> chunk.recordedHealth).min().orElse(0);
+    return backlog.stream()
+        .filter(chunk -> chunk.recordedHealth == minimum)
+        .allMatch(chunk -> countHolders(chunk, isTarget) >= targetCounts.get(chunk.shardId));
+  }
+
+  private static long countHolders(ChunkModel chunk, Predicate<ShardHost> filter) {
+    return chunk
+        .listPieces()
+        .filter(piece -> filter.test(requireNonNull(chunk.locations[piece])))
+        .count();
+  }
+}
