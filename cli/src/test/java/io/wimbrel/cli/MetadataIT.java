@@ -181,24 +181,11 @@ class MetadataIT {
                 == 0);
   }
 
-  /** Waits until every group has three active voters with the same applied index. */
   private void awaitVoters() {
-    int groupCount = cluster.getClient().getConfig().shardCount() + 1;
     Waits.waitUntil(
         "all replicas vote",
         TIMEOUT,
-        () -> {
-          List<ReplicaListing.Row> voters =
-              ReplicaListing.queryReplicas(cluster.getClient().getContext()).replicas().stream()
-                  .filter(row -> row.phase().equals("active") && !row.role().equals("non-voter"))
-                  .toList();
-          return voters.size() == 3 * groupCount
-              && voters.stream()
-                      .map(row -> List.of(row.groupIndex(), row.appliedIndex()))
-                      .distinct()
-                      .count()
-                  == groupCount;
-        });
+        () -> ReplicaListing.queryReplicas(cluster.getClient().getContext()).hasConverged());
   }
 
   private int runCommand(Object... arguments) {

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClientBenchCommand.class,
       CodecBenchCommand.class,
+      FailoverBenchCommand.class,
       HealthBenchCommand.class,
       RepairBenchCommand.class,
       SchedulerBenchCommand.class,

@@ -1,15 +1,11 @@
 package io.wimbrel.metadata.raft;
 
-import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
-import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
@@ -97,15 +93,8 @@ final class GroupRebuilder {
   private static void applyRemainingEntries(
       RaftGroup group, RaftOptions options, ReplicatedStateMachine<?> stateMachine)
       throws IOException {
-    var storageOptions = new LogStorageOptions();
-    storageOptions.setGroupId(group.name());
-    storageOptions.setConfigurationManager(new ConfigurationManager());
-    storageOptions.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
     Path directory = group.getPaths().log();
-    var log = new RocksDBLogStorage(directory.toString(), options);
-    if (!log.init(storageOptions)) {
-      throw new IOException("cannot open the Raft log in " + directory);
-    }
+    var log = RaftLogStorage.openLog(directory, options);
     try {
       long firstIndex = Math.max(log.getFirstLogIndex(), stateMachine.getAppliedIndex() + 1);
       long lastIndex = log.getLastLogIndex();

@@ -1,16 +1,12 @@
 package io.wimbrel.metadata.raft;
 
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
-import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
-import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import java.time.Duration;
 import java.util.List;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.InfoLogLevel;
 
 /** SOFAJRaft's settings. They also carry the replica's streams to {@link GrpcRaftRpcFactory}. */
 final class RaftNodeOptions extends NodeOptions {
@@ -36,21 +32,6 @@ final class RaftNodeOptions extends NodeOptions {
             "append.entries.threads.send")) {
       System.getProperties().putIfAbsent("jraft." + pool, "2");
     }
-    StorageOptionsFactory.registerRocksDBOptions(
-        RocksDBLogStorage.class,
-        StorageOptionsFactory.getDefaultRocksDBOptions()
-            .setMaxTotalWalSize(64 << 20)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setKeepLogFileNum(2)
-            .setStatsDumpPeriodSec(0));
-    StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
-        RocksDBLogStorage.class,
-        new ColumnFamilyOptions()
-            .setWriteBufferSize(16 << 20)
-            .setMaxWriteBufferNumber(3)
-            .setCompressionType(CompressionType.NO_COMPRESSION));
-    StorageOptionsFactory.registerRocksDBTableFormatConfig(
-        RocksDBLogStorage.class, new BlockBasedTableConfig().setNoBlockCache(true));
   }
 
   private final PeerStreams streams;
@@ -67,6 +48,13 @@ final class RaftNodeOptions extends NodeOptions {
     setRpcInstallSnapshotTimeout((int) Duration.ofHours(1).toMillis());
     setCatchupMargin(100);
     setDisableCli(true);
+    setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String directory, RaftOptions options) {
+            return new RaftLogStorage(directory, options);
+          }
+        });
     setSharedTimerPool(true);
     setSharedElectionTimer(true);
     setSharedVoteTimer(true);

@@ -8,8 +8,10 @@ import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** The replicas on all metadata nodes, for operators. */
 public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
@@ -40,6 +42,19 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
         });
     listing.replicas.sort(Comparator.comparingInt(Row::groupIndex));
     return listing;
+  }
+
+  /** Returns whether every replica is an active voter with the same applied index as its peers. */
+  public boolean hasConverged() {
+    Map<Integer, Long> appliedIndexByGroup = new HashMap<>();
+    return unreachableNodes.isEmpty()
+        && replicas.stream()
+            .allMatch(row ->
+                row.phase().equals("active")
+                    && !row.role().equals("non-voter")
+                    && appliedIndexByGroup.computeIfAbsent(
+                            row.groupIndex(), _ -> row.appliedIndex())
+                        == row.appliedIndex());
   }
 
   private static Row createRow(Endpoint node, ReplicaStatus status) {

@@ -1,0 +1,59 @@
+package io.wimbrel.metadata.raft;
+
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+
+/** SOFAJRaft's log storage, with a reset that survives a restart. */
+final class RaftLogStorage extends RocksDBLogStorage {
+  static {
+    StorageOptionsFactory.registerRocksDBOptions(
+        RocksDBLogStorage.class,
+        StorageOptionsFactory.getDefaultRocksDBOptions()
+            .setMaxTotalWalSize(64 << 20)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0));
+    StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+        RocksDBLogStorage.class,
+        new ColumnFamilyOptions()
+            .setWriteBufferSize(16 << 20)
+            .setMaxWriteBufferNumber(3)
+            .setCompressionType(CompressionType.NO_COMPRESSION));
+    StorageOptionsFactory.registerRocksDBTableFormatConfig(
+        RocksDBLogStorage.class, new BlockBasedTableConfig().setNoBlockCache(true));
+  }
+
+  RaftLogStorage(String directory, RaftOptions options) {
+    super(directory, options);
+  }
+
+  /** Opens a log that no node is using. The caller shuts it down. */
+  static RaftLogStorage openLog(Path directory, RaftOptions options) throws IOException {
+    var storageOptions = new LogStorageOptions();
+    storageOptions.setGroupId(directory.toString());
+    storageOptions.setConfigurationManager(new ConfigurationManager());
+    storageOptions.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
+    var log = new RaftLogStorage(directory.toString(), options);
+    if (!log.init(storageOptions)) {
+      throw new IOException("cannot open the Raft log in " + directory);
+    }
+    return log;
+  }
+
+  /** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */
+  @Override
+  public boolean reset(long nextLogIndex) {
+    return (getLastLogIndex() < nextLogIndex || truncateSuffix(nextLogIndex - 1))
+        && truncatePrefix(nextLogIndex);
+  }
+}
