@@ -34,7 +34,8 @@ class RepairIT {
   @BeforeAll
   static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     cluster =
-        LocalCluster.startTemporary(directory, new ClusterOptions().withHostCount(HOST_COUNT));
+        LocalCluster.startTemporary(
+            directory, new ClusterOptions().withShortLifetime().withHostCount(HOST_COUNT));
   }
 
   @AfterAll

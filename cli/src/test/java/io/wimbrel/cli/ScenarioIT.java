@@ -41,7 +41,8 @@ class ScenarioIT {
   void holdsGuaranteesInShortScenario(String name) {
     Scenario scenario = Scenario.readScenario(Path.of("../scenarios/short", name + ".json"));
 
-    JsonNode report = ScenarioRunner.runLocal(scenario, directory, _ -> {});
+    JsonNode report =
+        ScenarioRunner.runLocal(scenario, directory, _ -> {}, ClusterOptions::withShortLifetime);
 
     assertThat(report.path("errors")).isEmpty();
     assertThat(report.path("faults")).hasSameSizeAs(scenario.events());
@@ -57,6 +58,7 @@ class ScenarioIT {
     Scenario scenario = Json.MAPPER.readValue(SMALL_SCENARIO.formatted(2), Scenario.class);
     var options =
         new ClusterOptions()
+            .withShortLifetime()
             .withHostCount(10)
             .withProcessCount(Role.METADATA, 1)
             .withProcessCount(Role.SCHEDULER, 1)

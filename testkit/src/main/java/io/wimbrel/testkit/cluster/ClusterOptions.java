@@ -25,6 +25,7 @@ public final class ClusterOptions {
   private final Map<String, Object> configOverrides = new HashMap<>();
   private List<HostSpec> hosts = createHostSpecs(DEFAULT_HOST_COUNT);
   private int basePort;
+  private boolean shortLived;
   private @Nullable EventSink events;
 
   /** Returns hostCount hosts without latency or bandwidth limits, spread over 20 providers. */
@@ -72,6 +73,16 @@ public final class ClusterOptions {
     return this;
   }
 
+  /**
+   * Turns off the optimizing compiler in most roles. That saves CPU in a cluster that runs for
+   * about a minute, as in a test or the demo. It is off by default because it lowers peak
+   * throughput; see journal/local-cluster.md.
+   */
+  public ClusterOptions withShortLifetime() {
+    shortLived = true;
+    return this;
+  }
+
   /** Replaces a role. The main method of mainClass must call {@link NodeMain#runNode}. */
   public ClusterOptions withMainClass(Role role, Class<?> mainClass) {
     mainClasses.put(role, mainClass);
@@ -102,6 +113,10 @@ public final class ClusterOptions {
 
   int getBasePort() {
     return basePort;
+  }
+
+  boolean isShortLived() {
+    return shortLived;
   }
 
   boolean isRecording() {

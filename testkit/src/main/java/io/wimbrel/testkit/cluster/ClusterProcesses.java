@@ -101,7 +101,7 @@ public final class ClusterProcesses {
   private NodeProcess launchNode(NodeSpec node, ClusterConfig config) {
     // Native libraries are extracted here, because a killed JVM does not delete them.
     Path temporaryDirectory = layout.getControlDirectory(node.name()).resolve("tmp");
-    var options = new ArrayList<>(JavaCommands.getNodeOptions(node, config));
+    var options = new ArrayList<>(JavaCommands.getNodeOptions(node, config, topology.shortLived()));
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
     options.add("-XX:ErrorFile=" + layout.getLogFile(node.name() + "-crash-%p"));
     ProcessBuilder builder =

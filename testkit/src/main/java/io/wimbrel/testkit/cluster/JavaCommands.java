@@ -39,7 +39,7 @@ public final class JavaCommands {
    * Returns heap and collector options for a node that shares its machine with a dozen other JVMs.
    * The defaults would size every JVM's heap and thread pools for the whole machine.
    */
-  static List<String> getNodeOptions(NodeSpec node, ClusterConfig config) {
+  static List<String> getNodeOptions(NodeSpec node, ClusterConfig config, boolean shortLived) {
     long maxHeapMib =
         switch (node.role()) {
           case SCHEDULER -> 128;
@@ -60,6 +60,10 @@ public final class JavaCommands {
                 "-XX:ParallelGCThreads=" + collectorThreadCount,
                 "-XX:CICompilerCount=2",
                 "-XX:-UsePerfData"));
+    // Piece transfers keep the optimizing compiler: AES-GCM and the Vector API depend on it.
+    if (shortLived && node.role() != Role.WORKER && node.role() != Role.GATEWAY) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     String extraOptions =
         System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("{name}", node.name());
     Arrays.stream(extraOptions.split(" ", -1))

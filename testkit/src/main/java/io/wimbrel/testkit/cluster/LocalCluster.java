@@ -102,10 +102,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops the cluster in directory, clients of a role before that role, and keeps its data. */
   public static void stopCluster(Path directory) {
     var processes = new ClusterProcesses(new ClusterLayout(directory), true);
-    processes.stopNodes(
-        processes.listNodes().stream()
-            .filter(node -> node.role() != Role.METADATA && node.role() != Role.HOST)
-            .toList());
+    processes.stopNodes(processes.listNodes().stream().filter(node -> !node.storesData()).toList());
     processes.stopNodes(processes.listNodes());
   }
 
@@ -126,6 +123,8 @@ public final class LocalCluster implements AutoCloseable {
       List<NodeSpec> missingNodes =
           processes.listNodes().stream().filter(node -> !processes.isRunning(node)).toList();
       try {
+        // The other roles would only poll for a metadata leader, and slow its start on few cores.
+        processes.startNodes(missingNodes.stream().filter(NodeSpec::storesData).toList());
         processes.launchNodes(missingNodes);
         var cluster = new LocalCluster(layout, processes, options.getEvents(), resources);
         cluster.completeStart(options.getHosts());
@@ -154,7 +153,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void completeStart(List<HostSpec> initialHosts) {
-    processes.awaitNodes(processes.listNodes());
+
     ClusterSnapshot snapshot = client.refreshSnapshot();
     hosts.registerNewHosts();
     // The environment file is written last, so its absence means an unfinished creation.
@@ -165,6 +164,7 @@ public final class LocalCluster implements AutoCloseable {
     if (subscriber == null) {
       subscriber = client.createSubscriber(DEFAULT_BUCKET);
     }
+    processes.awaitNodes(processes.listNodes());
     hosts.awaitOnline();
     client.awaitShards();
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
@@ -172,7 +172,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the processes that are not running, and waits until the cluster is ready. */
   public void resumeCluster() {
-    processes.launchNodes(processes.listNodes());
+    processes.startNodes(processes.listNodes());
     completeStart(List.of());
   }
 

@@ -7,6 +7,10 @@ import io.wimbrel.protocol.node.Role;
 public record NodeSpec(Role role, String name, int port, String mainClass) {
   static final String LOOPBACK = "127.0.0.1";
 
+  boolean storesData() {
+    return role == Role.METADATA || role == Role.HOST;
+  }
+
   public Endpoint toEndpoint() {
     return new Endpoint(LOOPBACK, port);
   }

@@ -9,6 +9,7 @@ import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ final class PortRange implements AutoCloseable {
   private static final int SEARCH_END_PORT = 16_384;
   private static final int MAX_END_PORT = 65_536;
   private static final int SEARCH_STEP = 50;
+  private static final int MAX_START_OFFSET = 4000;
 
   /** Reserved after the range, for hosts that join later. */
   private static final int SPARE_PORT_COUNT = 32;
@@ -36,7 +38,7 @@ final class PortRange implements AutoCloseable {
     this.lock = lock;
   }
 
-  /** Reserves portCount ports from basePort or, if it is 0, the highest free range below 16384. */
+  /** Reserves portCount ports from basePort or, if it is 0, a free range below 16384. */
   static synchronized PortRange reservePorts(int basePort, int portCount) {
     if (basePort != 0) {
       if (basePort < MIN_PORT || basePort > MAX_END_PORT - portCount) {
@@ -47,7 +49,14 @@ final class PortRange implements AutoCloseable {
       return new PortRange(basePort, tryLockRange(basePort, portCount));
     }
     int reservedCount = portCount + SPARE_PORT_COUNT;
-    for (int port = SEARCH_END_PORT - reservedCount; port >= MIN_PORT; port -= SEARCH_STEP) {
+    // A random start makes it unlikely that a new cluster takes the ports of a stopped one.
+    int startOffset =
+        portCount < MAX_START_OFFSET
+            ? ThreadLocalRandom.current().nextInt(MAX_START_OFFSET - portCount)
+            : 0;
+    for (int port = SEARCH_END_PORT - reservedCount - startOffset;
+        port >= MIN_PORT;
+        port -= SEARCH_STEP) {
       var range = new PortRange(port, tryLockRange(port, reservedCount));
       if (range.lock != null
           && IntStream.range(port, port + reservedCount).allMatch(PortRange::isFree)) {

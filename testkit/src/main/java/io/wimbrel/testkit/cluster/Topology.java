@@ -8,7 +8,12 @@ import java.util.List;
 
 /** The content of topology.json, which is fixed when a local cluster is created. */
 record Topology(
-    int formatVersion, List<NodeSpec> nodes, int adminPort, int firstHostPort, boolean recording) {
+    int formatVersion,
+    List<NodeSpec> nodes,
+    int adminPort,
+    int firstHostPort,
+    boolean recording,
+    boolean shortLived) {
   static final int FORMAT_VERSION = 1;
 
   Topology {
@@ -32,7 +37,13 @@ record Topology(
       }
     }
     int adminPort = basePort + nodes.size();
-    return new Topology(FORMAT_VERSION, nodes, adminPort, adminPort + 1, options.isRecording());
+    return new Topology(
+        FORMAT_VERSION,
+        nodes,
+        adminPort,
+        adminPort + 1,
+        options.isRecording(),
+        options.isShortLived());
   }
 
   static Topology readTopology(ClusterLayout layout) {

@@ -58,6 +58,7 @@ public final class Demo {
     Path directory = Files.createTempDirectory("wimbrel-demo-");
     var options =
         new ClusterOptions()
+            .withShortLifetime()
             .withHosts(new HostPlanner(scenario.hosts()).planHosts(scenario.createRandom("hosts")));
     printLine(
         "Starting 3 metadata nodes, 2 schedulers, 2 workers, 1 gateway and %d hosts in %s",

@@ -106,6 +106,9 @@ final class TrafficGenerator {
           RandomGenerator content = random.split();
           return () -> {
             ClientCompleted result = writeKey(key, content);
+            if (result.getOutcome() == ClientCompleted.Outcome.OK) {
+              key.contentHashes.remove(ABSENT);
+            }
             assignRank(key, content);
             return result;
           };
