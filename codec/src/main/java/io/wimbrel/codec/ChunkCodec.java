@@ -1,6 +1,7 @@
 package io.wimbrel.codec;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import javax.crypto.SecretKey;
 
@@ -39,13 +40,11 @@ public final class ChunkCodec {
     int payloadOffset = format.getPayloadOffset();
     byte[][] pieces = new byte[scheme.totalPieces()][];
     allocatePieces(pieces, scheme.getAllPiecesMask());
-    for (int start = 0; start < chunkLength; start += payloadBytes) {
-      System.arraycopy(
-          plaintext,
-          start,
-          pieces[start / payloadBytes],
-          payloadOffset,
-          Math.min(payloadBytes, chunkLength - start));
+    for (int index = 0; index < scheme.dataPieces(); index++) {
+      int start = Math.min(index * payloadBytes, chunkLength);
+      int byteCount = Math.min(payloadBytes, chunkLength - start);
+      System.arraycopy(plaintext, start, pieces[index], payloadOffset, byteCount);
+      Arrays.fill(pieces[index], payloadOffset + byteCount, payloadOffset + payloadBytes, (byte) 0);
     }
     long dataMask = scheme.getDataPiecesMask();
     code.computePieces(
@@ -91,7 +90,7 @@ public final class ChunkCodec {
 
   private void allocatePieces(byte[][] pieces, long pieceMask) {
     for (int index : PieceMasks.toIndexes(pieceMask)) {
-      pieces[index] = new byte[format.getSealedBytes()];
+      pieces[index] = PieceBuffers.acquireBuffer(format.getSealedBytes());
     }
   }
 

@@ -1,7 +1,5 @@
 package io.wimbrel.codec;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 /**
  * Triggers compilation of the codec. The AES-GCM and Vector API intrinsics exist only in optimized
  * code, and the JIT compiler counts calls, not bytes, so large pieces alone run unoptimized for
@@ -9,16 +7,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class CodecWarmup {
   private static final int ITERATION_COUNT = 20_000;
-  private static final AtomicBoolean STARTED = new AtomicBoolean();
 
   private CodecWarmup() {}
-
-  /** Runs the warm-up on a daemon thread, once per process. */
-  public static void startWarmup() {
-    if (STARTED.compareAndSet(false, true)) {
-      Thread.ofPlatform().name("codec-warmup").daemon().start(CodecWarmup::runWarmup);
-    }
-  }
 
   /** Runs the warm-up on the calling thread. */
   public static void runWarmup() {

@@ -32,7 +32,7 @@ public final class GatewayNode implements Node {
   private void startComponents(NodeContext context) {
     ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
     view.awaitSnapshot();
-    Transfers transfers = resources.addResource(Transfers.open(context, view));
+    Transfers transfers = resources.addResource(Transfers.open(context, view).startWarmup());
 
     ClusterConfig config = context.config();
     var store =

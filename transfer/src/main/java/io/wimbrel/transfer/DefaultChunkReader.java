@@ -97,6 +97,7 @@ final class DefaultChunkReader implements ChunkReader {
       }
       position += byteCount;
     }
+    context.releasePieces(chunk.codec(), download.pieces());
     return plaintext;
   }
 }

@@ -49,6 +49,10 @@ final class HostTable {
     placementPool = new PlacementPool(writableHosts, config);
   }
 
+  Collection<TrackedHost> listHosts() {
+    return hostsById.values();
+  }
+
   @Nullable TrackedHost findHost(int hostId) {
     return hostsById.get(hostId);
   }

@@ -4,6 +4,7 @@ import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledFuture;
@@ -74,7 +75,8 @@ abstract class PieceOperation<R> {
     var _ =
         owner.whenComplete((_, _) -> {
           if (!result.isDone()) {
-            submitEvent(() -> result.cancel(false));
+            submitEvent(
+                () -> failOperation(new CancellationException("the transfer was cancelled")));
           }
         });
     submitEvent(() -> {});
@@ -121,7 +123,7 @@ abstract class PieceOperation<R> {
               }
             });
           } catch (RuntimeException e) {
-            submitEvent(() -> result.completeExceptionally(e));
+            submitEvent(() -> failOperation(e));
           }
         });
   }
@@ -165,19 +167,22 @@ abstract class PieceOperation<R> {
     try {
       event.run();
       long nowNanos = System.nanoTime();
-      R value = result.isDone() ? null : advanceOperation(nowNanos);
+      R value = released ? null : advanceOperation(nowNanos);
       if (value != null) {
         releaseRequests();
         result.complete(value);
-      } else if (result.isDone()) {
-        releaseRequests();
-      } else if (deadlinesChanged) {
+      } else if (!released && deadlinesChanged) {
         updateTimer(nowNanos);
       }
     } catch (RuntimeException e) {
-      releaseRequests();
-      result.completeExceptionally(e);
+      failOperation(e);
     }
+  }
+
+  /** Withdraws the requests first, because the result's callbacks reuse their buffers. */
+  private void failOperation(RuntimeException failure) {
+    releaseRequests();
+    result.completeExceptionally(failure);
   }
 
   private void completeRequest(PieceRequest request, long nowNanos) {

@@ -103,11 +103,7 @@ final class RepairAttempt {
       }
     }
     chunk.codec().sealPieces(pieces, targetMask);
-    for (int index = 0; index < pieces.length; index++) {
-      if (!containsIndex(targetMask, index)) {
-        pieces[index] = null;
-      }
-    }
+    context.releasePieces(chunk.codec(), pieces, ~targetMask);
     // Slow targets are awaited only until the chunk is above the repair threshold.
     int requiredCount =
         Math.max(
@@ -126,6 +122,7 @@ final class RepairAttempt {
     Placement placement = download.reports().isEmpty() ? initialPlacement : createPlacement();
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)
+        .whenComplete((_, _) -> context.releasePieces(chunk.codec(), pieces))
         .thenCompose(this::finishUpload);
   }
 

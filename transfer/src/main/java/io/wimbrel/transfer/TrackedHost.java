@@ -13,7 +13,7 @@ final class TrackedHost {
   private volatile HostRecord record;
   private volatile int providerId;
   private volatile boolean suspect;
-  private volatile long responseTimeNanos = System.nanoTime();
+  private volatile long responseTimeNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
   private volatile long writeRefusalExpiryNanos = System.nanoTime();
 
   TrackedHost(HostRecord record, LinkEstimate readLink, LinkEstimate writeLink) {

@@ -3,7 +3,9 @@ package io.wimbrel.transfer;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.transfer.host.HostClient;
@@ -35,6 +37,23 @@ record TransferContext(
     return codec.getFormat().payloadBytes() <= MAX_INLINE_PAYLOAD_BYTES
         ? Runnable::run
         : codingExecutor;
+  }
+
+  /** Removes the buffers in pieceMask from pieces. Nothing else may refer to them. */
+  void releasePieces(ChunkCodec codec, byte[][] pieces, long pieceMask) {
+    boolean fullLength = codec.getFormat().payloadBytes() == config.pieceBytes();
+    for (int index = 0; index < pieces.length; index++) {
+      if (pieces[index] != null && PieceMasks.containsIndex(pieceMask, index)) {
+        if (fullLength) {
+          PieceBuffers.releaseBuffer(pieces[index]);
+        }
+        pieces[index] = null;
+      }
+    }
+  }
+
+  void releasePieces(ChunkCodec codec, byte[][] pieces) {
+    releasePieces(codec, pieces, scheme.getAllPiecesMask());
   }
 
   /** Returns the memory of pieceCount buffers and their requests. */

@@ -2,12 +2,12 @@ package io.wimbrel.transfer;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.NettyHostClient;
@@ -26,7 +26,7 @@ public final class Transfers implements AutoCloseable {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("transfer-timer").daemon().factory());
   private final TransferContext context;
-  private final PeriodicTask suspectTask;
+  private final ResourceStack tasks = new ResourceStack();
 
   Transfers(
       ClusterConfig config,
@@ -34,7 +34,7 @@ public final class Transfers implements AutoCloseable {
       HostClient client,
       EvidenceReporter reporter,
       MeterRegistry registry) {
-    CodecWarmup.startWarmup();
+
     timer.setRemoveOnCancelPolicy(true);
     ErasureScheme scheme = config.toErasureScheme();
     SuspectMonitor suspects = new SuspectMonitor(client, reporter);
@@ -50,9 +50,9 @@ public final class Transfers implements AutoCloseable {
             new TransferMetrics(registry),
             codingExecutor,
             timer);
-    suspectTask =
+    tasks.addResource(
         PeriodicTask.start(
-            "transfer-suspects", SuspectMonitor.CHECK_INTERVAL, suspects::checkSuspects);
+            "transfer-suspects", SuspectMonitor.CHECK_INTERVAL, suspects::checkSuspects));
   }
 
   public static Transfers open(NodeContext node, ClusterView view) {
@@ -74,6 +74,22 @@ public final class Transfers implements AutoCloseable {
       transfers.updateHosts(view.getSnapshot().getHosts());
     }
     return transfers;
+  }
+
+  /**
+   * Starts compiling the data path and connecting to every host, in the background, and returns
+   * this object. Processes that serve transfers call it once.
+   */
+  public Transfers startWarmup() {
+    Thread.ofPlatform()
+        .name("transfer-warmup")
+        .daemon()
+        .start(() -> TransferWarmup.runWarmup(context.config()));
+    HostConnector connector = new HostConnector(context.client(), context.hosts());
+    tasks.addResource(
+        PeriodicTask.start(
+            "transfer-connector", HostConnector.STEP_INTERVAL, connector::probeIdleHosts));
+    return this;
   }
 
   public ChunkWriter getWriter() {
@@ -102,7 +118,7 @@ public final class Transfers implements AutoCloseable {
 
   @Override
   public void close() {
-    suspectTask.close();
+    tasks.close();
     context.client().close();
     codingExecutor.shutdown();
     timer.shutdownNow();

@@ -14,8 +14,10 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import io.wimbrel.transfer.RepairResult.Outcome;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +46,26 @@ class ChunkRepairerTest {
     ChunkRecord repaired = applyCommit(record, result);
     assertThat(repaired.getHostIdsList()).doesNotHaveDuplicates();
     assertThat(fixture.readChunk(repaired)).isEqualTo(plaintext);
+  }
+
+  @Test
+  void concurrentTransfersOfFullChunksShareNoPooledBuffer() {
+    List<byte[]> plaintexts =
+        IntStream.range(0, 6)
+            .mapToObj(paddingBytes ->
+                createPlaintext(10 * TransferFixture.CONFIG.pieceBytes() - paddingBytes))
+            .toList();
+    plaintexts.parallelStream()
+        .forEach(expected -> {
+          ChunkRecord chunk = fixture.writeChunk(expected);
+          for (int firstIndex : new int[] {0, 10}) {
+            ChunkRecord.Builder degraded = chunk.toBuilder();
+            IntStream.range(firstIndex, firstIndex + 20)
+                .forEach(index -> degraded.setHostIds(index, 0));
+            chunk = applyCommit(degraded.build(), fixture.startRepair(degraded.build()).join());
+            assertThat(Arrays.mismatch(fixture.readChunk(chunk), expected)).isEqualTo(-1);
+          }
+        });
   }
 
   @Test

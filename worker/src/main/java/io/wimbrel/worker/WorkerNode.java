@@ -21,7 +21,6 @@ import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Transfers;
-import io.wimbrel.transfer.host.NettyHostClient;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,8 +48,7 @@ public final class WorkerNode implements Node {
     try {
       ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
       view.awaitSnapshot();
-      Transfers transfers =
-          resources.addResource(Transfers.open(context, view, NettyHostClient.open(context)));
+      Transfers transfers = resources.addResource(Transfers.open(context, view).startWarmup());
       return new WorkerNode(context, view, transfers.getRepairer(), resources).startLoop();
     } catch (RuntimeException e) {
       resources.close();

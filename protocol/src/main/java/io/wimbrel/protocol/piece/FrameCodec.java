@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -196,7 +197,7 @@ public final class FrameCodec {
         return false;
       }
       if (admission == Admission.ACCEPT && current.payloadLength() > 0) {
-        payload = new byte[current.payloadLength()];
+        payload = PieceBuffers.acquireBuffer(current.payloadLength());
       }
     }
     int count = Math.min(current.payloadLength() - payloadOffset, input.readableBytes());
