@@ -23,7 +23,7 @@ final class PieceChecker {
   /** What a read showed about a piece. */
   enum Verdict {
     VALID,
-    /** Missing, or failed authentication. */
+    /** Missing, unreadable on the host, or failed authentication. */
     BAD,
     /** The request failed without evidence about the piece. */
     UNKNOWN
@@ -117,7 +117,8 @@ final class PieceChecker {
 
   private static Verdict classifyFailure(Throwable failure) {
     return failure.getCause() instanceof HostException cause
-            && cause.getCode() == HostException.Code.NOT_FOUND
+            && (cause.getCode() == HostException.Code.NOT_FOUND
+                || cause.getCode() == HostException.Code.STORAGE_ERROR)
         ? Verdict.BAD
         : Verdict.UNKNOWN;
   }

@@ -34,7 +34,10 @@ public interface InventoryClient extends HostClient {
   CompletableFuture<List<InventoryEntry>> restorePieces(
       HostRecord host, int shardId, List<InventoryEntry> pieces, Duration timeout);
 
-  /** Deletes those pieces that have been in the trash for at least retention, and returns them. */
+  /**
+   * Deletes those pieces that have been in the trash for at least retention, and returns them. With
+   * dryRun it only returns them.
+   */
   CompletableFuture<List<InventoryEntry>> expirePieces(
       HostRecord host,
       int shardId,
