@@ -29,7 +29,7 @@ public final class Scheduler {
   private static final long YIELD_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final SchedulerEnvironment environment;
-  private final SchedulerLease identity;
+  private SchedulerLease identity;
   private final StandbyProbes probes;
   private Settings settings = Settings.getDefaultInstance();
   private long hostEventSequence;
@@ -39,7 +39,7 @@ public final class Scheduler {
   private long leaseDeadlineNanos;
   private long yieldDeadlineNanos;
 
-  /** The holderId is nonzero and differs for every instance. */
+  /** The holderId is odd and random, so that it differs for every instance. */
   public Scheduler(SchedulerEnvironment environment, long holderId, String address) {
     this.environment = environment;
     identity = SchedulerLease.newBuilder().setHolderId(holderId).setHolderAddress(address).build();
@@ -157,6 +157,8 @@ public final class Scheduler {
       dispatcher.endTerm();
       dispatcher = null;
       probes.clearResults();
+      // If a release is lost, the old holder id would renew the ended term with empty state.
+      identity = identity.toBuilder().setHolderId(identity.getHolderId() + 2).build();
     }
   }
 }

@@ -189,6 +189,10 @@ class SchedulerTest {
     first.reachable = false;
     fixture.advanceTime(4000);
     assertThat(fixture.leaseRequests).anyMatch(LeaseRequest::getRelease);
+
+    fixture.advanceTime(4000);
+    assertThat(fixture.leaseRequests.getLast().getCandidate().getHolderId())
+        .isNotEqualTo(fixture.leaseRequests.getFirst().getCandidate().getHolderId());
   }
 
   @Test

@@ -47,7 +47,7 @@ final class SchedulerSession {
     if (!sameTerm || nowNanos - polledNanos >= MARK_TIMEOUT_NANOS) {
       releaseMarks(health, LongArrayList.wrap(marks.listMarkIds()));
       session = session.toBuilder().setNumber(session.getNumber() + 1).build();
-    } else if (request.getAcceptedSequence() != sequence) {
+    } else if (request.getAcceptedSequence() != sequence || !request.getSession().equals(session)) {
       releaseMarks(health, lastResponse.getRefill().getMarkIdsList());
     }
     schedulerTerm = request.getTerm();

@@ -110,6 +110,17 @@ class RepairCoordinatorTest {
   }
 
   @Test
+  void pollThatTwoLeadersAnswerLeaksNoMark() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    PollShardRequest duplicate = poll.clone().setSequence(1).setRefillCount(1).build();
+    pollShard(1);
+    fixture.stateMachine.startLeading(2);
+    coordinator.pollShard(duplicate);
+
+    assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(3);
+  }
+
+  @Test
   void newSchedulerTermDropsMarksAndFencesTheOldTerm() {
     fixture.putFile("a", 1, 1, 2, 3);
     pollShard(1);

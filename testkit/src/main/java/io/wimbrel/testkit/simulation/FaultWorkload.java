@@ -28,12 +28,14 @@ final class FaultWorkload {
 
   private final SimulatedCluster cluster;
   private final VirtualTime time;
+  private final int hostCount;
   private final int maxFaultMs;
   private long lastRecoveryNanos;
 
   private FaultWorkload(SimulatedCluster cluster) {
     this.cluster = cluster;
     time = cluster.time;
+    hostCount = time.getRandom().nextInt(11, 30);
     maxFaultMs = time.drawChance(0.15) ? 70_000 : 8000;
   }
 
@@ -66,7 +68,7 @@ final class FaultWorkload {
   }
 
   private void loadCluster() {
-    cluster.group.commitHostChange(() -> cluster.hosts.addHosts(time.getRandom().nextInt(11, 30)));
+    cluster.group.commitHostChange(() -> cluster.hosts.addHosts(hostCount));
     time.advanceTime(Duration.ofMillis(100));
     // A large run has more waiting chunks than the queue holds.
     int scale = time.drawChance(0.1) ? 40 : 4;
@@ -159,20 +161,23 @@ final class FaultWorkload {
               1, status -> status.setDraining(true), status -> status.setDraining(false));
       case 1 ->
           changeHostsTemporarily(
-              12, status -> status.setFull(true), status -> status.setFull(false));
+              hostCount - time.getRandom().nextInt(8),
+              status -> status.setFull(true),
+              status -> status.setFull(false));
       default ->
           changeHostsTemporarily(
-              4, status -> status.setOnline(false), status -> status.setOnline(true));
+              time.getRandom().nextInt(1, 5),
+              status -> status.setOnline(false),
+              status -> status.setOnline(true));
     }
   }
 
   private void changeHostsTemporarily(
-      int maxCount,
+      int count,
       UnaryOperator<HostStatus.Builder> fault,
       UnaryOperator<HostStatus.Builder> recovery) {
     cluster.group.commitHostChange(() -> {
-      List<Integer> hostIds =
-          cluster.hosts.drawHosts(time.getRandom().nextInt(1, maxCount + 1), _ -> true);
+      List<Integer> hostIds = cluster.hosts.drawHosts(count, _ -> true);
       cluster.hosts.updateHosts(hostIds, fault);
       time.scheduleAction(
           drawFaultNanos(),

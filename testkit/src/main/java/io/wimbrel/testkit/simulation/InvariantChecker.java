@@ -91,6 +91,9 @@ final class InvariantChecker implements EventSink {
   }
 
   private void startTerm(long newTerm) {
+    if (newTerm == term) {
+      throw new IllegalStateException("fencing: term %d started twice".formatted(term));
+    }
     term = newTerm;
     queuedCount = 0;
     Arrays.fill(reservedCounts, 0);

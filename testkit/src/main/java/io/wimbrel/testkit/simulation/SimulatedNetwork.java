@@ -48,7 +48,7 @@ final class SimulatedNetwork {
     sendMessage(
         caller,
         target,
-        target.getIncarnation(),
+        SimulatedProcess.ANY_INCARNATION,
         () -> {
           try {
             handler.accept(result ->

@@ -7,6 +7,9 @@ abstract class SimulatedProcess {
   /** Clock rates differ from true time by up to this fraction. */
   private static final double MAX_DRIFT = 0.04;
 
+  /** Addresses whichever incarnation runs when an input arrives. */
+  static final int ANY_INCARNATION = -1;
+
   final VirtualTime time;
   private final long clockOffsetNanos;
   private final double drift;
@@ -88,7 +91,8 @@ abstract class SimulatedProcess {
         () -> {
           if (time.getTimeNanos() < pausedUntilNanos) {
             scheduleOnProcess(targetIncarnation, pausedUntilNanos - time.getTimeNanos(), action);
-          } else if (running && incarnation == targetIncarnation) {
+          } else if (running
+              && (incarnation == targetIncarnation || targetIncarnation == ANY_INCARNATION)) {
             action.run();
           }
         });

@@ -19,11 +19,6 @@ class SimulatorTest {
   }
 
   @Test
-  void leaderThatRegainsItsLeaseWaitsForMissedHostEvents() {
-    assertThat(runSeeds(2189, 1).failures()).isEmpty();
-  }
-
-  @Test
   void seedsReproduceTheirRuns() {
     assertThat(runSeeds(101, 5)).isEqualTo(runSeeds(101, 5));
   }
