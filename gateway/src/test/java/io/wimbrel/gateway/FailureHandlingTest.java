@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,28 @@ class FailureHandlingTest {
       }
       assertThat(limited.chunks.peakWriteBytes.get())
           .isLessThanOrEqualTo(Math.max(memoryBytes, 4 * chunkBytes));
+    }
+  }
+
+  @Test
+  void servesRequestsWhileDownloadsAreStalled() {
+    byte[] content = createContent(32 << 20);
+    try (var limited = new GatewayFixture(1 << 20, 32 << 20, null)) {
+      limited.putObject("large", content);
+      var stalledDownloads =
+          Stream.generate(
+                  () -> limited.client.getObject(request -> request.bucket(BUCKET).key("large")))
+              .limit(6)
+              .toList();
+      try {
+        limited.putObject("key", createContent(2 << 20));
+
+        assertThat(limited.getContent("key")).isEqualTo(createContent(2 << 20));
+        var reservedBytes = limited.metrics.get("wimbrel.gateway.reserved.memory.bytes").gauge();
+        Awaitility.await().until(() -> reservedBytes.value() < (16 << 20));
+      } finally {
+        stalledDownloads.forEach(download -> download.abort());
+      }
     }
   }
 

@@ -54,7 +54,16 @@ public final class MemoryBudget {
     return reservation;
   }
 
-  @Nullable Reservation tryReserveBytes(long bytes, Duration timeout) {
+  /**
+   * Reserves memory for optional work, without waiting, if half of the budget then stays free. A
+   * few stalled downloads therefore cannot fill the budget with prefetched chunks.
+   */
+  @Nullable Reservation tryReserveSpareBytes(long bytes) {
+    boolean spare = getReservedBytes() + bytes <= (long) capacityUnits * UNIT_BYTES / 2;
+    return spare ? tryReserveBytes(bytes, Duration.ZERO) : null;
+  }
+
+  private @Nullable Reservation tryReserveBytes(long bytes, Duration timeout) {
     int units = (int) Math.min(capacityUnits, Math.ceilDiv(bytes, UNIT_BYTES));
     try {
       boolean acquired =

@@ -7,7 +7,6 @@ import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.transfer.TransferException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -68,7 +67,7 @@ public final class ReadPipeline implements AutoCloseable {
     return ByteBuffer.wrap(awaitRead(reads.getFirst()));
   }
 
-  /** Waits for memory only while holding none; a prefetch takes only what is free. */
+  /** Waits for memory only while holding none; a prefetch takes only spare memory. */
   private void startReads() {
     while (nextOffset < endOffset && reads.size() < transfers.getPipelineDepth()) {
       FileChunk chunk = findNextChunk();
@@ -76,7 +75,7 @@ public final class ReadPipeline implements AutoCloseable {
       MemoryBudget.Reservation reservation =
           reads.isEmpty()
               ? buffers.reserveBytes(range.length())
-              : buffers.tryReserveBytes(range.length(), Duration.ZERO);
+              : buffers.tryReserveSpareBytes(range.length());
       if (reservation == null) {
         return;
       }
