@@ -4,14 +4,23 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 
-/** The last applied state of each host. Hosts that are offline and not draining take no memory. */
+/** The last applied state of each host. A host that is offline and not draining takes one byte. */
 final class HostTable {
   private static final int ONLINE = 1;
   private static final int QUARANTINED = 2;
   private static final int DRAINING = 4;
+  private static final int PAGE_SHIFT = 16;
+  private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
   private final Int2ObjectOpenHashMap<HostState> states = new Int2ObjectOpenHashMap<>(16, 0.25f);
+
+  /**
+   * One byte per host id, so that the 30 look-ups for a chunk stay in the L1 cache: a bit for each
+   * {@link PieceKind} that is live on the host, and {@link ChunkStates#DRAINING}.
+   */
+  private byte[][] effectPages = new byte[0][];
 
   static LongList getListKeys(int hostId) {
     var listKeys = new LongArrayList();
@@ -32,6 +41,25 @@ final class HostTable {
     } else {
       states.remove(state.hostId());
     }
+    int pageIndex = state.hostId() >>> PAGE_SHIFT;
+    if (pageIndex >= effectPages.length) {
+      effectPages = Arrays.copyOf(effectPages, pageIndex + 1);
+    }
+    if (effectPages[pageIndex] == null) {
+      effectPages[pageIndex] = new byte[PAGE_SIZE];
+    }
+    int effect = state.draining() ? ChunkStates.DRAINING : 0;
+    for (PieceKind kind : PieceKind.values()) {
+      effect |= kind.isLive(state) ? 1 << kind.getCode() : 0;
+    }
+    effectPages[pageIndex][state.hostId() & (PAGE_SIZE - 1)] = (byte) effect;
+  }
+
+  private int getEffect(int hostId) {
+    int pageIndex = hostId >>> PAGE_SHIFT;
+    return pageIndex < effectPages.length && effectPages[pageIndex] != null
+        ? effectPages[pageIndex][hostId & (PAGE_SIZE - 1)]
+        : 0;
   }
 
   LongList getDrainingListKeys() {
@@ -49,11 +77,9 @@ final class HostTable {
     int health = 0;
     int flags = 0;
     for (int i = 0; i < pieces.hostIds().length; i++) {
-      HostState host = states.get(pieces.hostIds()[i]);
-      if (host != null) {
-        health += pieces.getKind(i).isLive(host) ? 1 : 0;
-        flags |= host.draining() ? ChunkStates.DRAINING : 0;
-      }
+      int effect = getEffect(pieces.hostIds()[i]);
+      health += effect >>> pieces.getKind(i).getCode() & 1;
+      flags |= effect & ChunkStates.DRAINING;
     }
     return health | flags;
   }

@@ -12,6 +12,10 @@ enum PieceKind {
     this.code = code;
   }
 
+  int getCode() {
+    return code;
+  }
+
   long getListKey(int hostId) {
     return (long) hostId << 2 | code;
   }

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.ProcessUsage;
 import io.wimbrel.testkit.cluster.Waits;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class DrainMeasurement {
   private @Nullable Double detectionSeconds;
   private int maxQueuedChunks;
 
-  /** Starts the clock. With processes, the result includes their CPU time and memory. */
+  /** Starts the clock. With processes, the result includes CPU time, memory and a restart. */
   public DrainMeasurement(
       ClusterClient client, @Nullable ClusterProcesses processes, Consumer<String> log) {
     this.client = client;
@@ -111,6 +112,7 @@ public final class DrainMeasurement {
           0);
     }
 
+    Double restartSeconds = processes == null ? null : restartMetadata(processes, last);
     Map<String, Double> cpuUsPerRepair = new TreeMap<>();
     Map<String, Double> peakRssMib = new TreeMap<>();
     usage.forEach((role, roleUsage) -> {
@@ -128,6 +130,7 @@ public final class DrainMeasurement {
         last.timeSeconds(),
         detectionSeconds,
         findTimeToSafety(),
+        restartSeconds,
         readsPerRepair,
         maxQueuedChunks,
         overtakenCount,
@@ -135,6 +138,21 @@ public final class DrainMeasurement {
         peakRssMib,
         List.copyOf(failures),
         failures.isEmpty());
+  }
+
+  /**
+   * Kills every metadata node, and returns the seconds from their start until all shards answer.
+   */
+  private double restartMetadata(ClusterProcesses cluster, Sample beforeKill) {
+    log.accept("Killing and restarting the metadata nodes");
+    List<NodeSpec> nodes = cluster.listNodes(Role.METADATA);
+    cluster.killNodes(nodes);
+    double startSeconds = getElapsedSeconds();
+    cluster.startNodes(nodes);
+    long repairedChunks =
+        client.listShardStatuses().stream().mapToLong(ShardStatus::getRepairedChunks).sum();
+    checkAtMost("repairs lost in the restart", beforeKill.repairedChunks() - repairedChunks, 0);
+    return getElapsedSeconds() - startSeconds;
   }
 
   /** Returns the most chunks that a healthier chunk's commit overtook. */

@@ -18,6 +18,7 @@ public record SchedulerBenchmarkResult(
     double durationS,
     @Nullable Double detectionS,
     @Nullable Double timeToSafetyS,
+    @Nullable Double restartS,
     double metadataReadsPerRepair,
     int maxQueuedChunks,
     long maxOvertakenChunks,

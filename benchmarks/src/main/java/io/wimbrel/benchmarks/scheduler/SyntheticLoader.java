@@ -1,5 +1,6 @@
 package io.wimbrel.benchmarks.scheduler;
 
+import com.google.common.collect.Lists;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
@@ -7,13 +8,19 @@ import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.scenario.NamespaceLoader;
 import io.wimbrel.testkit.scenario.NamespacePlanner;
 import io.wimbrel.testkit.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Fills a running cluster with files whose chunks have records but no pieces. */
 public final class SyntheticLoader {
   private static final int MAX_CHUNK_COUNT = 50_000_000;
+  private static final int BATCH_CHUNK_COUNT = 2048;
+  private static final int GROUP_FILE_COUNT = 128;
 
   private SyntheticLoader() {}
 
@@ -86,10 +93,14 @@ public final class SyntheticLoader {
     Scenario scenario = createScenario(config, chunkCount, steadyState, seed);
     client.setRepairPaused(true);
     client.refreshSnapshot();
-    var loader = new NamespaceLoader(client, 1, EventSink.DISABLED, log);
+    // The plan is ordered by subscriber, which would load one shard at a time.
+    var groups =
+        new ArrayList<>(Lists.partition(NamespacePlanner.planFiles(scenario), GROUP_FILE_COUNT));
+    Collections.shuffle(groups, new Random(seed));
+    var loader = new NamespaceLoader(client, 1, BATCH_CHUNK_COUNT, EventSink.DISABLED, log);
     loader.loadFiles(
         loader.createSubscribers("synthetic-" + seed, scenario.namespace().subscribers()),
-        NamespacePlanner.planFiles(scenario),
+        groups.stream().flatMap(List::stream).toList(),
         new SyntheticTransfers(client.getView(), config.totalPieces()));
   }
 }

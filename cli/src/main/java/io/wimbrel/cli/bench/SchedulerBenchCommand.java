@@ -208,6 +208,10 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               result.timeToSafetyS(),
               result.detectionS()));
     }
+    if (result.restartS() != null) {
+      text.append(
+          String.format(Locale.ROOT, "Restart of all metadata nodes: %.1f s%n", result.restartS()));
+    }
     result
         .cpuUsPerRepair()
         .forEach((role, cpuUs) ->

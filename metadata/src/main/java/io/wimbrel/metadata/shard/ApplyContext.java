@@ -10,15 +10,20 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.protocol.v1.ShardEntryApplied;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The mutable state that commands share. Used by the applying thread under the shard's lock. */
+/**
+ * The mutable state that commands share, confined to the applying thread. Commands buffer their
+ * store writes and health updates here, so that they need not hold the shard's lock while they
+ * read.
+ */
 final class ApplyContext {
   static final long FIRST_EPOCH = 1;
 
-  final ShardHealth health;
   final StoreBatch batch;
   final ShardRows rows;
   final ShardCounters.Builder counters;
@@ -27,24 +32,25 @@ final class ApplyContext {
   /** The trace of the current entry. Suppliers run only when tracing is enabled. */
   private final List<Supplier<ShardChange.Builder>> changes = new ArrayList<>();
 
-  /** Volatile because {@link Shard#getHostTable} reads it without the lock. */
-  volatile HostTable hosts;
+  private final ArrayDeque<Consumer<ShardHealth>> healthUpdates = new ArrayDeque<>();
+
+  /** The host statuses as of the current command. */
+  HostTable hosts;
+
+  /** The host statuses that cached health reflects. Any thread may read it. */
+  volatile HostTable publishedHosts;
 
   /** The min_upload_pieces of the current command. */
   int minUploadPieces;
 
-  ApplyContext(
-      ClusterConfig config,
-      MetadataStore store,
-      ShardHealth health,
-      List<ShardListener> listeners) {
+  ApplyContext(ClusterConfig config, MetadataStore store, List<ShardListener> listeners) {
 
-    this.health = health;
     this.listeners = listeners;
     batch = store.createBatch();
     rows = new ShardRows(batch, ReadPurpose.CLIENT);
     var storedRows = new ShardRows(store, ReadPurpose.RECOVERY);
     hosts = storedRows.readHostTable();
+    publishedHosts = hosts;
     counters = storedRows.readCounters().toBuilder();
     if (counters.getTotalPieces() == 0) {
       counters
@@ -57,6 +63,17 @@ final class ApplyContext {
 
   void putRow(byte[] key, MessageLite row) {
     batch.putValue(key, row.toByteArray());
+  }
+
+  /** Runs update, after those deferred before it, when the batch commits under the lock. */
+  void deferHealthUpdate(Consumer<ShardHealth> update) {
+    healthUpdates.add(update);
+  }
+
+  void runHealthUpdates(ShardHealth health) {
+    while (!healthUpdates.isEmpty()) {
+      healthUpdates.remove().accept(health);
+    }
   }
 
   boolean acceptsEpoch(long epoch) {

@@ -74,13 +74,4 @@ public final class ChunkRules {
     }
     return true;
   }
-
-  public static boolean hasDrainingHost(HostTable hosts, ChunkRecord record) {
-    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-      if (HostTable.isDraining(hosts.getStatus(record.getHostIds(pieceIndex)))) {
-        return true;
-      }
-    }
-    return false;
-  }
 }

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
@@ -68,18 +69,13 @@ final class ChunkTable {
       builder.addHostIds(hostId);
     }
     ChunkRecord record = builder.build();
-    requireUploadHealth(context.hosts.computeHealth(record));
+    requireUploadHealth(record);
     return record;
   }
 
-  /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */
-  void requireUploadHealth(Extent extent) {
-    for (int chunkIndex : Extents.listChunkIndexes(extent)) {
-      requireUploadHealth(context.health.getChunkHealth(chunkIndex));
-    }
-  }
-
-  private void requireUploadHealth(int health) {
+  /** Rejects the request unless record has min_upload_pieces live pieces. */
+  void requireUploadHealth(ChunkRecord record) {
+    int health = context.hosts.computeHealth(record);
     if (health < context.minUploadPieces) {
       throw new RejectedRequestException(
           "ServiceUnavailable",
@@ -111,8 +107,10 @@ final class ChunkTable {
     int firstIndex = chunkIndexes.allocateExtent(records.size());
     for (int offset = 0; offset < records.size(); offset++) {
       ChunkRecord record = records.get(offset);
-      context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, firstIndex + offset), record);
-      context.health.addChunk(firstIndex + offset, fileIndex, HealthInputs.toChunkPieces(record));
+      int chunkIndex = firstIndex + offset;
+      context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex), record);
+      context.deferHealthUpdate(
+          health -> health.addChunk(chunkIndex, fileIndex, HealthInputs.toChunkPieces(record)));
     }
     Extent extent =
         Extent.newBuilder()
@@ -132,16 +130,20 @@ final class ChunkTable {
     for (int offset = 0; offset < indexes.length; offset++) {
       ChunkRecord record = records.get(offset);
       chunkIds[offset] = record.getChunkId();
-      context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.CHUNKS, indexes[offset]));
+      int chunkIndex = indexes[offset];
+      context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex));
       if (hasMarks(record)) {
-        context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, indexes[offset]));
+        context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, chunkIndex));
       }
-      context.health.removeChunk(indexes[offset], HealthInputs.toChunkPieces(record));
+      ChunkPieces pieces = HealthInputs.toChunkPieces(record);
+      context.deferHealthUpdate(health -> health.removeChunk(chunkIndex, pieces));
     }
     chunkIndexes.freeExtent(indexes[0], indexes.length);
     context.counters.setStoredBytes(context.counters.getStoredBytes() - Extents.countBytes(extent));
     context.traceChange(() -> ShardChanges.describeRemovedChunks(indexes, chunkIds));
-    context.listeners.forEach(listener -> listener.handleChunksRemoved(indexes[0], indexes.length));
+    context.deferHealthUpdate(_ ->
+        context.listeners.forEach(
+            listener -> listener.handleChunksRemoved(indexes[0], indexes.length)));
   }
 
   /** Replaces the record before with after. */
@@ -152,8 +154,9 @@ final class ChunkTable {
     } else if (hasMarks(before) && !hasMarks(after)) {
       context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.MARKED_CHUNKS, chunkIndex));
     }
-    context.health.updateChunk(
-        chunkIndex, HealthInputs.toChunkPieces(before), HealthInputs.toChunkPieces(after));
+    ChunkPieces oldPieces = HealthInputs.toChunkPieces(before);
+    ChunkPieces newPieces = HealthInputs.toChunkPieces(after);
+    context.deferHealthUpdate(health -> health.updateChunk(chunkIndex, oldPieces, newPieces));
   }
 
   private static boolean hasMarks(ChunkRecord record) {

@@ -37,7 +37,7 @@ final class CommandDispatcher {
       case DELETE_FILES ->
           requests.applyOnce(
               command.getDeleteFiles().getHeader(),
-              _ -> files.deleteFiles(command.getDeleteFiles()));
+              result -> result.setRemainingKeyCount(files.deleteFiles(command.getDeleteFiles())));
       case BEGIN_UPLOAD ->
           requests.applyOnce(
               command.getBeginUpload().getHeader(),

@@ -42,13 +42,13 @@ final class DirectoryTable {
     int fileIndex = fileIndexes.allocateExtent(1);
     putName(
         ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex), subscriberId, key, directoryIndex);
-    context.health.addFile(fileIndex, directoryIndex);
+    context.deferHealthUpdate(health -> health.addFile(fileIndex, directoryIndex));
     return fileIndex;
   }
 
   /** Removes a file node that has no chunks, and the ancestors that become empty. */
   void removeFileNode(int subscriberId, String key, int fileIndex) {
-    context.health.removeFile(fileIndex);
+    context.deferHealthUpdate(health -> health.removeFile(fileIndex));
     context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex));
     fileIndexes.freeExtent(fileIndex, 1);
     String path = getDirectoryOfKey(key);
@@ -74,16 +74,20 @@ final class DirectoryTable {
       }
     }
     for (String missingPath : missingPaths) {
-      int parentIndex = directoryIndex;
-      directoryIndex = directoryIndexes.allocateExtent(1);
-      putDirectory(subscriberId, missingPath, directoryIndex, 1);
-      putName(
-          ShardKeys.encodeKey(ShardKeys.DIRECTORY_NAMES, directoryIndex),
-          subscriberId,
-          missingPath,
-          parentIndex);
-      context.health.addDirectory(directoryIndex, parentIndex);
+      directoryIndex = addDirectory(subscriberId, missingPath, directoryIndex);
     }
+    return directoryIndex;
+  }
+
+  private int addDirectory(int subscriberId, String path, int parentIndex) {
+    int directoryIndex = directoryIndexes.allocateExtent(1);
+    putDirectory(subscriberId, path, directoryIndex, 1);
+    putName(
+        ShardKeys.encodeKey(ShardKeys.DIRECTORY_NAMES, directoryIndex),
+        subscriberId,
+        path,
+        parentIndex);
+    context.deferHealthUpdate(health -> health.addDirectory(directoryIndex, parentIndex));
     return directoryIndex;
   }
 
@@ -96,7 +100,7 @@ final class DirectoryTable {
       putDirectory(subscriberId, path, directoryIndex, row.getEntryCount() - 1);
       return false;
     }
-    context.health.removeDirectory(directoryIndex);
+    context.deferHealthUpdate(health -> health.removeDirectory(directoryIndex));
     context.batch.deleteKey(key);
     context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.DIRECTORY_NAMES, directoryIndex));
     directoryIndexes.freeExtent(directoryIndex, 1);

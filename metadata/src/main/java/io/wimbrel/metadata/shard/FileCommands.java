@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves and deletes files. */
 final class FileCommands {
+  /** Bounds the time and memory of a command: after this many chunks it deletes no further file. */
+  static final int DELETION_CHUNK_LIMIT = 16_384;
+
   private static final int MAX_KEY_BYTES = 1024;
   private static final int MAX_INFO_BYTES = 32 << 10;
 
@@ -67,16 +70,22 @@ final class FileCommands {
         records.stream().mapToLong(ChunkRecord::getChunkId).toArray());
   }
 
-  void deleteFiles(DeleteFilesRequest request) {
+  /** Deletes a prefix of the keys, and returns the number of keys after it. */
+  int deleteFiles(DeleteFilesRequest request) {
     int subscriberId = request.getHeader().getSubscriberId();
-    for (String key : request.getKeysList()) {
+    int keyIndex = 0;
+    int chunkCount = 0;
+    while (keyIndex < request.getKeysCount() && chunkCount < DELETION_CHUNK_LIMIT) {
+      String key = request.getKeys(keyIndex++);
       FileRow file = context.rows.findFile(subscriberId, key);
       if (file != null) {
         context.batch.deleteKey(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, key));
         context.traceChange(() -> ShardChanges.describeDeletedFile(subscriberId, file.getInfo()));
         removeVersion(subscriberId, file);
+        chunkCount += file.getExtentsList().stream().mapToInt(Extent::getChunkCount).sum();
       }
     }
+    return request.getKeysCount() - keyIndex;
   }
 
   /** Returns the key's current version, if any, or rejects the request if condition is not met. */

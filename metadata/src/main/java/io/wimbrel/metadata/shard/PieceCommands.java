@@ -44,6 +44,7 @@ final class PieceCommands {
     return records;
   }
 
+  /** Returns a list that is filled when the deferred health updates run. */
   List<Shard.RepairResult> commitRepairs(
       List<RepairCommit> commits, long logIndex, ReadPurpose purpose) {
     var records = readRecords(purpose, commits.stream().mapToInt(RepairCommit::getChunkIndex));
@@ -52,7 +53,8 @@ final class PieceCommands {
       int chunkIndex = commit.getChunkIndex();
       ChunkRecord record = records.get(chunkIndex);
       if (record == null || record.getChunkId() != commit.getChunkId()) {
-        results.add(new Shard.RepairResult(logIndex, Shard.DELETED_HEALTH, 0, false));
+        context.deferHealthUpdate(
+            _ -> results.add(new Shard.RepairResult(logIndex, Shard.DELETED_HEALTH, 0)));
         continue;
       }
       for (PieceReport report : commit.getReportsList()) {
@@ -71,12 +73,10 @@ final class PieceCommands {
         record = repaired;
       }
       records.put(chunkIndex, record);
-      results.add(
-          new Shard.RepairResult(
-              logIndex,
-              context.health.getChunkHealth(chunkIndex),
-              Long.bitCount(pieceMask),
-              ChunkRules.hasDrainingHost(context.hosts, record)));
+      context.deferHealthUpdate(health ->
+          results.add(
+              new Shard.RepairResult(
+                  logIndex, health.getChunkHealth(chunkIndex), Long.bitCount(pieceMask))));
     }
     traceReplacements();
     return results;
@@ -137,13 +137,17 @@ final class PieceCommands {
       }
     }
     context.counters.setHostEventSequence(eventSequence);
-    context.health.updateHosts(HealthInputs.toHostStates(statuses));
-    context.hosts = previous.withStatuses(eventSequence, statuses);
+    HostTable hosts = previous.withStatuses(eventSequence, statuses);
+    context.hosts = hosts;
+    context.deferHealthUpdate(health -> {
+      health.updateHosts(HealthInputs.toHostStates(statuses));
+      context.publishedHosts = hosts;
+      context.listeners.forEach(listener -> listener.handleHostEvent(statuses));
+    });
     context.traceChange(() -> ShardChanges.describeHostStatuses(eventSequence, statuses));
     if (!releasedHostIds.isEmpty()) {
       clearVerifiedMarks(releasedHostIds);
     }
-    context.listeners.forEach(listener -> listener.handleHostEvent(statuses));
   }
 
   /** A verification holds for one quarantine only, so the next one distrusts every piece again. */

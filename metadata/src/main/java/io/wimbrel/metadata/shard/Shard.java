@@ -24,9 +24,8 @@ public interface Shard {
    *
    * @param health live pieces, or {@link #DELETED_HEALTH}
    * @param replacedPieceCount replacements that met their conditions
-   * @param draining whether a piece is still recorded on a draining host
    */
-  record RepairResult(long logIndex, int health, int replacedPieceCount, boolean draining) {}
+  record RepairResult(long logIndex, int health, int replacedPieceCount) {}
 
   /** Receives the rows of the chunk table in ascending index order. */
   @FunctionalInterface

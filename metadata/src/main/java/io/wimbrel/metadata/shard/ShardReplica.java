@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.shard;
 
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.raft.ReplicatedLog;
@@ -195,8 +197,29 @@ public final class ShardReplica implements Shard {
   }
 
   public CompletableFuture<Empty> deleteFiles(DeleteFilesRequest request) {
-    return discardResult(
-        proposeWrite(ShardCommand.newBuilder().setDeleteFiles(request), Stream.empty()));
+    return deleteLastKeys(request, request.getKeysCount());
+  }
+
+  /** Each step's request id derives from stored results, so a retry repeats the same steps. */
+  private CompletableFuture<Empty> deleteLastKeys(DeleteFilesRequest request, int keyCount) {
+    int totalCount = request.getKeysCount();
+    var step =
+        DeleteFilesRequest.newBuilder()
+            .setHeader(request.getHeader())
+            .addAllKeys(request.getKeysList().subList(totalCount - keyCount, totalCount));
+    if (keyCount < totalCount) {
+      step.getHeaderBuilder()
+          .setRequestId(
+              request
+                  .getHeader()
+                  .getRequestId()
+                  .concat(ByteString.copyFrom(Ints.toByteArray(keyCount))));
+    }
+    return proposeWrite(ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
+        .thenCompose(result ->
+            result.getRemainingKeyCount() == 0
+                ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+                : deleteLastKeys(request, result.getRemainingKeyCount()));
   }
 
   public CompletableFuture<Empty> beginUpload(BeginUploadRequest request) {

@@ -41,6 +41,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private volatile long writeEpoch;
   private volatile boolean leading;
   private volatile boolean stopped;
+  private volatile @Nullable UncheckedIOException healthFailure;
   private long leaderTerm;
 
   /** Opens or creates the replica's state in directory. */
@@ -53,7 +54,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   private void loadContext() {
-    context = new ApplyContext(config, storage.getStore(), storage.getHealth(), listeners);
+    context = new ApplyContext(config, storage.getStore(), listeners);
     dispatcher = new CommandDispatcher(context);
     appliedIndex = storage.getStore().getAppliedIndex();
     writeEpoch = context.counters.getWriteEpoch();
@@ -71,19 +72,19 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     }
     List<ShardLogEntry> parsedEntries =
         entries.stream().map(ShardStateMachine::parseEntry).toList();
-    return callLocked(_ -> {
-      try {
-        List<ShardResult> results = new ArrayList<>(entries.size());
-        for (int index = 0; index < entries.size(); index++) {
-          results.add(applyEntry(parsedEntries.get(index), entries.get(index).logIndex()));
-        }
-        commitBatch(entries.getLast().logIndex());
-        return results;
-      } catch (RuntimeException | Error e) {
-        stopAfterFailure(e);
-        throw e;
+    requireRunning();
+    try {
+      requireIntactHealth();
+      List<ShardResult> results = new ArrayList<>(entries.size());
+      for (int index = 0; index < entries.size(); index++) {
+        results.add(applyEntry(parsedEntries.get(index), entries.get(index).logIndex()));
       }
-    });
+      runLocked(() -> commitBatch(entries.getLast().logIndex()));
+      return results;
+    } catch (RuntimeException | Error e) {
+      stopAfterFailure(e);
+      throw e;
+    }
   }
 
   private static ShardLogEntry parseEntry(Entry entry) {
@@ -114,6 +115,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private void commitBatch(long logIndex) {
     context.putRow(ShardKeys.COUNTERS, context.counters.build());
     context.batch.commitBatch(logIndex);
+    context.runHealthUpdates(storage.getHealth());
     appliedIndex = logIndex;
     writeEpoch = context.counters.getWriteEpoch();
     listeners.forEach(listener -> listener.handleBatchApplied(logIndex));
@@ -133,6 +135,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   @Override
   public void saveSnapshot(Path directory) throws IOException {
     requireRunning();
+    requireIntactHealth();
     storage.saveSnapshot(directory);
   }
 
@@ -182,7 +185,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   public void close() {
     runLocked(() -> {
       try (storage) {
-        if (!stopped && appliedIndex != storage.getHealth().getCheckpointLogIndex()) {
+        if (healthFailure != null) {
+          storage.discardCheckpoint();
+        } else if (!stopped && appliedIndex != storage.getHealth().getCheckpointLogIndex()) {
           storage.writeCheckpoint();
         }
       } catch (IOException e) {
@@ -207,6 +212,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     try {
       requireRunning();
       return action.apply(storage.getHealth());
+    } catch (UncheckedIOException e) {
+      healthFailure = e;
+      throw e;
     } finally {
       lock.unlock();
     }
@@ -227,6 +235,16 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
       return query.apply(new ShardRows(snapshot, purpose));
     } catch (RejectedRequestException e) {
       throw RejectedRequestException.createStatusException(e.getMessage());
+    }
+  }
+
+  /** A query that met a damaged index block stops the replica at its next command. */
+  private void requireIntactHealth() {
+    UncheckedIOException failure = healthFailure;
+    if (failure != null) {
+      throw new IllegalStateException(
+          "cached health of shard " + shardId + " is damaged; restart the node to rebuild it",
+          failure);
     }
   }
 
@@ -255,7 +273,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   HostTable getHostTable() {
-    return context.hosts;
+    return context.publishedHosts;
   }
 
   MetadataStore getStore() {

@@ -18,6 +18,7 @@ import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -145,16 +146,17 @@ final class UploadCommands {
     FileCommands.validateInfo(info);
     FileRow previous =
         files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());
-    extents.forEach(chunks::requireUploadHealth);
+    var chunkIds = new LongArrayList();
+    for (Extent extent : extents) {
+      for (ChunkRecord record : context.rows.getChunks(Extents.listChunkIndexes(extent))) {
+        chunks.requireUploadHealth(record);
+        chunkIds.add(record.getChunkId());
+      }
+    }
 
-    long[] chunkIds =
-        extents.stream()
-            .flatMap(extent -> context.rows.getChunks(Extents.listChunkIndexes(extent)).stream())
-            .mapToLong(ChunkRecord::getChunkId)
-            .toArray();
     closeUpload(upload, new HashSet<>(extents));
     files.removeVersion(owner.subscriberId(), previous);
-    return files.saveFile(owner, info, extents, chunkIds);
+    return files.saveFile(owner, info, extents, chunkIds.toLongArray());
   }
 
   /** Returns the extents of the requested parts, in order. */

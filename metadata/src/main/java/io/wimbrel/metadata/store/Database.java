@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -41,6 +42,7 @@ final class Database {
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(new BloomFilter(10))
+            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     return new Options()
@@ -48,6 +50,8 @@ final class Database {
         .setTableFormatConfig(tableConfig)
         .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        .setMemtableWholeKeyFiltering(true)
         .setAllowConcurrentMemtableWrite(false)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -98,6 +99,31 @@ class FileCommandsTest extends ShardFixture {
   }
 
   @Test
+  void splitsLargeDeletionAndAppliesEachStepOnce() {
+    shard.putFile(
+        "large",
+        Stream.generate(() -> shard.createChunk(1, 2, 3, 4))
+            .limit(FileCommands.DELETION_CHUNK_LIMIT)
+            .toArray(NewChunk[]::new));
+    shard.putFile("small");
+    var request =
+        DeleteFilesRequest.newBuilder()
+            .setHeader(TestShard.createHeader())
+            .addKeys("large")
+            .addKeys("small")
+            .build();
+    int entryCount = shard.entries.size();
+
+    Rpcs.await(shard.replica.deleteFiles(request));
+    assertThat(shard.entries).hasSize(entryCount + 2);
+    assertThat(shard.getStatus().getFileCount()).isZero();
+
+    shard.putFile("small");
+    Rpcs.await(shard.replica.deleteFiles(request));
+    assertThat(shard.getFile("small").hasInfo()).isTrue();
+  }
+
+  @Test
   void repeatsRejectionAfterConditionBecomesTrue() {
     shard.putFile("a");
     PutFilesRequest request =
@@ -113,9 +139,7 @@ class FileCommandsTest extends ShardFixture {
 
   @Test
   void evictsOldestRequestIdAtCapacity() {
-    var context =
-        shard.replica.callLocked(health ->
-            new ApplyContext(TestShard.CONFIG, shard.stateMachine.getStore(), health, List.of()));
+    var context = new ApplyContext(TestShard.CONFIG, shard.stateMachine.getStore(), List.of());
     var table = new RequestTable(context, 2);
     List<RequestHeader> headers = Stream.generate(TestShard::createHeader).limit(3).toList();
     List<Integer> applied = new ArrayList<>();

@@ -120,13 +120,13 @@ class PieceCommandsTest extends ShardFixture {
     var request = ImpactRequest.newBuilder().addHostIds(1).setMaxFiles(5).build();
     var queries = new HealthQueries(shard.stateMachine);
 
-    assertThat(shard.commitRepair(shard.createCommit(chunk, 0, 2)).draining()).isTrue();
+    assertThat(shard.commitRepair(shard.createCommit(chunk, 0, 2)).replacedPieceCount()).isZero();
     assertThat(queries.computeImpact(request).getPieceCount()).isOne();
     assertThat(queries.computeImpact(request).getWorstFilesList())
         .containsExactly(
             EntryHealth.newBuilder().setSubscriberId(1).setPath("a").setHealth(5).build());
 
-    assertThat(shard.commitRepair(shard.createCommit(chunk, 0, 7)).draining()).isFalse();
+    assertThat(shard.commitRepair(shard.createCommit(chunk, 0, 7)).replacedPieceCount()).isOne();
     assertThat(queries.computeImpact(request).getPieceCount()).isZero();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wimbrel.metadata.store.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,23 @@ class ShardRecoveryTest extends ShardFixture {
       byte[] content = Files.readAllBytes(file);
       content[content.length / 2] ^= 1;
       Files.write(file, content);
+    }
+
+    assertThat(restartAndCatchUp()).isGreaterThan(FILE_COUNT);
+  }
+
+  @Test
+  void stopsAndRebuildsAfterQueryFindsDamagedIndex() {
+    restartAndCatchUp();
+    shard.deleteFile("d/1");
+    try (var follower = new TestShard(followerDirectory)) {
+      var failure = new UncheckedIOException(new IOException("checksum mismatch"));
+      assertThatThrownBy(() ->
+              follower.replica.callLocked(_ -> {
+                throw failure;
+              }))
+          .isSameAs(failure);
+      assertThatThrownBy(() -> follower.replayLog(shard)).hasMessageContaining("is damaged");
     }
 
     assertThat(restartAndCatchUp()).isGreaterThan(FILE_COUNT);

@@ -59,12 +59,27 @@ public final class NamespaceLoader {
   /** Every chunk has chunkBytes bytes, which is at most data_pieces * piece_bytes. */
   public NamespaceLoader(
       ClusterClient client, int chunkBytes, EventSink events, Consumer<String> log) {
+    this(
+        client,
+        chunkBytes,
+        Math.clamp(MAX_BATCH_BYTES / chunkBytes, 1, MAX_BATCH_CHUNKS),
+        events,
+        log);
+  }
+
+  /** One request saves at most batchChunkCount chunks. */
+  public NamespaceLoader(
+      ClusterClient client,
+      int chunkBytes,
+      int batchChunkCount,
+      EventSink events,
+      Consumer<String> log) {
     this.client = client;
     this.chunkBytes = chunkBytes;
     this.events = events;
     this.log = log;
     config = client.getConfig();
-    batchChunkCount = Math.clamp(MAX_BATCH_BYTES / chunkBytes, 1, MAX_BATCH_CHUNKS);
+    this.batchChunkCount = batchChunkCount;
   }
 
   /** Creates the subscribers PREFIX-0, PREFIX-1 and so on. */
