@@ -92,6 +92,7 @@ abstract class PieceOperation<R> {
       int pieceIndex, TrackedHost host, int requestBytes, boolean reliable, long nowNanos) {
     PieceRequest request = new PieceRequest(pieceIndex, host, direction, requestBytes, nowNanos);
     request.overdue = !reliable;
+    request.batchDelayNanos = context.client().getBatchDelayNanos();
     pendingRequests.add(request);
     sentCount++;
     deadlinesChanged = true;
@@ -142,7 +143,8 @@ abstract class PieceOperation<R> {
   }
 
   final long getHedgeDelayNanos(PieceRequest request) {
-    return policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
+    return request.batchDelayNanos
+        + policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
   }
 
   final Statistics getStatistics(long nowNanos) {
@@ -188,11 +190,13 @@ abstract class PieceOperation<R> {
   private void completeRequest(PieceRequest request, long nowNanos) {
     long elapsedNanos = Math.max(1, nowNanos - request.startNanos);
     request.host.recordResponse(nowNanos);
-    totalQueuedNanos +=
+    long queuedNanos =
         request
             .host
             .getLink(direction)
             .completeRequest(request.byteCount, request.initialCost, elapsedNanos, nowNanos);
+    // Waiting for a batch is not congestion: more concurrency makes it more efficient.
+    totalQueuedNanos += Math.max(0, queuedNanos - request.batchDelayNanos);
     totalElapsedNanos += elapsedNanos;
     byteCount += request.byteCount;
     succeededCount++;

@@ -26,6 +26,9 @@ final class PieceRequest {
   /** The cost in flight on the link, this request included, when it was sent. */
   final long initialCost;
 
+  /** The longest that the client could hold this request before sending it. */
+  long batchDelayNanos;
+
   /** The operation no longer relies on this request, but still accepts its response. */
   boolean overdue;
 

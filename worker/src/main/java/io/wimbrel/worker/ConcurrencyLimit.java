@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class ConcurrencyLimit {
   static final int MINIMUM = 8;
-  static final int MAXIMUM = 2000;
+  static final int MAXIMUM = 4000;
 
   private static final int INITIAL = 256;
   private static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(300).toNanos();

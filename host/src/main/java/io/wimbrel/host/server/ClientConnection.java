@@ -35,6 +35,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private static final int EXCHANGE_OVERHEAD_BYTES = 256;
   private static final int RETRY_MILLIS = 2;
 
+  /** Background responses wait this long at most for small writes, to share their flush. */
+  private static final int MAX_FLUSH_DELAY_MILLIS = 25;
+
+  private static final int SMALL_WRITE_BYTES = 2048;
+
   private final Channel channel;
   private final RequestHandler handler;
   private final Semaphore memoryBytes;
@@ -51,6 +56,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private boolean receivedBytes;
   private boolean decoding;
   private boolean flushNeeded;
+  private boolean flushUrgent;
+  private boolean delayedFlushScheduled;
+  private int smallWriteCount;
   private @Nullable Future<?> stallCheck;
 
   ClientConnection(
@@ -130,6 +138,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     var exchange = new Exchange(this, frame, payload);
     exchanges.put(frame.sequence(), exchange);
+    smallWriteCount += isSmallWrite(frame) ? 1 : 0;
     try {
       handler.handleRequest(exchange);
     } catch (RuntimeException e) {
@@ -151,6 +160,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
     int reservation = getReservation(exchange.getRequest());
+    if (open && isSmallWrite(exchange.getRequest())) {
+      smallWriteCount--;
+    }
     if (open && reservation > 0) {
       memoryBytes.release(reservation);
     }
@@ -163,10 +175,30 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     if (region != null) {
       var _ = channel.write(region, channel.voidPromise());
     }
+    flushUrgent |= !exchange.getRequest().background() || region != null;
     if (!flushNeeded && !decoding) {
       channel.eventLoop().execute(flushTask);
     }
     flushNeeded = true;
+  }
+
+  private static boolean isSmallWrite(Frame frame) {
+    return frame.type() == Frame.Type.WRITE && frame.payloadLength() <= SMALL_WRITE_BYTES;
+  }
+
+  private void scheduleDelayedFlush() {
+    if (!delayedFlushScheduled) {
+      delayedFlushScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::runDelayedFlush, MAX_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void runDelayedFlush() {
+    delayedFlushScheduled = false;
+    channel.flush();
   }
 
   /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
@@ -200,7 +232,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private void flushResponses() {
     if (flushNeeded) {
       flushNeeded = false;
-      channel.flush();
+      if (flushUrgent || smallWriteCount == 0 || !channel.isWritable()) {
+        flushUrgent = false;
+        channel.flush();
+      } else {
+        scheduleDelayedFlush();
+      }
     }
   }
 

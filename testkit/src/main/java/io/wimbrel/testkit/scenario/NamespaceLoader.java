@@ -44,8 +44,8 @@ import java.util.stream.IntStream;
 
 /** Saves files with real pieces and a chosen health, in batches that bypass the gateway. */
 public final class NamespaceLoader {
-  private static final int THREAD_COUNT = 12;
-  private static final int MAX_BATCH_CHUNKS = 128;
+  private static final int THREAD_COUNT = 16;
+  private static final int MAX_BATCH_CHUNKS = 768;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_WRITE_ATTEMPTS = 5;
 

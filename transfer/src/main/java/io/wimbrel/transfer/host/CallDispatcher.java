@@ -2,9 +2,9 @@ package io.wimbrel.transfer.host;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
+import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +20,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
+  private static final int PACING_TICK_MS = 4;
 
   private final EventLoop eventLoop;
   private final NetworkInterceptors interceptors;
   private final Queue<HostCall<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
   private final Map<ByteString, HostConnection> connections = new HashMap<>();
-  private final List<HostConnection> unflushedConnections = new ArrayList<>();
+  private final FlushPacer<HostConnection> pacer = new FlushPacer<>(System.nanoTime());
   private final TimeoutWheel timeouts = new TimeoutWheel();
   private boolean tickScheduled;
+  private boolean flushScheduled;
   private volatile boolean closed;
 
   CallDispatcher(EventLoop eventLoop, NetworkInterceptors interceptors) {
@@ -86,7 +88,11 @@ final class CallDispatcher {
         HostConnection connection = getConnection(call.host);
         timeouts.addCall(call);
         connection.enqueueCall(call);
-        unflushedConnections.add(connection);
+        if (call.request.type() == Frame.Type.PROBE) {
+          connection.sendQueuedCalls();
+        } else {
+          pacer.addConnection(connection);
+        }
       }
     }
     flushConnections();
@@ -115,7 +121,7 @@ final class CallDispatcher {
     HostConnection connection = call.connection;
     if (connection != null) {
       connection.withdrawCall(call);
-      unflushedConnections.add(connection);
+      pacer.addConnection(connection);
     }
   }
 
@@ -128,9 +134,22 @@ final class CallDispatcher {
     flushConnections();
   }
 
+  long getBatchDelayNanos() {
+    return pacer.getDelayNanos();
+  }
+
+  private void flushDueConnections() {
+    pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
+    flushScheduled = pacer.getDelayNanos() > 0;
+    if (flushScheduled) {
+      var _ = eventLoop.schedule(this::flushDueConnections, PACING_TICK_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
   private void flushConnections() {
-    unflushedConnections.forEach(HostConnection::sendQueuedCalls);
-    unflushedConnections.clear();
+    if (!flushScheduled) {
+      flushDueConnections();
+    }
     if (!tickScheduled && !timeouts.isEmpty()) {
       tickScheduled = true;
       var _ = eventLoop.schedule(this::expireCalls, TimeoutWheel.TICK_NANOS, TimeUnit.NANOSECONDS);

@@ -37,6 +37,11 @@ public interface HostClient extends AutoCloseable {
       Priority priority,
       Duration timeout);
 
+  /** Returns how long a request may currently wait to be sent together with later ones. */
+  default long getBatchDelayNanos() {
+    return 0;
+  }
+
   @Override
   void close();
 }

@@ -119,6 +119,15 @@ public final class NettyHostClient implements InventoryClient {
   }
 
   @Override
+  public long getBatchDelayNanos() {
+    long delayNanos = 0;
+    for (CallDispatcher dispatcher : dispatchers) {
+      delayNanos = Math.max(delayNanos, dispatcher.getBatchDelayNanos());
+    }
+    return delayNanos;
+  }
+
+  @Override
   public void close() {
     dispatchers.forEach(CallDispatcher::close);
   }
