@@ -25,11 +25,13 @@ public final class MetadataClient {
 
   private final RpcTransport transport;
   private final List<Endpoint> nodes;
+  private final LeaderWatch leaderWatch;
   private final Map<Integer, AtomicInteger> leaderIndexByGroup = new ConcurrentHashMap<>();
 
   public MetadataClient(RpcTransport transport, List<Endpoint> nodes) {
     this.transport = transport;
     this.nodes = List.copyOf(nodes);
+    leaderWatch = new LeaderWatch(transport, this.nodes);
   }
 
   public <Q, R> CompletableFuture<R> callCluster(MethodDescriptor<Q, R> method, Q request) {
@@ -55,6 +57,7 @@ public final class MetadataClient {
 
   private final class LeaderCall<Q, R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final int groupIndex;
     private final AtomicInteger leaderIndex;
     private final MethodDescriptor<Q, R> method;
     private final Q request;
@@ -62,6 +65,7 @@ public final class MetadataClient {
     private final long deadlineNanos;
 
     LeaderCall(int groupIndex, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+      this.groupIndex = groupIndex;
       this.method = method;
       this.request = request;
       this.timeout = timeout;
@@ -82,22 +86,32 @@ public final class MetadataClient {
           Math.min(
               deadlineNanos - System.nanoTime(),
               Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6));
-      var _ =
+      CompletableFuture<R> attempt =
           CompletableFuture.completedFuture(nodes.get(nodeIndex))
               .thenCompose(node ->
                   Rpcs.callUnary(
                       transport.getChannel(node, Role.METADATA),
                       method,
                       request,
-                      Duration.ofNanos(attemptNanos)))
-              .whenComplete((response, error) -> {
-                if (error == null) {
-                  leaderIndex.set(nodeIndex);
-                  result.complete(response);
-                } else {
-                  handleFailure(Rpcs.getStatus(error), nodeIndex, attemptNumber);
-                }
-              });
+                      Duration.ofNanos(attemptNanos)));
+      leaderWatch.watchAttempt(
+          attempt,
+          groupIndex,
+          nodeIndex,
+          newLeaderIndex -> {
+            leaderIndex.set(newLeaderIndex);
+            attempt.completeExceptionally(
+                Status.UNAVAILABLE.withDescription("the leader has changed").asRuntimeException());
+          });
+      var _ =
+          attempt.whenComplete((response, error) -> {
+            if (error == null) {
+              leaderIndex.set(nodeIndex);
+              result.complete(response);
+            } else {
+              handleFailure(Rpcs.getStatus(error), nodeIndex, attemptNumber);
+            }
+          });
     }
 
     private void handleFailure(Status status, int nodeIndex, int attemptNumber) {
