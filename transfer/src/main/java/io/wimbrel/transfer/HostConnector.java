@@ -1,6 +1,5 @@
 package io.wimbrel.transfer;
 
-import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.Collections;
@@ -38,10 +37,7 @@ final class HostConnector {
     int probeCount = 0;
     while (probeCount < MAX_PROBES_PER_STEP && remainingHosts.hasNext()) {
       TrackedHost host = remainingHosts.next();
-      HostStatus status = host.getRecord().getStatus();
-      if (status.getOnline()
-          && !status.getRemoved()
-          && !host.hasRespondedSince(nowNanos - IDLE_NANOS)) {
+      if (host.isOnline() && !host.hasRespondedSince(nowNanos - IDLE_NANOS)) {
         probeCount++;
         var _ =
             client

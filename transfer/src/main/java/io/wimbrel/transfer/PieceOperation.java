@@ -31,6 +31,9 @@ abstract class PieceOperation<R> {
 
   private static final long MAX_TIMER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Bounds the wait for a host that the cluster marks offline while a request is pending. */
+  private static final long STATUS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   final TransferContext context;
   final TransferPolicy policy;
   final List<PieceRequest> pendingRequests = new ArrayList<>();
@@ -215,7 +218,7 @@ abstract class PieceOperation<R> {
       case NOT_FOUND, FULL, STALE_EPOCH -> request.host.recordResponse(nowNanos);
       case TIMEOUT, UNREACHABLE, UNAUTHENTICATED, STORAGE_ERROR -> {
         // A failure of an offline host is no evidence about this process's connectivity.
-        if (request.host.getRecord().getStatus().getOnline()) {
+        if (request.host.isOnline()) {
           failedCount++;
         }
         context.suspects().suspectHost(request.host, request.startNanos);
@@ -226,7 +229,7 @@ abstract class PieceOperation<R> {
 
   private void abortRequest(PieceRequest request, long nowNanos) {
     // The time spent waiting for a silent host says nothing about its speed once it returns.
-    boolean silent = request.host.isSuspect() || !request.host.getRecord().getStatus().getOnline();
+    boolean silent = request.host.isSuspect() || !request.host.isOnline();
     long elapsedNanos = silent ? 0 : nowNanos - request.startNanos;
     request
         .host
@@ -247,7 +250,7 @@ abstract class PieceOperation<R> {
     }
     if (delayNanos != Long.MAX_VALUE
         && (timer == null || delayNanos < timerDeadlineNanos - nowNanos)) {
-      scheduleTimer(nowNanos, delayNanos, true);
+      scheduleTimer(nowNanos, Math.min(delayNanos, STATUS_CHECK_INTERVAL_NANOS), true);
     }
   }
 
@@ -271,7 +274,9 @@ abstract class PieceOperation<R> {
     cancelTimer();
     deadlinesChanged = true;
     for (PieceRequest request : pendingRequests) {
-      if (!request.overdue && nowNanos - request.startNanos >= getHedgeDelayNanos(request)) {
+      if (!request.overdue
+          && (nowNanos - request.startNanos >= getHedgeDelayNanos(request)
+              || !request.host.isOnline())) {
         request.overdue = true;
         counters.overdueRequests().increment();
         context.suspects().suspectHost(request.host, request.startNanos);

@@ -1,6 +1,7 @@
 package io.wimbrel.transfer;
 
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.cluster.HostStatuses;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -155,7 +156,9 @@ final class Placement {
   }
 
   private boolean isEligible(TrackedHost host, boolean preferredOnly, long nowNanos) {
-    return !excludedHostIds.contains(host.getHostId())
+    // The pool is from the start of the transfer, so the status is checked again.
+    return HostStatuses.acceptsPieces(host.getRecord().getStatus())
+        && !excludedHostIds.contains(host.getHostId())
         && (!preferredOnly || host.isPreferredTarget(nowNanos));
   }
 

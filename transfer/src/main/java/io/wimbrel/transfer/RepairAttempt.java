@@ -3,6 +3,7 @@ package io.wimbrel.transfer;
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -119,7 +120,7 @@ final class RepairAttempt {
             pieces,
             targetMask,
             requiredCount);
-    Placement placement = download.reports().isEmpty() ? initialPlacement : createPlacement();
+    Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(chunk.codec(), pieces))
@@ -138,6 +139,13 @@ final class RepairAttempt {
     }
     liveMask &= ~download.badMask();
     unreadableMask |= download.badMask();
+    // An outage is detected in several batches; this saves a second repair for the later ones.
+    for (int index : PieceMasks.toIndexes(liveMask & ~download.wholeMask())) {
+      TrackedHost host = context.hosts().findHost(request.record().getHostIds(index));
+      if (host != null && !host.isOnline()) {
+        liveMask &= ~(1L << index);
+      }
+    }
   }
 
   private CompletableFuture<RepairResult> finishUpload(PieceUpload.Result upload) {

@@ -30,7 +30,7 @@ final class SuspectMonitor {
 
   /** Marks host suspect unless it has answered any request since requestTimeNanos. */
   void suspectHost(TrackedHost host, long requestTimeNanos) {
-    if (!host.isSuspect() && !host.hasRespondedSince(requestTimeNanos) && isOnline(host)) {
+    if (!host.isSuspect() && !host.hasRespondedSince(requestTimeNanos) && host.isOnline()) {
       host.markSuspect();
       reportTimesNanos.put(
           host, System.nanoTime() + REPORT_DELAY_NANOS + 2 * host.getProbeLatencyNanos());
@@ -43,7 +43,7 @@ final class SuspectMonitor {
     long nowNanos = System.nanoTime();
     List<Integer> hostIds = new ArrayList<>();
     reportTimesNanos.forEach((host, reportTimeNanos) -> {
-      if (!isOnline(host)) {
+      if (!host.isOnline()) {
         host.clearSuspect();
       }
       if (!host.isSuspect()) {
@@ -64,9 +64,5 @@ final class SuspectMonitor {
         client
             .probeHost(host.getRecord(), PROBE_TIMEOUT)
             .thenRun(() -> host.recordResponse(System.nanoTime()));
-  }
-
-  private static boolean isOnline(TrackedHost host) {
-    return host.getRecord().getStatus().getOnline() && !host.getRecord().getStatus().getRemoved();
   }
 }

@@ -40,6 +40,10 @@ final class TrackedHost {
     providerId = newProviderId;
   }
 
+  boolean isOnline() {
+    return record.getStatus().getOnline() && !record.getStatus().getRemoved();
+  }
+
   LinkEstimate getLink(Direction direction) {
     return direction == Direction.READ ? readLink : writeLink;
   }

@@ -4,11 +4,13 @@ import static io.wimbrel.transfer.TransferFixture.SHARD_ID;
 import static io.wimbrel.transfer.TransferFixture.createPlaintext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,17 @@ class ChunkWriterTest {
     assertThat(fixture.hosts.writeCount).hasValue(11);
     assertThat(fixture.readChunk(TransferFixture.createRecord(chunk)))
         .isEqualTo(Arrays.copyOf(plaintext, 4000));
+  }
+
+  @Test
+  void replacesTargetsMarkedOfflineWithoutWaitingForTheHedgeDelay() {
+    fixture.hosts.timeoutsEnabled = false;
+    failHosts(20, Fault.SILENT);
+    CompletableFuture<NewChunk> write =
+        fixture.transfers.getWriter().loadChunk(SHARD_ID, 1, plaintext, 4000, 20);
+    await().until(() -> fixture.hosts.writeCount.get() == 20);
+    fixture.changeStatus(fixture.hosts.faults.keySet(), status -> status.setOnline(false));
+    assertThat(write.join().getPiecesList()).hasSize(20).allMatch(piece -> piece.getHostId() > 20);
   }
 
   private void failHosts(int hostCount, Fault fault) {

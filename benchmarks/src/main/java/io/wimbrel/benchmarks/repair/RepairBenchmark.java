@@ -89,7 +89,7 @@ public final class RepairBenchmark {
     Map<String, Double> initialCpuSeconds = readCpuSeconds();
     long startNanos = System.nanoTime();
     client.setRepairPaused(false);
-    Waits.waitUntil("every chunk is complete", REPAIR_TIMEOUT, () -> countDegradedChunks() == 0);
+    awaitRepair(startNanos);
     double durationS = (System.nanoTime() - startNanos) / 1e9;
     Map<String, Double> cpuMsPerChunk = readCpuSeconds();
     cpuMsPerChunk.replaceAll((role, seconds) ->
@@ -97,6 +97,20 @@ public final class RepairBenchmark {
     double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
     return new RepairBenchmarkResult.Round(
         durationS, options.chunks() / durationS, totalCpuMs, cpuMsPerChunk);
+  }
+
+  /** A poll costs the measured processes CPU time, so polls are frequent only near the end. */
+  private void awaitRepair(long startNanos) {
+    for (long remaining = options.chunks(); remaining > 0; remaining = countDegradedChunks()) {
+      long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
+      if (elapsedMs > REPAIR_TIMEOUT.toMillis()) {
+        throw new IllegalStateException(
+            "%d chunks were still degraded after %d s"
+                .formatted(remaining, REPAIR_TIMEOUT.toSeconds()));
+      }
+      long remainingMs = elapsedMs * remaining / Math.max(1, options.chunks() - remaining);
+      Waits.sleepFor(Duration.ofMillis(Math.clamp(remainingMs / 4, 20, 200)));
+    }
   }
 
   private Map<String, Double> readCpuSeconds() {
