@@ -1,0 +1,35 @@
+# Audits and garbage collection
+
+## Problem
+
+A host that lost 30% of its pieces must be caught within 2 minutes, among 5,000, without taking much CPU or bandwidth from repair. Collection must never remove a referenced piece, even after a metadata restore.
+
+## What a sample reads
+
+Eighteen samples miss a 30% loss with probability 0.16%, which makes 833 reads/s. Computed for 768 KiB pieces:
+
+| Read | Traffic | Misses |
+| --- | --- | --- |
+| The whole piece | 655 MB/s | Nothing |
+| One random frame (chosen) | 55 MB/s | Damage in other frames, until a later sample |
+| Always the first frame | 55 MB/s | A host that keeps only first frames |
+
+## Where samples come from
+
+The first plan was a random position in each host's list in the host index. But that call decoded the whole list under the shard's lock: 56,000 entries per sample at full size with 32 shards. Random chunk records are cheaper, because one record gives a sample to 30 hosts. The index is now the fallback for hosts that the records miss, whose lists are short. The audit threads use 2% of a core at 5,000 hosts.
+
+Equal samples per shard would fail when one subscriber holds most of the data, so shards get samples by chunk count.
+
+## Reading references
+
+Going through the host index reads each chunk record 30 times in a full pass. Holding all references takes 16 bytes per piece, 4.5 GB for a shard of 9 million chunks. A pass instead scans the table for as many hosts as fit in a million references. That took 4.9–8.6 s for 4.0–6.3 million pieces on an idle cluster, and 22–33 s for 1.9–4.2 million while loading saturated the VM.
+
+The number of scans grows with the shard, so the cost is quadratic: about 270 scans at 9 million chunks. That size was not measured. Spilling one scan into files by host would make it linear.
+
+## Restoring moved chunks
+
+Restoring from the trash is not enough after a metadata restore: repair may have moved every piece to hosts that the old record does not name. Those pieces look like garbage. So pieces of unavailable chunks are never collected, and are adopted once they verify.
+
+Recording such a piece directly would race with a delayed trash request for its old epoch. It is rewritten in the current epoch first, and then committed like a repair.
+
+Adoption cannot be tied to the first reconciliation either. A restored cluster believes that dead hosts are online until probes fail, so the chunks become unavailable only afterwards. Any rise in the unavailable count now starts a search.

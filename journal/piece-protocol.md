@@ -1,0 +1,43 @@
+# The piece protocol
+
+## Problem
+
+A backlog of 300,000 repairs is 6.6 million small requests over 5,000 connections, on 8 cores shared with everything else. Real pieces are near 1 MiB. Requests and acknowledgements must be authentic, and pieces are already encrypted.
+
+## Authenticating a write
+
+The first idea was to authenticate a header that carries the payload's CRC. That is wrong: anyone on the path can change a payload and keep its CRC, and the host would acknowledge a useless piece. So the tag covers write payloads. Read payloads need none, because the reader opens the sealed piece.
+
+CPU per tag, from a standalone JDK 25 probe on a loaded 8-core VM, three alternating rounds after one of warm-up:
+
+| Method | 281 B | 1 MiB |
+| --- | --- | --- |
+| HMAC-SHA256 | 0.45–0.55 µs | 658–694 µs |
+| GMAC (payload as associated data) | 0.43–0.87 µs | 277–387 µs |
+| AES-GCM in 12 KiB steps, ciphertext discarded | 0.47–0.65 µs | 93–103 µs |
+
+Encrypting and discarding the result is three times faster than not encrypting. Small messages cost the same in all three, so one method serves all sizes. TLS was not measured: it would also encrypt the reads, 10 of a repair's 18 transfers, and needs a public-key handshake per connection.
+
+## Where the time goes
+
+`TransportBenchmark` gives the figures in docs/hosts.md. In a CPU-time profile with 5,000 hosts, socket writes took 37% of the samples and socket reads 7%; the index look-up and `pread` took 2% each.
+
+The dispatcher takes all submitted calls before it flushes, on the guess that load would form batches by itself. That holds only with many calls per host:
+
+| Reads in flight per host | CPU per read, both ends |
+| --- | --- |
+| 0.4 (5,000 hosts) | 55 µs |
+| 4 (5,000 hosts) | 29–31 µs |
+| 200 (100 hosts, so also fewer cache misses) | 11 µs |
+
+The number of requests that share a system call therefore matters more than any cost inside a request. Memory-mapped reads were dropped for that reason: they could save at most the 2% of `pread`.
+
+## Other choices
+
+- Sequence numbers are explicit and may have gaps. A write that is cancelled while it is being copied is then simply not sent, so the caller can reuse its buffer at once.
+- `CANCEL` costs a frame, but without it a hedged request would still use a slow host's bandwidth.
+- Timeouts use one timing wheel per event loop, with 17 ms ticks and no object per request.
+
+## Not explained
+
+A 1 MiB write cost 3.7–9.2 ms of CPU on two VMs, against about 0.7 ms computed for TCP, tags and CRC. It has not been profiled. First-touch faults on new page-cache memory in a VM are a guess.
