@@ -40,4 +40,4 @@ The number of requests that share a system call therefore matters more than any 
 
 ## Not explained
 
-A 1 MiB write cost 3.7–9.2 ms of CPU on two VMs, against about 0.7 ms computed for TCP, tags and CRC. It has not been profiled. First-touch faults on new page-cache memory in a VM are a guess.
+A 1 MiB write cost 3.3–9.2 ms of CPU on two VMs, against about 0.7 ms computed for TCP, tags and CRC. A profile with kernel frames was flat: kernel spin locks 17%, the AES-GCM intrinsic 4%, AES-GCM before its compilation 4% (1.8 s once per process), and copies and zeroing about 7%. So the copies are not the cause, and the rest of the gap is open.
