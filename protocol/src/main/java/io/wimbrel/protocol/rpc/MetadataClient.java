@@ -143,6 +143,8 @@ public final class MetadataClient {
   private static boolean isRetryable(Status status) {
     return switch (status.getCode()) {
       case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED -> true;
+      // A node that has no replica of the cluster group does not register its service.
+      case UNIMPLEMENTED -> true;
       // A status with a cause was produced by the local transport, not by the server.
       case UNKNOWN, INTERNAL -> status.getCause() != null;
       default -> false;
