@@ -146,7 +146,7 @@ final class ChunkModel {
         durablePieceCount++;
         onlinePieceCount += location.host.isOnline() ? 1 : 0;
         if (location.host.isReachable()) {
-          readableCount++;
+          readableCount += location.host.readFaultCount == 0 ? 1 : 0;
           actualHealth += hasBit(unreadableMask, piece) ? 0 : 1;
         }
       }

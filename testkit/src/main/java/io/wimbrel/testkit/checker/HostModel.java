@@ -12,7 +12,13 @@ final class HostModel {
 
   String processName = "";
   int offlineFaultCount;
+
+  /** Kills, pauses and complete partitions of the host process. */
   int processFaultCount;
+
+  /** Process faults that separate the host from gateways, partial partitions included. */
+  int readFaultCount;
+
   int fullFaultCount;
 
   /** The host never answers again. */

@@ -130,7 +130,8 @@ final class HostReplay implements EventHandler {
     model.markInjected();
     int delta = getCountDelta(fault.getPhase());
     for (HostModel host : hosts) {
-      host.processFaultCount += delta;
+      host.readFaultCount += delta;
+      host.processFaultCount += fault.getFromRolesCount() == 0 ? delta : 0;
       host.destroyed |= fault.getDisk().equals("empty");
     }
     recountChunks(hosts);

@@ -17,6 +17,7 @@ final class StaleHealthTimes implements EventHandler {
     final int livePieceCount;
     final int initialRecordedHealth;
     final long waitingCountAtOutage;
+    long tieTime = Times.NEVER;
     long worstTime = Times.NEVER;
     long startTime = Times.NEVER;
     long safetyTime = Times.NEVER;
@@ -73,13 +74,19 @@ final class StaleHealthTimes implements EventHandler {
 
   private void updateTarget(Target target, long time) {
     ChunkModel chunk = target.chunk;
-    if (chunk.activeGrantCount > 0) {
-      target.startTime = Math.min(target.startTime, time);
-    } else if (target.startTime == Times.NEVER
-        && chunk.isWaiting()
-        && chunk.recordedHealth < target.initialRecordedHealth
-        && model.totals.countWaitingChunks(chunk.recordedHealth) == 1) {
-      target.worstTime = Math.min(target.worstTime, time);
+    if (target.startTime == Times.NEVER) {
+      if (chunk.activeGrantCount > 0) {
+        target.startTime = time;
+        // A chunk that was never the single worst one counts from its first tie for the worst.
+        target.worstTime = target.worstTime == Times.NEVER ? target.tieTime : target.worstTime;
+      } else if (chunk.isWaiting()
+          && chunk.recordedHealth < target.initialRecordedHealth
+          && model.totals.countWaitingChunks(chunk.recordedHealth - 1) == 0) {
+        target.tieTime = Math.min(target.tieTime, time);
+        if (model.totals.countWaitingChunks(chunk.recordedHealth) == 1) {
+          target.worstTime = Math.min(target.worstTime, time);
+        }
+      }
     }
     if (isSafe(chunk)) {
       target.safetyTime = time;

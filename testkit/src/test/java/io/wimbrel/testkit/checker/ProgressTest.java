@@ -3,8 +3,12 @@ package io.wimbrel.testkit.checker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,6 +18,23 @@ final class ProgressTest {
 
   ProgressTest(@TempDir Path directory) {
     history = new TestHistory(directory);
+  }
+
+  @Test
+  void excusesReadsButNoStallWhenOnlyGatewaysLoseHosts() {
+    history.addChunk(1, 25);
+    history.putFile("a", 1);
+    history.addEvent(
+        "runner",
+        ScenarioProcessFault.newBuilder()
+            .setAction("process_partition")
+            .addProcessNames("host-0")
+            .addFromRoles("gateway")
+            .setPhase(ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING));
+    history.readFile(ClientCompleted.Outcome.FAILED, "");
+    history.advanceTime(31);
+    assertEquals(
+        1, history.assertViolations(Rule.NO_STALL).series().health().getLast().histogram().get(25));
   }
 
   @Test
@@ -128,5 +149,19 @@ final class ProgressTest {
     history.beginRepair(1, 11);
     history.replacePieces(1, 0, 13);
     assertEquals("missed", history.assertViolations().staleHealth().getFirst().result());
+  }
+
+  @Test
+  void measuresChunkThatTiesForWorst() {
+    TestHistory.listRange(1, 2).forEach(chunkId -> history.addChunk(chunkId, 24));
+    TestHistory.listRange(3, 9).forEach(chunkId -> history.addChunk(chunkId, 25));
+    history.startHostFault("hosts_offline", 1, 13);
+    history.commitOnline(1, 13, false);
+    history.advanceTime(1);
+    history.beginRepair(1, 11);
+    history.replacePieces(1, 0, 12);
+    assertEquals(
+        List.of(new CheckResult.StaleHealth("met", 11, 1.0, 1.0, 9, 8)),
+        history.assertViolations().staleHealth());
   }
 }
