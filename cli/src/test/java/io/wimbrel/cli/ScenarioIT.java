@@ -45,6 +45,11 @@ class ScenarioIT {
         ScenarioRunner.runLocal(scenario, directory, _ -> {}, ClusterOptions::withShortLifetime);
 
     assertThat(report.path("errors")).isEmpty();
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("passed").asBoolean()).isTrue();
+    assertThat(report.path("guarantees"))
+        .hasSize(6)
+        .allMatch(counts -> counts.path("checked").asLong() > 0);
     assertThat(report.path("faults")).hasSameSizeAs(scenario.events());
     assertThat(report.at("/read_back/read_files")).isEqualTo(report.at("/read_back/total_files"));
     assertThat(report.at("/cpu_s/worker").asDouble()).isPositive();

@@ -145,6 +145,11 @@ public final class ClusterProcesses {
     Path logFile = layout.getLogFile(node.name());
     try (Stream<String> lines = Files.lines(logFile)) {
       List<String> messages = lines.filter(line -> !line.startsWith("\t")).toList();
+      String rejectionPrefix = IllegalArgumentException.class.getName() + ": ";
+      if (!messages.isEmpty() && messages.getLast().startsWith(rejectionPrefix)) {
+        throw new IllegalArgumentException(
+            messages.getLast().replace(rejectionPrefix, node.name() + ": "));
+      }
       String tail =
           String.join("\n", messages.subList(Math.max(0, messages.size() - 5), messages.size()));
       throw new IllegalStateException(

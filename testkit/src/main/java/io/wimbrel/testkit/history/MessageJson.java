@@ -11,8 +11,8 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * Streams protobuf messages to and from JSON. Protobuf's JsonFormat cannot stream: it builds a tree
- * per message, which is too slow for histories with tens of millions of values.
+ * Streams protobuf messages to and from JSON. Protobuf's JsonFormat cannot share a stream with the
+ * enclosing line, and takes up to twice the CPU time; see journal/history-recording.md.
  */
 final class MessageJson {
   private MessageJson() {}

@@ -57,9 +57,22 @@ final class HostFaultInjector {
       joinHosts(Stream.generate(() -> planner.drawHost(random)).limit(event.count()).toList());
       return;
     }
-    HostSelector.Selection selection =
-        new HostSelector(cluster.getClient(), random)
-            .selectHosts(event, awaitOnlineHosts(event.count()));
+    while (true) {
+      HostSelector.Selection selection =
+          new HostSelector(cluster.getClient(), random)
+              .selectHosts(event, awaitOnlineHosts(event.count()));
+      synchronized (injectionLock) {
+        // Another fault may have taken a selected host offline during the selection.
+        if (Set.copyOf(listOnlineHosts()).containsAll(selection.hosts())) {
+          applyEvent(eventIndex, selection, random.nextLong());
+          return;
+        }
+      }
+    }
+  }
+
+  private void applyEvent(int eventIndex, HostSelector.Selection selection, long seed) {
+    ScenarioEvent event = scenario.events().get(eventIndex);
     var description =
         ScenarioHostFault.newBuilder()
             .setAction(event.action().toString())
@@ -75,7 +88,7 @@ final class HostFaultInjector {
       injectFault(
           description,
           selection.hosts(),
-          event.toHostFault(0, random.nextLong()),
+          event.toHostFault(0, seed),
           event.action().isInstantaneous() ? null : event.durationS());
     }
     timeline.reportFault(event, event.count() + " hosts", startTime);

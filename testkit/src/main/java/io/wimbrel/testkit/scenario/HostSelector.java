@@ -125,9 +125,12 @@ final class HostSelector {
   }
 
   private List<FileChunk> listUnstartedChunks(Subscriber subscriber, String key) {
-    List<FileChunk> chunks = client.getPathHealth(subscriber, key).getChunksList();
+    List<FileChunk> chunks =
+        client.getPathHealth(subscriber, key).getChunksList().stream()
+            .filter(chunk -> chunk.getHealth() >= client.getConfig().dataPieces())
+            .toList();
     String schedulerAddress = client.getView().getSnapshot().getLease().getHolderAddress();
-    if (schedulerAddress.isEmpty() || !schedulerReachable) {
+    if (chunks.isEmpty() || schedulerAddress.isEmpty() || !schedulerReachable) {
       return chunks;
     }
     var request =
