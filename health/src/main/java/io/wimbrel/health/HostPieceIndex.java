@@ -1,5 +1,6 @@
 package io.wimbrel.health;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
@@ -138,6 +140,27 @@ final class HostPieceIndex implements AutoCloseable {
           (chunkIndexes, count) -> found.addElements(found.size(), chunkIndexes, 0, count));
     }
     return found.intStream().sorted().limit(maxCount).toArray();
+  }
+
+  /** Returns, for each chunk, the number of the lists that contain it. */
+  int[] countContainingLists(LongList listKeys, int[] chunkIndexes) {
+    var counts = new Int2IntOpenHashMap(chunkIndexes, new int[chunkIndexes.length]);
+    var range = Arrays.stream(chunkIndexes).summaryStatistics();
+    if (chunkIndexes.length > 0) {
+      scanPages(
+          listKeys,
+          delta.selectLists(listKeys),
+          range.getMin(),
+          page -> page <= range.getMax() >>> ChunkStates.PAGE_SHIFT,
+          (listed, count) -> {
+            for (int i = 0; i < count; i++) {
+              if (counts.containsKey(listed[i])) {
+                counts.addTo(listed[i], 1);
+              }
+            }
+          });
+    }
+    return Arrays.stream(chunkIndexes).map(counts::get).toArray();
   }
 
   IndexStatistics getStatistics() {

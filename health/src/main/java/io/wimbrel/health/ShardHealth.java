@@ -1,5 +1,6 @@
 package io.wimbrel.health;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -322,6 +323,16 @@ public final class ShardHealth implements AutoCloseable {
    */
   public synchronized int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount) {
     return index.listChunks(HostTable.getListKeys(hostId), fromChunkIndex, maxCount);
+  }
+
+  /** Returns, for each chunk, how many of the hosts hold a piece of it that is not unreadable. */
+  public synchronized int[] countReadablePieces(int[] hostIds, int[] chunkIndexes) {
+    var listKeys = new LongArrayList();
+    for (int hostId : hostIds) {
+      listKeys.add(PieceKind.REGULAR.getListKey(hostId));
+      listKeys.add(PieceKind.VERIFIED.getListKey(hostId));
+    }
+    return index.countContainingLists(listKeys, chunkIndexes);
   }
 
   /** Counts the pieces recorded on the host, live or not, by reading its lists. */

@@ -1,11 +1,11 @@
 package io.wimbrel.metadata.repair;
 
-import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.HostTable;
 import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.stream.IntStream;
 
 /** The hosts that accept new pieces, as of one host event. Immutable. */
 final class AcceptingHosts {
@@ -19,26 +19,26 @@ final class AcceptingHosts {
     }
   }
 
-  boolean isEmpty() {
-    return hostIds.isEmpty();
-  }
-
   boolean containsAll(AcceptingHosts other) {
     return hostIds.containsAll(other.hostIds);
   }
 
-  /** Returns whether an accepting host holds no piece of record, or only an unreadable one. */
-  boolean hasTargetFor(ChunkRecord record) {
-    if (hostIds.size() > record.getHostIdsCount()) {
-      return true;
+  /**
+   * Returns those of the chunks for which every accepting host already holds a readable piece. It
+   * consults the host piece index, so a blocked chunk costs no record read however often it is
+   * tried.
+   */
+  int[] findBlockedChunks(ShardHealth health, IntStream chunkIndexes) {
+    // Those pieces would all be live, so this filter avoids the index unless hosts are scarce.
+    int[] candidates =
+        chunkIndexes.filter(index -> health.getChunkHealth(index) >= hostIds.size()).toArray();
+    if (candidates.length == 0 || hostIds.isEmpty()) {
+      return candidates;
     }
-    int occupiedCount = 0;
-    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-      if (hostIds.contains(record.getHostIds(pieceIndex))
-          && !PieceMasks.containsIndex(record.getUnreadableMask(), pieceIndex)) {
-        occupiedCount++;
-      }
-    }
-    return hostIds.size() > occupiedCount;
+    int[] pieceCounts = health.countReadablePieces(hostIds.toIntArray(), candidates);
+    return IntStream.range(0, candidates.length)
+        .filter(i -> pieceCounts[i] == hostIds.size())
+        .map(i -> candidates[i])
+        .toArray();
   }
 }

@@ -73,7 +73,7 @@ public final class RepairCoordinator {
     });
   }
 
-  /** Reads one record per chunk, and none for a grant that cached health shows to be obsolete. */
+  /** Reads one record per chunk, and none for a blocked chunk or an obsolete grant. */
   public BeginRepairsResponse beginRepairs(BeginRepairsRequest request) {
     if (request.getChunkIndexesCount() != request.getGrantedHealthsCount()) {
       throw new IllegalArgumentException(
@@ -104,7 +104,7 @@ public final class RepairCoordinator {
   private int[] selectChunksToRead(ShardHealth health, BeginRepairsRequest request) {
     BlockedChunks blocked = requireLeadership(health).blocked();
     var indexes = new IntArrayList();
-    for (int i = 0; i < request.getChunkIndexesCount() && !acceptingHosts.isEmpty(); i++) {
+    for (int i = 0; i < request.getChunkIndexesCount(); i++) {
       int chunkIndex = request.getChunkIndexes(i);
       int chunkHealth = RepairHealths.getWaitingHealth(health, chunkIndex);
       if (chunkHealth != Healths.NONE
@@ -113,7 +113,10 @@ public final class RepairCoordinator {
         indexes.add(chunkIndex);
       }
     }
-    return indexes.toIntArray();
+    for (int chunkIndex : acceptingHosts.findBlockedChunks(health, indexes.intStream())) {
+      blocked.suspendChunk(health, chunkIndex);
+    }
+    return indexes.intStream().filter(index -> !blocked.isSuspended(index)).toArray();
   }
 
   private BegunRepair.Builder admitRepair(
@@ -123,15 +126,8 @@ public final class RepairCoordinator {
     if (repair.getHealth() == Healths.NONE) {
       return repair;
     }
-    if (record != null && acceptingHosts.hasTargetFor(record)) {
+    if (record != null) {
       return repair.setRecord(record);
-    }
-    // A record that changed after it was read proves nothing; the chunk is then granted again.
-    if (acceptingHosts.isEmpty()
-        || (record != null
-            && current.marks().containsChunk(chunkIndex)
-            && shard.getHostTable().computeHealth(record) == repair.getHealth())) {
-      current.blocked().suspendChunk(health, chunkIndex);
     }
     return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
   }

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
@@ -18,6 +19,7 @@ import io.wimbrel.transfer.PieceVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +81,7 @@ class RepairCoordinatorTest {
   }
 
   @Test
-  void blockedChunkIsNotRereadUntilAHostAcceptsPieces() {
+  void blockedChunkIsNotReadUntilAHostAcceptsPieces() {
     fixture.putFile("a", 1, 1, 2, 3);
     fixture.updateHosts(status -> status.setFull(true), 4, 5, 6);
     long markId = pollShard(1).getRefill().getMarkIds(0);
@@ -89,6 +91,8 @@ class RepairCoordinatorTest {
     fixture.updateHosts(status -> status.setOnline(false), 6);
     assertThat(pollShard(1).getRefill().getMarkIdsList()).isEmpty();
 
+    assertThat(fixture.getRepairReadCount()).isZero();
+
     fixture.updateHosts(status -> status.setFull(false), 4);
     assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
     assertThat(beginRepair(3).hasRecord()).isTrue();
@@ -97,6 +101,21 @@ class RepairCoordinatorTest {
     commitAttempt(createReplacement(3, 4));
     timeNanos += Duration.ofMillis(1).toNanos();
     assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(Healths.NONE);
+  }
+
+  @Test
+  void unreadablePieceOnAnAcceptingHostUnblocksTheChunk() {
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    fixture.updateHosts(status -> status.setFull(true), 3, 4, 5, 6);
+    assertThat(beginRepair(4).getBlocked()).isTrue();
+
+    fixture
+        .shard
+        .reportPieces(List.of(PieceReport.newBuilder().setChunkId(1).setHostId(1).build()))
+        .join();
+
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
+    assertThat(beginRepair(3).hasRecord()).isTrue();
   }
 
   @Test

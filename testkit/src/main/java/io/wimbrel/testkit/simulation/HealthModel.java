@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.PiecesMarked;
 import io.wimbrel.protocol.v1.PiecesReplaced;
 import io.wimbrel.protocol.v1.ShardChange;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -127,15 +128,34 @@ final class HealthModel {
     }
   }
 
-  /** The health that a repair leaves is known from the last host event that contributes to it. */
+  /** The health that a repair leaves is known from the host events that still contribute to it. */
   private void advanceKnownTimes(ModelChunk chunk) {
-    for (int hostId : chunk.hostIds) {
-      HostStatus host = hosts.getStatus(hostId);
-      if (!host.getOnline() || host.getDraining()) {
-        long eventNanos = hosts.getChangedNanos(hostId);
-        Arrays.setAll(
-            chunk.knownSinceNanos, health -> Math.max(chunk.knownSinceNanos[health], eventNanos));
+    var lossTimes = new LongArrayList();
+    long neededNanos = time.getTimeNanos();
+    for (int pieceIndex = 0; pieceIndex < chunk.hostIds.length; pieceIndex++) {
+      HostStatus host = hosts.getStatus(chunk.hostIds[pieceIndex]);
+      long eventNanos = hosts.getChangedNanos(host.getHostId());
+      if ((chunk.unreadableMask >>> pieceIndex & 1) != 0) {
+        lossTimes.add(0);
+      } else if (!host.getOnline()) {
+        lossTimes.add(eventNanos);
       }
+      if (host.getDraining()) {
+        neededNanos = Math.min(neededNanos, eventNanos);
+      }
+    }
+    // After sorting, element n is the time from which n of these pieces have been missing.
+    lossTimes.add(0);
+    lossTimes.sort(null);
+    int thresholdLossCount = config.totalPieces() - config.repairThreshold();
+    if (thresholdLossCount < lossTimes.size()) {
+      neededNanos = Math.min(neededNanos, lossTimes.getLong(thresholdLossCount));
+    }
+    for (int lossCount = 0; lossCount < lossTimes.size(); lossCount++) {
+      int health = config.totalPieces() - lossCount;
+      chunk.knownSinceNanos[health] =
+          Math.max(
+              chunk.knownSinceNanos[health], Math.max(neededNanos, lossTimes.getLong(lossCount)));
     }
   }
 

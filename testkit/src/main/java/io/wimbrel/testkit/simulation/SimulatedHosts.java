@@ -35,7 +35,7 @@ final class SimulatedHosts {
     return statusesById.get(hostId);
   }
 
-  /** Returns the time of the host's last event. */
+  /** Returns when the host's online or draining flag last changed. */
   long getChangedNanos(int hostId) {
     return changedNanosById.getOrDefault(hostId, 0L);
   }
@@ -56,7 +56,10 @@ final class SimulatedHosts {
               .setEventSequence(getEventSequence() + 1)
               .build();
       events.add(status);
-      changedNanosById.put(hostId, time.getTimeNanos());
+      if (status.getOnline() != getStatus(hostId).getOnline()
+          || status.getDraining() != getStatus(hostId).getDraining()) {
+        changedNanosById.put(hostId, time.getTimeNanos());
+      }
       if (statusesById.set(hostId, status).getOnline()) {
         onlineIds.rem(hostId);
       }
