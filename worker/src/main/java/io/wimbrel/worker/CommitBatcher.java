@@ -15,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups finished transfers into one commit request per shard. */
 final class CommitBatcher {
-  private static final long BASE_DELAY_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** A batch of this size is sent without delay. */
-  private static final int FULL_BATCH_SIZE = 64;
+  private static final long PENDING_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
   private record Batch(
       long createdNanos, List<ActiveRepair> repairs, CommitRepairsRequest.Builder request) {}
@@ -64,12 +61,14 @@ final class CommitBatcher {
   }
 
   /** A small batch waits longer while an earlier one is unanswered, so batches grow with load. */
-  void sendDueBatches(long nowNanos) {
+  void sendDueBatches(long nowNanos, int activeCount) {
     for (var iterator = batchesByShard.values().iterator(); iterator.hasNext(); ) {
       Batch batch = iterator.next();
       int shardId = batch.request().getShardId();
-      long delayNanos = BASE_DELAY_NANOS * (1 + 4L * pendingCountsByShard.get(shardId));
-      if (batch.repairs().size() >= FULL_BATCH_SIZE
+      long delayNanos =
+          BatchLimits.computeDelayNanos(activeCount)
+              + PENDING_DELAY_NANOS * pendingCountsByShard.get(shardId);
+      if (batch.repairs().size() >= BatchLimits.computeFullSize(activeCount) / 2
           || nowNanos - batch.createdNanos() >= delayNanos) {
         iterator.remove();
         pendingCountsByShard.addTo(shardId, 1);

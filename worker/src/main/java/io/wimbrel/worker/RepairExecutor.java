@@ -72,7 +72,7 @@ final class RepairExecutor {
   }
 
   void runStep(long nowNanos) {
-    commits.sendDueBatches(nowNanos);
+    commits.sendDueBatches(nowNanos, repairs.size());
     if (nowNanos - nextStallCheckNanos >= 0) {
       nextStallCheckNanos = nowNanos + STALL_CHECK_INTERVAL_NANOS;
       repairs.forEach(repair -> repair.cancelIfStalled(nowNanos, STALL_TIMEOUT_NANOS));

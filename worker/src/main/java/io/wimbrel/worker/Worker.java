@@ -23,10 +23,6 @@ public final class Worker {
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Polls that offer fewer than FULL_BATCH_SIZE slots are at least this far apart. */
-  private static final long BATCH_DELAY_NANOS = Duration.ofMillis(20).toNanos();
-
-  private static final int FULL_BATCH_SIZE = 128;
   private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
@@ -92,11 +88,14 @@ public final class Worker {
     if (acceptedSequence != sequence) {
       return RETRY_DELAY_NANOS;
     }
+    int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
-    if (freeCount >= FULL_BATCH_SIZE || 4 * freeCount > executor.getActiveCount()) {
+    if (freeCount >= BatchLimits.computeFullSize(activeCount) || 4 * freeCount > activeCount) {
       return 0;
     }
-    return freeCount > 0 || !unacknowledgedResults.isEmpty() ? BATCH_DELAY_NANOS : HEARTBEAT_NANOS;
+    return freeCount > 0 || !unacknowledgedResults.isEmpty()
+        ? BatchLimits.computeDelayNanos(activeCount)
+        : HEARTBEAT_NANOS;
   }
 
   private void collectResults() {
