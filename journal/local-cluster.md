@@ -1,0 +1,37 @@
+# Running and faulting a cluster on one machine
+
+## Compiler time
+
+A local cluster has 9 to 16 JVMs that compile the same gRPC, Netty and protobuf code. Thread CPU times from `/proc` in a 42 s scenario on a loaded 8-core VM:
+
+| Process | Total | Optimizing compiler | Baseline compiler |
+| --- | --- | --- | --- |
+| metadata | 32.8 s | 9.7 s | 3.8 s |
+| scheduler | 12.1 s | 3.1 s | 1.8 s |
+| worker | 15.1 s | 5.9 s | 2.1 s |
+| gateway | 17.3 s | 6.8 s | 2.5 s |
+| host | 11.9 s | 4.9 s | 1.1 s |
+
+So compilation was 40 to 55% of a short run. The first demo took 36 s on an idle 8-core AMD EPYC VM, but used 233 CPU seconds, which cannot fit in 90 s on 2 cores. Two changes together brought it to 159 CPU seconds and 83 s on 2 cores of a loaded VM (one run; they were not measured separately):
+
+- `ClusterOptions.withShortLifetime` turns off the optimizing compiler in metadata, scheduler and host processes. Workers and gateways keep it, because AES-GCM and the Vector API depend on it. Scenarios and benchmarks do not use the option.
+- The demo loads 10,000 chunks instead of 20,000.
+
+A worse run, on 2 virtual CPUs while two scenarios used the other 6, took 120 s.
+
+## What the demo has to load
+
+An 8% outage takes a complete chunk below 20 pieces with a probability of about 1 in 100,000, so a demo with freshly uploaded files alone has nothing urgent to repair. It therefore adds chunks with steady-state health.
+
+## Partitions
+
+Proxies would double the sockets and copies of 5,000 hosts, and firewall rules need root and cannot tell loopback processes apart by role. Instead each node's gRPC interceptors and host connections consult a memory-mapped table that the launcher writes. A control RPC could not change the state of a paused process; the table can, and it survives a restart. The cost is fidelity: handshakes still succeed, and a call that lost a message fails when the partition ends instead of being retransmitted.
+
+## Cleanup
+
+A shutdown hook does not run after SIGKILL, and nodes that watch their parent cannot react while a scenario has paused them. A small separate process therefore waits for the end of a pipe from the launcher, then kills the nodes and deletes their data. Processes are identified by boot id and start time as well as pid, so a reused pid is never signalled.
+
+## Mistakes found by running unusual scenarios
+
+- Selecting `worst_chunk` took 3.4 s among 200 unavailable chunks. A host process was paused meanwhile, and the event silently affected no host. The selection is now confirmed under the lock that process faults take, and repeated if it changed.
+- Jackson calls a record's constructor before it reports unknown keys, so `"at"` for `"at_s"` was reported as a missing key, without naming the misspelling. Keys are now checked first.
