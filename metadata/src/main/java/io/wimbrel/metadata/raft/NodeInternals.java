@@ -23,15 +23,17 @@ final class NodeInternals {
     return (SnapshotExecutor) readField(node, "snapshotExecutor");
   }
 
-  /** Replaces the leader's replicator for a voter with a new one, if it has one. */
-  static void restartReplicator(NodeImpl node, PeerId peerId) {
+  /**
+   * Replaces the leader's replicator for a voter with a new one. Returns false if there is none.
+   */
+  static boolean restartReplicator(NodeImpl node, PeerId peerId) {
     var lock = (Lock) readField(node, "writeLock");
     var replicators = (ReplicatorGroup) readField(node, "replicatorGroup");
     lock.lock();
     try {
-      if (node.isLeader(false) && replicators.stopReplicator(peerId)) {
-        replicators.addReplicator(peerId);
-      }
+      return node.isLeader(false)
+          && replicators.stopReplicator(peerId)
+          && replicators.addReplicator(peerId);
     } finally {
       lock.unlock();
     }

@@ -148,8 +148,9 @@ final class RaftNode<R> {
 
   void restartStalledReplicators() {
     for (String peerId : streams.takeStalledPeers()) {
-      LOGGER.warn("Restarting the stalled replication of {} to {}", group.name(), peerId);
-      NodeInternals.restartReplicator(node, PeerId.parsePeer(peerId));
+      if (NodeInternals.restartReplicator(node, PeerId.parsePeer(peerId))) {
+        LOGGER.warn("Restarted the stalled replication of {} to {}", group.name(), peerId);
+      }
     }
   }
 

@@ -29,6 +29,8 @@ final class ReplicationWatchdog {
       } else if (append.getPrevLogIndex() < append.getCommittedIndex()
           && !pendingCountByPeer.containsKey(peerId)) {
         stalledSinceNanosByPeer.putIfAbsent(peerId, nowNanos);
+      } else {
+        stalledSinceNanosByPeer.remove(peerId);
       }
     }
   }

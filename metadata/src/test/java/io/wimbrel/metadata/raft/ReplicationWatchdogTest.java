@@ -29,7 +29,8 @@ class ReplicationWatchdogTest {
 
   @Test
   void ignoresIdleFollowerThatHasAllCommittedEntries() {
-    recordHeartbeat(5, 0);
+    recordHeartbeat(3, 0);
+    recordHeartbeat(5, 1);
     assertThat(watchdog.takeStalledPeers(100, TIMEOUT)).isEmpty();
   }
 
