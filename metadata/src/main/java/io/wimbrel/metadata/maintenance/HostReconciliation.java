@@ -66,7 +66,7 @@ final class HostReconciliation {
     this.report = report;
     shard = pass.shard;
     client = pass.context.client();
-    references = batch.getReferences(host);
+    references = batch.readReferences(host);
     referenceIndexes = references.indexByKey(shard.getShardId());
   }
 
@@ -82,8 +82,10 @@ final class HostReconciliation {
       PieceChecker.commitReports(shard, missing);
       adoptPieces();
     }
-    // Newly missing pieces may have made chunks unavailable, whose spare pieces must stay.
-    boolean settled = missing.isEmpty() || ReferenceBatch.countUnavailableChunks(shard) == 0;
+    // Chunks may have become unavailable since the scan, and their spare pieces must stay.
+    boolean settled =
+        ReferenceBatch.countUnavailableChunks(shard)
+            <= (missing.isEmpty() ? batch.getInitialUnavailableCount() : 0);
     if (pass.options.mode() != Mode.RECONCILE && settled && batch.listsAllUnavailableChunks()) {
       collectGarbage();
     }

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.LongBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,6 +11,8 @@ import java.util.Map;
  * The pieces that one shard's chunk table records on one host, at 16 bytes each. Not thread-safe.
  */
 final class HostReferences {
+  static final int REFERENCE_BYTES = 2 * Long.BYTES;
+
   private static final long UNREADABLE = 0x100;
 
   /**
@@ -23,6 +26,21 @@ final class HostReferences {
         ((long) chunkIndex << 32)
             | (((record.getUnreadableMask() >>> pieceIndex) & 1) * UNREADABLE)
             | pieceIndex);
+  }
+
+  void addReferences(HostReferences other) {
+    words.addAll(other.words);
+  }
+
+  void writeWords(LongBuffer output) {
+    output.put(words.elements(), 0, words.size());
+  }
+
+  /** Adds the references that {@link #writeWords} wrote. */
+  void readWords(LongBuffer input) {
+    while (input.hasRemaining()) {
+      words.add(input.get());
+    }
   }
 
   int getCount() {

@@ -7,6 +7,9 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.transfer.host.HostException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,14 +30,18 @@ final class InventoryPass {
   private static final int MAX_INDEXED_HOST_COUNT = 16;
 
   static final int MAX_REFERENCE_COUNT = 1 << 20;
+  static final double MAX_SPILL_FRACTION = 0.25;
 
   /**
    * @param fenceEpoch only pieces of lower epochs are trashed; for COLLECT it must be committed
    * @param maxPieces the most pieces to trash, and the most to delete
    * @param maxReferenceCount the most references in memory at once
+   * @param maxSpillFraction the fraction of the free disk space that spilled references may use
    */
-  record Options(Mode mode, long fenceEpoch, long maxPieces, int maxReferenceCount) {
-    static final Options RECONCILE = new Options(Mode.RECONCILE, 0, 0, MAX_REFERENCE_COUNT);
+  record Options(
+      Mode mode, long fenceEpoch, long maxPieces, int maxReferenceCount, double maxSpillFraction) {
+    static final Options RECONCILE =
+        new Options(Mode.RECONCILE, 0, 0, MAX_REFERENCE_COUNT, MAX_SPILL_FRACTION);
   }
 
   final MaintenanceContext context;
@@ -64,25 +71,31 @@ final class InventoryPass {
             ? ReadPurpose.RECONCILIATION
             : ReadPurpose.GARBAGE_COLLECTION;
     for (int start = 0; start < hosts.size(); ) {
-      ReferenceBatch batch =
+      try (ReferenceBatch batch =
           indexed
               ? ReferenceBatch.readHostIndex(shard, hosts.get(start))
-              : ReferenceBatch.scanChunkTable(
-                  shard,
-                  purpose,
-                  hosts.subList(start, hosts.size()),
-                  context.config().dataPieces(),
-                  options.maxReferenceCount);
-      total =
-          batch.getHosts().stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      CONCURRENT_HOST_COUNT, host -> reconcileHost(batch, host)))
-              .reduce(total, InventoryReports::addReports);
-      start += batch.getHosts().size();
+              : ReferenceBatch.scanChunkTable(this, purpose, hosts.subList(start, hosts.size()))) {
+        total =
+            batch.getHosts().stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        CONCURRENT_HOST_COUNT, host -> reconcileHost(batch, host)))
+                .reduce(total, InventoryReports::addReports);
+        start += batch.getHosts().size();
+      }
       checkLeadership(shard);
     }
     return total;
+  }
+
+  long computeMaxSpillBytes() {
+    try {
+      return (long)
+          (options.maxSpillFraction
+              * Files.getFileStore(context.spillDirectory()).getUsableSpace());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   boolean hasCompletedHost(int hostId) {

@@ -57,7 +57,8 @@ public final class Maintenance implements AutoCloseable {
             new RemoteHostRegistry(view, node.metadata()),
             client,
             new PieceChecker(client, codecs),
-            alerts);
+            alerts,
+            node.dataDirectory());
     var maintenance = new Maintenance(context, shards);
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();

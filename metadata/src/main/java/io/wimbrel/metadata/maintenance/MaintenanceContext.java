@@ -4,6 +4,7 @@ import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.transfer.host.InventoryClient;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /** The collaborators that all maintenance jobs of a metadata node share. */
@@ -12,7 +13,8 @@ record MaintenanceContext(
     HostRegistry cluster,
     InventoryClient client,
     PieceChecker checker,
-    AlertRegistry alerts) {
+    AlertRegistry alerts,
+    Path spillDirectory) {
   static long countChunks(Shard shard) {
     return shard.callLocked(health -> Arrays.stream(health.getHistogram()).sum());
   }

@@ -6,15 +6,17 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The references of as many hosts as fit in a fixed amount of memory, and the shard's unavailable
- * chunks. Read-only once loaded.
+ * The references of some hosts, and the shard's unavailable chunks. References beyond a fixed
+ * amount of memory are spilled to disk. Read-only once loaded.
  */
-final class ReferenceBatch {
+final class ReferenceBatch implements AutoCloseable {
   private static final int MAX_UNAVAILABLE_CHUNKS = 1 << 20;
   private static final int READ_BATCH_CHUNKS = 1024;
 
@@ -22,51 +24,58 @@ final class ReferenceBatch {
   private final Int2ObjectOpenHashMap<HostReferences> referencesByHost =
       new Int2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap unavailableIndexesById = new Long2IntOpenHashMap();
-  private int referenceCount;
+  private final long initialUnavailableCount;
+  private @Nullable ReferenceSpill spill;
+  private long spilledCount;
+  private int bufferedCount;
 
-  private ReferenceBatch(List<HostRecord> candidates) {
+  private ReferenceBatch(Shard shard, List<HostRecord> candidates) {
+    initialUnavailableCount = countUnavailableChunks(shard);
     hosts = new ArrayList<>(candidates);
     hosts.forEach(host -> referencesByHost.put(host.getStatus().getHostId(), new HostReferences()));
   }
 
   /**
-   * Scans one consistent view of the chunk table for a prefix of candidates, which has at least one
-   * host and otherwise at most maxReferenceCount references. A read error throws.
+   * Scans one consistent view of the chunk table for a prefix of candidates. The prefix has at
+   * least one host, and all of them unless disk space is short. An I/O error throws.
    */
   static ReferenceBatch scanChunkTable(
-      Shard shard,
-      ReadPurpose purpose,
-      List<HostRecord> candidates,
-      int dataPieces,
-      int maxReferenceCount) {
-    var batch = new ReferenceBatch(candidates);
-    var statuses = shard.getHostTable();
-    boolean anyUnavailable = countUnavailableChunks(shard) > 0;
-    shard.scanChunks(
-        purpose,
-        0,
-        (chunkIndex, record) -> {
-          batch.addChunk(chunkIndex, record);
-          while (batch.referenceCount > maxReferenceCount && batch.hosts.size() > 1) {
-            batch.referenceCount -=
-                batch
-                    .referencesByHost
-                    .remove(batch.hosts.removeLast().getStatus().getHostId())
-                    .getCount();
-          }
-          if (anyUnavailable
-              && batch.listsAllUnavailableChunks()
-              && statuses.computeHealth(record) < dataPieces) {
-            batch.unavailableIndexesById.put(record.getChunkId(), chunkIndex);
-          }
-          return true;
-        });
-    return batch;
+      InventoryPass pass, ReadPurpose purpose, List<HostRecord> candidates) {
+    var batch = new ReferenceBatch(pass.shard, candidates);
+    var statuses = pass.shard.getHostTable();
+    long maxSpilledCount = pass.computeMaxSpillBytes() / HostReferences.REFERENCE_BYTES;
+    try {
+      pass.shard.scanChunks(
+          purpose,
+          0,
+          (chunkIndex, record) -> {
+            batch.addChunk(chunkIndex, record);
+            while (batch.bufferedCount > pass.options.maxReferenceCount()
+                && batch.hosts.size() > 1) {
+              if (batch.spilledCount + batch.bufferedCount <= maxSpilledCount) {
+                InventoryPass.checkLeadership(pass.shard);
+                batch.spillReferences(pass.context.spillDirectory());
+              } else {
+                batch.removeLastHost();
+              }
+            }
+            if (batch.initialUnavailableCount > 0
+                && batch.listsAllUnavailableChunks()
+                && statuses.computeHealth(record) < pass.context.config().dataPieces()) {
+              batch.unavailableIndexesById.put(record.getChunkId(), chunkIndex);
+            }
+            return true;
+          });
+      return batch;
+    } catch (RuntimeException e) {
+      batch.close();
+      throw e;
+    }
   }
 
   /** Reads one host's references through the host index. Not sufficient for deleting pieces. */
   static ReferenceBatch readHostIndex(Shard shard, HostRecord host) {
-    var batch = new ReferenceBatch(List.of(host));
+    var batch = new ReferenceBatch(shard, List.of(host));
     int[] chunkIndexes =
         shard.callLocked(
             health -> health.listHostChunks(host.getStatus().getHostId(), 0, Integer.MAX_VALUE));
@@ -88,8 +97,20 @@ final class ReferenceBatch {
     return hosts;
   }
 
-  HostReferences getReferences(HostRecord host) {
-    return referencesByHost.get(host.getStatus().getHostId());
+  /** Returns all of the host's references, or throws. */
+  HostReferences readReferences(HostRecord host) {
+    int hostId = host.getStatus().getHostId();
+    var references = new HostReferences();
+    references.addReferences(referencesByHost.get(hostId));
+    if (spill != null) {
+      spill.readReferences(hostId, references);
+    }
+    return references;
+  }
+
+  /** Returns the shard's unavailable chunk count just before the references were read. */
+  long getInitialUnavailableCount() {
+    return initialUnavailableCount;
   }
 
   /** Returns the index of the chunk if it is unavailable, or -1. */
@@ -101,12 +122,34 @@ final class ReferenceBatch {
     return unavailableIndexesById.size() < MAX_UNAVAILABLE_CHUNKS;
   }
 
+  @Override
+  public void close() {
+    if (spill != null) {
+      spill.close();
+    }
+  }
+
+  private void spillReferences(Path directory) {
+    if (spill == null) {
+      spill = ReferenceSpill.createSpill(directory);
+    }
+    for (var entry : referencesByHost.int2ObjectEntrySet()) {
+      spill.writeReferences(entry.getIntKey(), entry.setValue(new HostReferences()));
+    }
+    spilledCount += bufferedCount;
+    bufferedCount = 0;
+  }
+
+  private void removeLastHost() {
+    bufferedCount -= referencesByHost.remove(hosts.removeLast().getStatus().getHostId()).getCount();
+  }
+
   private void addChunk(int chunkIndex, ChunkRecord record) {
     for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
       HostReferences references = referencesByHost.get(record.getHostIds(pieceIndex));
       if (references != null) {
         references.addReference(chunkIndex, record, pieceIndex);
-        referenceCount++;
+        bufferedCount++;
       }
     }
   }

@@ -217,7 +217,12 @@ final class ShardInventory implements ShardListener {
         new InventoryPass(
             context,
             shard,
-            new InventoryPass.Options(mode, fenceEpoch, cap, InventoryPass.MAX_REFERENCE_COUNT)),
+            new InventoryPass.Options(
+                mode,
+                fenceEpoch,
+                cap,
+                InventoryPass.MAX_REFERENCE_COUNT,
+                InventoryPass.MAX_SPILL_FRACTION)),
         hosts);
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +89,7 @@ class GarbageCollectionTest {
           new InventoryPass(
               fixture.context,
               fixture.shard,
-              new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20));
+              new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20, 0));
       assertThatThrownBy(() -> pass.runPass(fixture.listReachableHosts()))
           .hasMessageFindingMatch("injected|does not lead");
       assertThat(fixture.countStoredPieces()).isEqualTo(38);
@@ -98,6 +99,32 @@ class GarbageCollectionTest {
     runPass(Mode.COLLECT, 0);
     assertThat(fixture.countStoredPieces()).isEqualTo(36);
     assertThat(fixture.countValidPieces()).isEqualTo(36);
+  }
+
+  @Test
+  void scansOnceWhenReferencesExceedMemory() {
+    assertThat(collectAndCountScans(InventoryPass.MAX_SPILL_FRACTION)).isEqualTo(1);
+  }
+
+  @Test
+  void scansRepeatedlyWithoutDiskSpace() {
+    assertThat(collectAndCountScans(0)).isGreaterThan(1);
+  }
+
+  private int collectAndCountScans(double maxSpillFraction) {
+    fixture.deleteFile("file-1");
+    long fence = fixture.shard.fenceEpochs(fixture.shard.advanceWriteEpoch().join()).join();
+    var scanCount = new AtomicInteger();
+    fixture.scanListener = scanCount::incrementAndGet;
+    var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 7, maxSpillFraction);
+    var report =
+        new InventoryPass(fixture.context, fixture.shard, options)
+            .runPass(fixture.listReachableHosts());
+    fixture.scanListener = () -> {};
+    assertThat(report.getReferencedPieces()).isEqualTo(36);
+    assertThat(report.getTrashedPieces()).isEqualTo(4);
+    assertThat(fixture.countValidPieces()).isEqualTo(36);
+    return scanCount.get();
   }
 
   @Test
