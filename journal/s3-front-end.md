@@ -1,0 +1,37 @@
+# S3 front end: S3Proxy or handlers on Jetty
+
+## Problem
+
+The gateway must keep its memory independent of object size under concurrent whole-payload-signed PUTs, commit nothing before the payload is verified, accept any valid key, and refuse what it does not support. The starting plan was to embed S3Proxy 4.4.0.
+
+## Options
+
+| Option | Finding |
+| --- | --- |
+| Embed S3Proxy | Read in its source, not run. When `x-amz-content-sha256` is a hash, `S3ProxyHandler` reads the whole body into one array before it authenticates the request. `v4MaxNonChunkedRequestSize` bounds that array by refusing larger requests. So either memory grows with the object, or a valid PUT fails. The logic is inline in a 10,262-line class; changing it means a fork. |
+| Handlers on Jetty (chosen) | The signature covers the *declared* hash, so it is checked from the headers alone. The body then streams to hosts while it is hashed, and the metadata commit follows the comparison. A mismatch leaves unreferenced pieces, which are collected. The AWS SDK stored and restored 1 GiB in single requests with `gateway_memory_mib` 64. |
+
+The cost is our own Signature Version 4, `aws-chunked` decoder and CRC64NVME. The tests therefore sign with the AWS SDK's signer, in five payload modes, and real clients run against a real cluster. All five clients passed without a change to the gateway.
+
+Routing is an allowlist of query parameters and headers. With a denylist, an unknown subresource such as `PUT /key?retention` would fall through to PutObject and overwrite the object with an XML document.
+
+## Wrong guesses
+
+- **Jetty's most lenient URI mode accepts any key.** It does not: `HttpURI` throws for `/b/../../x` and for `%00` before the compliance mode is consulted. `OpaqueTargetConnectionFactory` presents the target as a query string instead. It extends a class in Jetty's `internal` package; `keepsUnusualKeysDistinct` detects a breaking upgrade.
+- **Prefetch may take any free memory.** By arithmetic, nine stalled downloads with four 7.5 MiB chunks each fill the default 256 MiB of client buffers. Prefetch now stops at half of them, which raises that number to about 21. More stalled clients still delay large transfers until the idle timeout; there is no quota per subscriber.
+- **UploadPart can fetch the upload to validate it.** That reply listed every part, so an upload cost the square of its part count. The request now omits the parts. Found by reading, not measured.
+
+## Deadlock
+
+One budget for everything would deadlock: an upload holds its plaintext while it waits for encoding memory, and a copy holds read buffers while it waits for write buffers. So client buffers and transfer memory are separate halves, always taken in that order; transfer memory is released without the request's participation; and a copy reserves both directions at once.
+
+## First profile
+
+No speed change has been made yet. The first `bench client` run (figures in `docs/s3-compatibility.md`) stored large objects at about 70 MiB/s, the worst gap. The guess was the disk. A second VM contradicted it: `dd conv=fsync` wrote 976 MB/s there, and 16 MiB PUTs reached only 48 MiB/s with the cluster on tmpfs. That VM showed 23% steal time and ran under Flight Recorder, so the two runs are not comparable and the cause is not isolated.
+
+| Workload, with warm-up | Observation on the second VM |
+| --- | --- |
+| 4 KiB, 92 s | CPU: metadata 192 s, gateway 138 s, benchmark client 73 s, hosts 31 s. The gateway's profile is flat: the top method has 2.6% of the samples. After one minute, C2 compilation was still a third of the gateway's and the metadata nodes' CPU time, so the warm-up is too short for a steady state. |
+| 16 MiB, 83 s | Hosts spent 60 s in the kernel and 10 s outside it. Gateway samples: 29% GCM decryption, 24% `VectorKernel.multiplyTwoRows`. Its two piece I/O threads were its busiest application threads. Collection paused it for 4.9 s, up to 832 ms at once; plaintext arrays were 39% of its allocation. |
+
+Candidates, untested: pooled plaintext buffers, more piece I/O threads, and a smaller reservation for range reads. A 64 KiB range reserves the memory of a whole degraded chunk read, which allows about 11 at once; range reads of 16 MiB objects ran at half the rate of those of 1 MiB objects.
