@@ -70,6 +70,7 @@ class ClusterCommandIT {
     assertThat(runCommand("cluster start")).isZero();
 
     try (var cluster = LocalCluster.attachCluster(directory)) {
+      cluster.getDefaultBucket().putObject("after-restart", new byte[10]);
       savedFiles.forEach((key, content) ->
           assertThat(cluster.getDefaultBucket().getObject(key)).isEqualTo(content));
       assertThat(cluster.getClient().countMismatches()).isZero();

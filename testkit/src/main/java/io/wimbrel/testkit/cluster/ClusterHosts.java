@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.PieceFormat;
-import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
@@ -19,6 +18,7 @@ import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,10 +29,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Adds hosts to the host processes of a local cluster, registers them and injects host faults. */
 public final class ClusterHosts implements AutoCloseable {
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
+
   private final ClusterProcesses processes;
   private final ClusterClient client;
   private final EventSink events;
@@ -181,17 +184,27 @@ public final class ClusterHosts implements AutoCloseable {
 
   /** Waits until the cluster considers every host online that answers and is not removed. */
   public void awaitOnline() {
-    List<LocalHost> hosts = listHosts().stream().filter(host -> !host.offline()).toList();
+    Waits.waitUntil("all hosts are online", ClusterClient.READY_TIMEOUT, createOnlineCondition());
+  }
+
+  /** As {@link #awaitOnline}, but returns after 10 s: an earlier fault may keep a host too slow. */
+  void awaitReturningHosts() {
+    BooleanSupplier online = createOnlineCondition();
+    long deadlineNanos = System.nanoTime() + RETURN_TIMEOUT.toNanos();
     Waits.waitUntil(
-        "all hosts are online",
+        "the hosts return",
         ClusterClient.READY_TIMEOUT,
-        () -> {
-          ClusterSnapshot snapshot = client.getView().getSnapshot();
-          return hosts.stream()
-              .map(host -> requireNonNull(snapshot.findHost(host.hostId())).getStatus())
-              .allMatch(
-                  status -> status.getRemoved() || (status.getOnline() && status.getBootId() != 0));
-        });
+        () -> online.getAsBoolean() || System.nanoTime() - deadlineNanos > 0);
+  }
+
+  private BooleanSupplier createOnlineCondition() {
+    List<LocalHost> hosts = listHosts().stream().filter(host -> !host.offline()).toList();
+    return () ->
+        hosts.stream()
+            .map(host ->
+                requireNonNull(client.getView().getSnapshot().findHost(host.hostId())).getStatus())
+            .allMatch(
+                status -> status.getRemoved() || (status.getOnline() && status.getBootId() != 0));
   }
 
   private List<LocalHost> registerHosts(NodeSpec process, List<HostRecord> records) {

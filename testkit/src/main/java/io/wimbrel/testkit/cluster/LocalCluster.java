@@ -159,13 +159,14 @@ public final class LocalCluster implements AutoCloseable {
     // The environment file is written last, so its absence means an unfinished creation.
     if (!Files.exists(layout.getEnvironmentFile())) {
       hosts.addHosts(initialHosts.stream().skip(hosts.listHosts().size()).toList());
+      hosts.awaitOnline();
     }
     Subscriber subscriber = snapshot.findSubscriber(DEFAULT_BUCKET);
     if (subscriber == null) {
       subscriber = client.createSubscriber(DEFAULT_BUCKET);
     }
     processes.awaitNodes(processes.listNodes());
-    hosts.awaitOnline();
+    hosts.awaitReturningHosts();
     client.awaitShards();
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
   }

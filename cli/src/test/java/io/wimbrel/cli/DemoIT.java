@@ -1,0 +1,36 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.security.Secrets;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoIT {
+  @Test
+  void repairsOutageAndReadsInputFilesBack(@TempDir Path inputDirectory) throws IOException {
+    Files.write(inputDirectory.resolve("empty"), new byte[0]);
+    Path directory = Files.createDirectories(inputDirectory.resolve("a b/+%?#"));
+    Files.write(directory.resolve("x;y*~&=.bin"), Secrets.generateBytes(1 << 20));
+    var output = new StringWriter();
+
+    int exitStatus =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .execute("demo", "--input", inputDirectory.toString());
+
+    assertThat(exitStatus).isZero();
+    assertThat(output.toString())
+        .containsSubsequence(
+            "Dashboard: http://",
+            "Uploaded 2 files",
+            "outage detected",
+            "Time to safety: ",
+            "every file matches");
+  }
+}
