@@ -1,5 +1,6 @@
-# Sourced by the launchers. Defines find_jdk, which exports JAVA_HOME for a JDK 25 or returns 1.
-# Its arguments are additional candidate directories.
+# Sourced by the launchers.
+
+# Exports JAVA_HOME for a JDK 25, or returns 1. The arguments are additional candidate directories.
 find_jdk() {
   local candidate path_java
   path_java=$(readlink -f "$(command -v java)" 2>/dev/null || true)
@@ -12,4 +13,18 @@ find_jdk() {
   done
   echo "JDK 25 was not found. Install it (for example: sdk install java 25-tem) or set JAVA_HOME." >&2
   return 1
+}
+
+# Usage: run_wimbrel JVM_OPTIONS_FILE CLASS_PATH ARGUMENT... Replaces the shell with the JVM.
+run_wimbrel() {
+  local options
+  case ${3:-} in
+    server | demo | scenario | bench | simulate) options=("@$1") ;;
+    *)
+      # Other commands code no pieces and end before the optimizing compiler could pay off.
+      mapfile -t options < <(grep -v jdk.incubator.vector "$1")
+      options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
+      ;;
+  esac
+  CLASSPATH=$2 exec "$JAVA_HOME/bin/java" "${options[@]}" io.wimbrel.cli.Main "${@:3}"
 }
