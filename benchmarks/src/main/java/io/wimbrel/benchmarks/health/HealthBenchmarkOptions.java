@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.health;
 
+import static io.wimbrel.benchmarks.OptionChecks.checkRange;
+
 import java.nio.file.Path;
 
 /**
@@ -31,12 +33,5 @@ public record HealthBenchmarkOptions(
     checkRange("--offline-hosts", offlineHosts, 0, hosts);
     checkRange("--shards", shards, 1, 1024);
     checkRange("--repaired-percent", repairedPercent, 0, 100);
-  }
-
-  private static void checkRange(String name, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s must be between %d and %d, but was %d".formatted(name, minimum, maximum, value));
-    }
   }
 }

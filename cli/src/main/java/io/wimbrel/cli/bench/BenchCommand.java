@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       CodecBenchCommand.class,
       FailoverBenchCommand.class,
       HealthBenchCommand.class,
+      PolicyBenchCommand.class,
       RepairBenchCommand.class,
       SchedulerBenchCommand.class,
     })

@@ -2,7 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.testkit.checker.HistoryChecker;
-import io.wimbrel.testkit.cluster.Resources;
+import io.wimbrel.testkit.cluster.ChartPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,7 +18,6 @@ public final class ScenarioReport {
   private static final String HTML_FILE = "report.html";
   static final List<String> OUTPUT_FILES =
       List.of(HISTORY_FILE, FIGURES_FILE, JSON_FILE, HTML_FILE);
-  private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
 
   private ScenarioReport() {}
 
@@ -29,12 +28,7 @@ public final class ScenarioReport {
 
   static ObjectNode writeReport(Path directory) {
     ObjectNode report = createReport(directory);
-    // Escaping "<" keeps names and error messages from closing the script element.
-    String html =
-        Resources.readText("/scenario-report.html")
-            .replace("/*CHART_STYLE*/", Resources.readText(CHART_LIBRARY + "uPlot.min.css"))
-            .replace("/*CHART_SCRIPT*/", Resources.readText(CHART_LIBRARY + "uPlot.iife.min.js"))
-            .replace("/*REPORT*/", report.toString().replace("<", "\\u003c"));
+    String html = ChartPage.renderPage("/scenario-report.html", report);
     report.remove("series");
     try {
       Files.writeString(directory.resolve(HTML_FILE), html);

@@ -1,0 +1,2 @@
+/** Stateless code that several benchmarks share. */
+package io.wimbrel.benchmarks;
