@@ -90,6 +90,9 @@ class ScenarioIT {
               _ -> {});
 
       assertThat(report.path("errors")).isEmpty();
+      assertThat(report.path("passed").asBoolean()).isTrue();
+      assertThat(report.at("/guarantees/exact_read/checked").asLong()).isPositive();
+      assertThat(report.has("lost_chunks")).isFalse();
       assertThat(report.path("client_errors").asLong()).isZero();
       assertThat(report.at("/read_back/read_files").asLong()).isGreaterThan(20);
       assertThat(cluster.getClient().refreshSnapshot().getSettings().getRepairPaused()).isFalse();

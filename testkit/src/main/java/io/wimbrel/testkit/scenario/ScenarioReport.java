@@ -45,7 +45,9 @@ public final class ScenarioReport {
     if (Files.exists(directory.resolve(FIGURES_FILE))) {
       ObjectNode figures = Json.readFile(directory.resolve(FIGURES_FILE), ObjectNode.class);
       if (figures.has("external_cluster")) {
-        report.remove("series");
+        // The other fields need the events of the cluster's processes.
+        report.retain("passed", "guarantees", "violations", "event_count");
+        report.withObjectProperty("guarantees").retain("exact_read");
       }
       figures.forEachEntry(report::putIfAbsent);
       if (!figures.path("errors").isEmpty()) {
