@@ -1,6 +1,8 @@
 package io.wimbrel.admin.control;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
@@ -10,11 +12,15 @@ import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
 /** Registers, drains and removes hosts. */
 public final class HostControl {
+  private static final int MAX_REMOVAL_ATTEMPTS = 50;
+  private static final Duration REMOVAL_RETRY_DELAY = Duration.ofMillis(100);
+
   private HostControl() {}
 
   public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {
@@ -67,6 +73,25 @@ public final class HostControl {
 
   /** Removes the hosts, unless they hold pieces and some chunk would be left unsafe. */
   public static void removeHosts(ClusterAccess access, Set<Integer> hostIds) {
+    for (int attempt = 1; ; attempt++) {
+      UpdateHostsRequest request =
+          createRequest(hostIds, HostChange.newBuilder().setRemoved(true))
+              .setRemovalCheckSequence(access.fetchAppliedHostEventSequence())
+              .build();
+      requireSafeRemoval(access, hostIds);
+      try {
+        access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request);
+        return;
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() != Status.Code.ABORTED || attempt == MAX_REMOVAL_ATTEMPTS) {
+          throw e;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(REMOVAL_RETRY_DELAY);
+    }
+  }
+
+  private static void requireSafeRemoval(ClusterAccess access, Set<Integer> hostIds) {
     ImpactQuery.Result impact = ImpactQuery.computeImpact(access, hostIds, List.of());
     long endangeredCount = impact.unsafeChunks() + impact.unavailableChunks();
     if (impact.pieces() > 0 && endangeredCount > 0) {
@@ -77,13 +102,18 @@ public final class HostControl {
                       impact.pieces(), endangeredCount, access.getConfig().minUploadPieces()))
           .asRuntimeException();
     }
-    changeHosts(access, hostIds, HostChange.newBuilder().setRemoved(true));
   }
 
   private static void changeHosts(
       ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+    access.callCluster(
+        ClusterServiceGrpc.getUpdateHostsMethod(), createRequest(hostIds, change).build());
+  }
+
+  private static UpdateHostsRequest.Builder createRequest(
+      Set<Integer> hostIds, HostChange.Builder change) {
     var request = UpdateHostsRequest.newBuilder();
     hostIds.forEach(hostId -> request.addChanges(change.setHostId(hostId).build()));
-    access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request.build());
+    return request;
   }
 }

@@ -7,13 +7,16 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +75,21 @@ public final class ClusterAccess {
       hosts.add(host);
     }
     return hosts;
+  }
+
+  /** Returns the highest host event sequence that every shard has applied. */
+  public long fetchAppliedHostEventSequence() {
+    return fetchShardStatuses().stream()
+        .mapToLong(ShardStatus::getHostEventSequence)
+        .min()
+        .orElseThrow();
+  }
+
+  List<ShardStatus> fetchShardStatuses() {
+    return callAllShards(
+        ShardHealthServiceGrpc.getGetShardStatusMethod(),
+        ClusterAccess::createShardRequest,
+        MetadataClient.DEFAULT_TIMEOUT);
   }
 
   public static RequestHeader createHeader(Subscriber subscriber) {

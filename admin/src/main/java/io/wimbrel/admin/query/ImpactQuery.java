@@ -1,7 +1,6 @@
 package io.wimbrel.admin.query;
 
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
@@ -52,14 +51,7 @@ public final class ImpactQuery {
         HealthHistogram.sumHistograms(
             impacts.stream().map(Impact::getHealthHistogramList).toList(), config.totalPieces());
     long storedBytes =
-        access
-            .callAllShards(
-                ShardHealthServiceGrpc.getGetShardStatusMethod(),
-                ClusterAccess::createShardRequest,
-                MetadataClient.DEFAULT_TIMEOUT)
-            .stream()
-            .mapToLong(ShardStatus::getStoredBytes)
-            .sum();
+        access.fetchShardStatuses().stream().mapToLong(ShardStatus::getStoredBytes).sum();
     double meanPieceBytes =
         (double) storedBytes
             / config.dataPieces()

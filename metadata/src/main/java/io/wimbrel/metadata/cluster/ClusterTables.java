@@ -10,6 +10,7 @@ import io.wimbrel.metadata.store.StoreBatch;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
@@ -84,6 +85,14 @@ final class ClusterTables {
 
   @Nullable HostRecord findHost(int hostId) {
     return hosts.get(hostId);
+  }
+
+  List<Integer> listHostsRemovedAfter(long eventSequence) {
+    return hosts.values().stream()
+        .map(HostRecord::getStatus)
+        .filter(status -> status.getRemoved() && status.getEventSequence() > eventSequence)
+        .map(HostStatus::getHostId)
+        .toList();
   }
 
   @Nullable HostRecord findHostByIdentity(ByteString identity) {

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and applies the commands that change hosts. */
@@ -73,7 +74,15 @@ final class HostCommands {
 
   static ClusterVersion updateHosts(
       ClusterTables tables, UpdateHostsRequest request, long logIndex) {
-    request.getChangesList().forEach(change -> getHost(tables, change.getHostId()));
+    Set<Integer> hostIds =
+        request.getChangesList().stream().map(HostChange::getHostId).collect(Collectors.toSet());
+    hostIds.forEach(hostId -> getHost(tables, hostId));
+    if (request.hasRemovalCheckSequence()
+        && !hostIds.containsAll(tables.listHostsRemovedAfter(request.getRemovalCheckSequence()))) {
+      throw Status.ABORTED
+          .withDescription("another host was removed during the safety check; repeat the command")
+          .asRuntimeException();
+    }
     for (HostChange change : request.getChangesList()) {
       HostRecord host = getHost(tables, change.getHostId());
       HostRecord.Builder updated = host.toBuilder();

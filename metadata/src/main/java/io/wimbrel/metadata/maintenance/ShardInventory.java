@@ -125,9 +125,7 @@ final class ShardInventory implements ShardListener {
     boolean empty = MaintenanceContext.countChunks(shard) == 0;
     var pass = new InventoryPass(context, shard, InventoryPass.Options.RECONCILE);
     state.reconcileTimeNanos = startNanos + RETRY_DELAY.toNanos();
-    if (!empty) {
-      runPass(pass, hosts);
-    }
+    long adoptedCount = empty ? 0 : runPass(pass, hosts).getAdoptedPieces();
     long endNanos = clockNanos.getAsLong();
     for (HostRecord host : hosts) {
       int hostId = host.getStatus().getHostId();
@@ -145,6 +143,10 @@ final class ShardInventory implements ShardListener {
           .removeIf(hostId -> context.cluster().findReachableHost(hostId) == null);
       state.searchedUnavailableCount = unavailableCount;
       state.searchTimeNanos = endNanos + Math.max(pauseNanos, RETRY_DELAY.toNanos());
+    }
+    if (adoptedCount > 0) {
+      // Recovered chunks lower the count, which can hide chunks that became unavailable meanwhile.
+      state.searchedUnavailableCount = 0;
     }
   }
 

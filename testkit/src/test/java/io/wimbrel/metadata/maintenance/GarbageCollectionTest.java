@@ -168,6 +168,25 @@ class GarbageCollectionTest {
     assertThat(fixture.countValidPieces()).isEqualTo(44);
   }
 
+  @Test
+  void searchesForAChunkThatBecomesUnavailableWhileAnotherIsRecovered() {
+    for (int id = 2; id <= 10; id++) {
+      fixture.deleteFile("file-" + id);
+    }
+    fixture.commitFile("degraded", fixture.storeChunk(101, 100, 1, 2, 3));
+    fixture.storeChunk(101, 100, 5, 6, 7, 8);
+    fixture.storeChunk(1, 100, 5, 6, 7, 8);
+    fixture.setOnline(false, 1, 2);
+
+    // The unavailable chunk count is 1 before this pass and after it.
+    fixture.scanListener = () -> fixture.setOnline(false, 3, 4);
+    fixture.reconcileHosts();
+    fixture.scanListener = () -> {};
+    fixture.reconcileHosts();
+
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 2);
+  }
+
   private void advanceCollection(Duration duration) {
     fixture.timeNanos.addAndGet(duration.toNanos());
     fixture.inventory.collectIfDue();

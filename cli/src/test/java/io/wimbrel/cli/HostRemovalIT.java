@@ -1,0 +1,36 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostRemovalIT {
+  @Test
+  void acceptsOneOfThreeConcurrentRemovalsThatAreSafeOnlyAlone(@TempDir Path directory) {
+    var options = new ClusterOptions().withHostCount(30).withShortLifetime();
+    try (var cluster = LocalCluster.startTemporary(directory, options)) {
+      cluster.getDefaultBucket().putObject("file", new byte[100]);
+      String config = "--config=" + cluster.getLayout().getConfigFile();
+
+      List<CommandResult> results =
+          IntStream.rangeClosed(1, 30)
+              .mapToObj(String::valueOf)
+              .gather(Gatherers.windowFixed(10))
+              .map(hostIds -> List.of("host", "remove", String.join(",", hostIds), config))
+              .gather(Gatherers.mapConcurrent(3, CommandResult::runCommand))
+              .toList();
+
+      assertThat(results).extracting(CommandResult::exitStatus).containsExactlyInAnyOrder(0, 1, 1);
+      assertThat(results)
+          .filteredOn(result -> result.exitStatus() != 0)
+          .allSatisfy(result -> result.assertFailure(1, "fewer than 20 live pieces"));
+    }
+  }
+}
