@@ -1,0 +1,48 @@
+# The history checker
+
+## Problem
+
+The guarantees need evidence that does not depend on the system's own health cache. The checker and
+its example tests were written from the guarantees, the event schemas and the scenario runner, before
+any health, metadata, scheduler or worker source was read. A large history has 14 million pieces.
+
+## Decisions
+
+The rejected options were rejected by reasoning; none was built or timed.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Linearizability | Verify the commit order as a witness, plus a client-only test for stale and lost values | A Wing-Gong search is exponential in concurrent and indeterminate writes, which a fault on a hot key produces |
+| Health | Recount a chunk from its 30 pieces on every change | Incremental counters would repeat the technique under test |
+| Oldest less healthy chunk | An ordered set per shard and health, with an entry for each level that a chunk has fallen through | A scan per start is 500,000 chunks times 200,000 starts. One timestamp per chunk lets every further loss reset the time. |
+| Host ids and permanent faults | A first pass over the runner's events | One pass: a host can store pieces before its registration is recorded |
+| Reachability and blocked chunks | Derived from the injected faults | The scheduler's alerts would let a faulty scheduler excuse itself |
+| Faulty variants | Real processes with gRPC interceptors and Class-File API patches | Mutated histories do not show that the recorded events expose a real defect |
+
+## Mistakes
+
+- The first real history gave 23 violations and an inversion of 22.7 s. The checker was wrong: it kept
+  the unreadable mark of a replaced piece, and counted 20 where the shard correctly had 25.
+- `stale_health` required the target to be the single worst chunk. Detection commits hosts in small
+  batches, so the target can start while tied, and the result was `inconclusive`. A tie now counts.
+- Hosts partitioned from gateways only were treated as unreachable for every role. That lowered actual
+  health and could have excused a stall. Such a partition now excuses read errors only.
+- The first FIFO variant passed, with an inversion of 3.3 s. It was not FIFO: the scheduler evicted
+  887 queued chunks after the outage, although every refill and report had the same health. Workers'
+  results also carry a health, so the variant now rewrites those too.
+
+## Observations
+
+- With 19 writable hosts that all held a piece, 63 blocked chunks cost 63 repair reads and no commit.
+  The checker reports this as a `bounded_reads` violation: the definition has no allowance for the one
+  read that finds a chunk blocked.
+- In the periodic-scan variant, the comparison of shard reports failed at 47 s, and `priority_order`
+  at 68 s. The longest inversion was 72.9 s.
+- The other variants gave 3,704 queued chunks, 32 reads per repair, a stall of 34.8 s, 65 accepted
+  grants of a former leader, and 72 wrong reads.
+- The corrected FIFO variant reached 72.4 s; the same scenario without the defect reached 0.2 s.
+- Without defects, seven of the eight variant scenarios passed. `25-writable-hosts` failed
+  `bounded_reads`, with 71 reads of blocked chunks and no commit.
+- All ten variants took 274 s on an 8-core AMD EPYC VM that also ran those eight scenarios.
+- Checking `mass-outage`, shortened to 100 s, took 68 s with a 1.5 GiB heap, against a goal of 60 s. It
+  was not profiled. Both passes parse the 1.1 GB file on the thread that also checks it.
