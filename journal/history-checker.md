@@ -42,7 +42,8 @@ The rejected options were rejected by reasoning; none was built or timed.
   grants of a former leader, and 72 wrong reads.
 - The corrected FIFO variant reached 72.4 s; the same scenario without the defect reached 0.2 s.
 - Without defects, seven of the eight variant scenarios passed. `25-writable-hosts` failed
-  `bounded_reads`, with 71 reads of blocked chunks and no commit.
+  `bounded_reads`, with 71 reads of blocked chunks and no commit. Shards were then changed to find
+  blocked chunks in the host piece index.
 - All ten variants took 274 s on an 8-core AMD EPYC VM that also ran those eight scenarios.
 - Checking `mass-outage`, shortened to 100 s, took 68 s with a 1.5 GiB heap, against a goal of 60 s. It
   was not profiled. Both passes parse the 1.1 GB file on the thread that also checks it.
