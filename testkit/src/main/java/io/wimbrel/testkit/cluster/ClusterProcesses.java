@@ -111,6 +111,9 @@ public final class ClusterProcesses {
             .redirectErrorStream(true)
             .redirectOutput(
                 ProcessBuilder.Redirect.appendTo(layout.getLogFile(node.name()).toFile()));
+    if (node.role() == Role.WORKER) {
+      JavaCommands.lowerPriority(builder);
+    }
     if (detached) {
       JavaCommands.detachCommand(builder);
     }
