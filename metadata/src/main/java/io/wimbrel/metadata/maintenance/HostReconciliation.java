@@ -12,6 +12,7 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.protocol.v1.PieceAdoptionProposed;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -222,6 +223,14 @@ final class HostReconciliation {
                 sealedPiece,
                 HostClient.Priority.BACKGROUND,
                 PieceChecker.TIMEOUT));
+    pass.context
+        .events()
+        .recordEvent(() ->
+            PieceAdoptionProposed.newBuilder()
+                .setChunkId(entry.chunkId())
+                .setPieceIndex(entry.pieceIndex())
+                .setHostId(hostId)
+                .build());
     var stored =
         StoredPiece.newBuilder()
             .setPieceIndex(entry.pieceIndex())

@@ -58,6 +58,7 @@ public final class Maintenance implements AutoCloseable {
             client,
             new PieceChecker(client, codecs),
             alerts,
+            node.events(),
             node.dataDirectory());
     var maintenance = new Maintenance(context, shards);
     if (node.config().maintenanceEnabled()) {

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ record MaintenanceContext(
     InventoryClient client,
     PieceChecker checker,
     AlertRegistry alerts,
+    EventSink events,
     Path spillDirectory) {
   static long countChunks(Shard shard) {
     return shard.callLocked(health -> Arrays.stream(health.getHistogram()).sum());

@@ -58,6 +58,7 @@ final class GrantCheck implements EventHandler {
 
   private final ClusterModel model;
   private final Findings findings;
+  private final Adoptions adoptions;
   private final Map<GrantId, GrantState> grants = new HashMap<>();
   private final Set<GrantState> activeGrants = new LinkedHashSet<>();
   private final Map<ChunkModel, GrantState> lastBegunGrants = new HashMap<>();
@@ -67,7 +68,8 @@ final class GrantCheck implements EventHandler {
   private long currentTerm;
   private int maxStartedCount;
 
-  GrantCheck(ClusterModel model, Findings findings) {
+  GrantCheck(ClusterModel model, Adoptions adoptions, Findings findings) {
+    this.adoptions = adoptions;
     this.model = model;
     this.findings = findings;
   }
@@ -107,7 +109,7 @@ final class GrantCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    for (long chunkId : change.getPiecesReplaced().getChunkIdsList()) {
+    for (long chunkId : adoptions.listRepairedChunkIds(change.getPiecesReplaced())) {
       ChunkModel chunk = shard.getChunk(chunkId);
       lastCommitTimes.put(chunk, time);
       GrantState grant = lastBegunGrants.get(chunk);

@@ -34,10 +34,11 @@ public final class HistoryChecker {
     findings = new Findings(outline.loadingEnd);
     model = new ClusterModel(outline.parameters);
     integrity = new IntegrityCheck(outline, findings);
-    grants = new GrantCheck(model, findings);
+    var adoptions = new Adoptions();
+    grants = new GrantCheck(model, adoptions, findings);
     priority = new PriorityCheck(model, grants, outline, findings);
     queue = new QueueCheck(findings);
-    readCounts = new ReadCountCheck(findings);
+    readCounts = new ReadCountCheck(adoptions, findings);
     stalls = new StallCheck(model, outline, findings);
     losses = new LossCheck(model, findings);
     outages = new OutageTimes(model, outline);
@@ -59,6 +60,7 @@ public final class HistoryChecker {
             new MetadataReplay(model, findings),
             new HostReplay(model, outline, findings),
             versions,
+            adoptions,
             grants,
             new UploadCheck(model, versions, findings),
             new ClientOperations(clientChecks, findings),

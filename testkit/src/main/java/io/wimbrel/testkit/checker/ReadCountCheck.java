@@ -17,12 +17,14 @@ final class ReadCountCheck implements EventHandler {
   private record Counter(String process, int incarnation, int shardId, String purpose) {}
 
   private final Findings findings;
+  private final Adoptions adoptions;
   private final Map<Counter, Long> lastValues = new HashMap<>();
   private final Map<String, Long> readsByPurpose = new TreeMap<>();
   private long repairCount;
   private long replacedPieceCount;
 
-  ReadCountCheck(Findings findings) {
+  ReadCountCheck(Adoptions adoptions, Findings findings) {
+    this.adoptions = adoptions;
     this.findings = findings;
   }
 
@@ -59,7 +61,7 @@ final class ReadCountCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    repairCount += change.getPiecesReplaced().getChunkIdsCount();
+    repairCount += adoptions.listRepairedChunkIds(change.getPiecesReplaced()).size();
     replacedPieceCount += change.getPiecesReplaced().getHostIdsCount();
   }
 

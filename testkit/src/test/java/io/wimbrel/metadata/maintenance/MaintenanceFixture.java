@@ -113,7 +113,13 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
     control = new HostControlClient(directory.resolve("control"));
     context =
         new MaintenanceContext(
-            config, this, client, new PieceChecker(client, codecs), new AlertRegistry(), directory);
+            config,
+            this,
+            client,
+            new PieceChecker(client, codecs),
+            new AlertRegistry(),
+            EventSink.DISABLED,
+            directory);
     restoreBackup(0);
     for (HostRecord host :
         control.addHosts(Collections.nCopies(8, HostSpec.getDefaultInstance()))) {
