@@ -22,7 +22,7 @@ run_wimbrel() {
     server | demo | scenario | bench | simulate) options=("@$1") ;;
     *)
       # Other commands code no pieces and end before the optimizing compiler could pay off.
-      mapfile -t options < <(grep -v jdk.incubator.vector "$1")
+      mapfile -t options < <(grep -v -e '^#' -e jdk.incubator.vector "$1")
       options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
       ;;
   esac

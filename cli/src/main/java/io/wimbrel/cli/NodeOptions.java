@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import io.wimbrel.admin.AdminServer;
 import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.NodeContext;
@@ -18,6 +19,8 @@ import picocli.CommandLine.Option;
 
 /** The options of a trusted node, and its life cycle. */
 final class NodeOptions {
+  private static final int BASE_HEAP_MIB = 256;
+
   @Mixin private final ConfigOption cluster = new ConfigOption();
 
   @Option(
@@ -51,6 +54,8 @@ final class NodeOptions {
     if (dataDirectory == null && role == Role.METADATA) {
       throw new IllegalArgumentException("--data-dir is required for role " + role);
     }
+    ClusterConfig config = cluster.readConfig();
+    requireHeap(role, config);
     var resources = new ResourceStack();
     Runtime.getRuntime().addShutdownHook(new Thread(resources::close, "shutdown"));
     NodeContext context =
@@ -59,7 +64,7 @@ final class NodeOptions {
                 role,
                 Objects.requireNonNullElse(
                     name, role + "-" + Objects.requireNonNullElse(address, Secrets.generateHex(4))),
-                cluster.readConfig(),
+                config,
                 Objects.requireNonNullElse(address, NodeContext.UNUSED_ADDRESS),
                 Objects.requireNonNullElse(dataDirectory, Path.of("")),
                 EventSink.DISABLED,
@@ -70,5 +75,22 @@ final class NodeOptions {
     }
     LoggerFactory.getLogger(ServerCommand.class).info("{} is running", context.name());
     Thread.currentThread().join();
+  }
+
+  /** Fails at the start, because otherwise the heap would run out only during an outage. */
+  private static void requireHeap(Role role, ClusterConfig config) {
+    long bufferMib =
+        switch (role) {
+          case WORKER -> config.workerMemoryMib();
+          case GATEWAY -> config.gatewayMemoryMib();
+          default -> 0;
+        };
+    long requiredMib = bufferMib * 3 / 2 + BASE_HEAP_MIB;
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (bufferMib > 0 && heapMib < requiredMib) {
+      throw new IllegalArgumentException(
+          "%s_memory_mib %d needs a heap of %d MiB, but it is %d MiB; lower the key or set JDK_JAVA_OPTIONS=-Xmx%dm"
+              .formatted(role, bufferMib, requiredMib, heapMib, requiredMib + BASE_HEAP_MIB));
+    }
   }
 }

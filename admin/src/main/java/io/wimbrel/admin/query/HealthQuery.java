@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
 public final class HealthQuery {
-  public static final int MAX_ENTRIES = 100_000;
+  public static final int MAX_ENTRIES = 10_000;
 
   /** A subscriber, directory or file; path starts with the bucket. */
   public record Entry(String path, boolean directory, int health) {}

@@ -35,11 +35,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private static final int EXCHANGE_OVERHEAD_BYTES = 256;
   private static final int RETRY_MILLIS = 2;
 
-  /** Background responses wait this long at most for small writes, to share their flush. */
-  private static final int MAX_FLUSH_DELAY_MILLIS = 25;
-
-  private static final int SMALL_WRITE_BYTES = 2048;
-
   private final Channel channel;
   private final RequestHandler handler;
   private final Semaphore memoryBytes;
@@ -56,9 +51,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private boolean receivedBytes;
   private boolean decoding;
   private boolean flushNeeded;
-  private boolean flushUrgent;
-  private boolean delayedFlushScheduled;
-  private int smallWriteCount;
   private @Nullable Future<?> stallCheck;
 
   ClientConnection(
@@ -138,7 +130,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     var exchange = new Exchange(this, frame, payload);
     exchanges.put(frame.sequence(), exchange);
-    smallWriteCount += isSmallWrite(frame) ? 1 : 0;
     try {
       handler.handleRequest(exchange);
     } catch (RuntimeException e) {
@@ -160,9 +151,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
     int reservation = getReservation(exchange.getRequest());
-    if (open && isSmallWrite(exchange.getRequest())) {
-      smallWriteCount--;
-    }
     if (open && reservation > 0) {
       memoryBytes.release(reservation);
     }
@@ -175,30 +163,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     if (region != null) {
       var _ = channel.write(region, channel.voidPromise());
     }
-    flushUrgent |= !exchange.getRequest().background() || region != null;
     if (!flushNeeded && !decoding) {
       channel.eventLoop().execute(flushTask);
     }
     flushNeeded = true;
-  }
-
-  private static boolean isSmallWrite(Frame frame) {
-    return frame.type() == Frame.Type.WRITE && frame.payloadLength() <= SMALL_WRITE_BYTES;
-  }
-
-  private void scheduleDelayedFlush() {
-    if (!delayedFlushScheduled) {
-      delayedFlushScheduled = true;
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(this::runDelayedFlush, MAX_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  private void runDelayedFlush() {
-    delayedFlushScheduled = false;
-    channel.flush();
   }
 
   /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
@@ -232,12 +200,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private void flushResponses() {
     if (flushNeeded) {
       flushNeeded = false;
-      if (flushUrgent || smallWriteCount == 0 || !channel.isWritable()) {
-        flushUrgent = false;
-        channel.flush();
-      } else {
-        scheduleDelayedFlush();
-      }
+      channel.flush();
     }
   }
 
