@@ -61,9 +61,12 @@ public final class HostIndex {
     return largestPieceBytes;
   }
 
-  synchronized boolean tryReserveBytes(int length, long fileSystemFreeBytes) {
+  /**
+   * An overwrite needs no capacity, so that a full host's pieces can be adopted after a restore.
+   */
+  synchronized boolean tryReserveBytes(PieceKey key, int length, long fileSystemFreeBytes) {
     largestPieceBytes = Math.max(largestPieceBytes, length);
-    if (length > Math.min(getFreeBytes(), fileSystemFreeBytes)) {
+    if (length > fileSystemFreeBytes || (length > getFreeBytes() && length > getPieceLength(key))) {
       return false;
     }
     reservedBytes += length;

@@ -127,7 +127,7 @@ public final class PieceStore implements AutoCloseable {
       write.callback().accept(Frame.Type.STORAGE_ERROR);
     } else if (!write
         .host()
-        .tryReserveBytes(write.payload().remaining(), fileSystemFreeBytes.get())) {
+        .tryReserveBytes(write.key(), write.payload().remaining(), fileSystemFreeBytes.get())) {
       write.callback().accept(Frame.Type.FULL);
     } else {
       (write.background() ? backgroundWrites : clientWrites).add(write);

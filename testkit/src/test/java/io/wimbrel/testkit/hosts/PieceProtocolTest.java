@@ -131,6 +131,15 @@ class PieceProtocolTest {
   }
 
   @Test
+  void rewritesAStoredPieceOnAHostAtCapacity() {
+    HostRecord small = fixture.addHost(HostSpec.newBuilder().setCapacityBytes(100));
+    fixture.writePiece(small, 1, 1, createPiece(1, 100)).join();
+    fixture.writePiece(small, 1, 2, createPiece(2, 100)).join();
+    assertFails(fixture.writePiece(small, 1, 3, createPiece(3, 101)), Code.FULL);
+    assertThat(fixture.readPiece(small, 1).join()).isEqualTo(createPiece(2, 100));
+  }
+
+  @Test
   void failsOnAPeerThatSendsGarbageOrRefusesTheConnection() throws IOException {
     HostRecord peer;
     try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
