@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,8 @@ public final class ShardReplica implements Shard {
   private final ClusterSource cluster;
   private final InstantSource clock;
   private final ProposalBatcher batcher;
+  private final Map<ByteString, CompletableFuture<WriteResult>> pendingWrites =
+      new ConcurrentHashMap<>();
 
   /** The newest host update proposed, which concurrent callers share. Guarded by this. */
   private CompletableFuture<Void> hostUpdate = CompletableFuture.completedFuture(null);
@@ -190,6 +193,7 @@ public final class ShardReplica implements Shard {
 
   public CompletableFuture<PutFilesResponse> putFiles(PutFilesRequest request) {
     return proposeWrite(
+            request.getHeader(),
             ShardCommand.newBuilder().setPutFiles(request),
             request.getFilesList().stream().flatMap(file -> file.getChunksList().stream()))
         .thenApply(result ->
@@ -215,7 +219,8 @@ public final class ShardReplica implements Shard {
                   .getRequestId()
                   .concat(ByteString.copyFrom(Ints.toByteArray(keyCount))));
     }
-    return proposeWrite(ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
+    return proposeWrite(
+            step.getHeader(), ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
         .thenCompose(result ->
             result.getRemainingKeyCount() == 0
                 ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
@@ -224,23 +229,34 @@ public final class ShardReplica implements Shard {
 
   public CompletableFuture<Empty> beginUpload(BeginUploadRequest request) {
     return discardResult(
-        proposeWrite(ShardCommand.newBuilder().setBeginUpload(request), Stream.empty()));
+        proposeWrite(
+            request.getHeader(),
+            ShardCommand.newBuilder().setBeginUpload(request),
+            Stream.empty()));
   }
 
   public CompletableFuture<Empty> appendChunks(AppendChunksRequest request) {
     return discardResult(
         proposeWrite(
-            ShardCommand.newBuilder().setAppendChunks(request), request.getChunksList().stream()));
+            request.getUpload().getHeader(),
+            ShardCommand.newBuilder().setAppendChunks(request),
+            request.getChunksList().stream()));
   }
 
   public CompletableFuture<FileInfo> completeUpload(CompleteUploadRequest request) {
-    return proposeWrite(ShardCommand.newBuilder().setCompleteUpload(request), Stream.empty())
+    return proposeWrite(
+            request.getUpload().getHeader(),
+            ShardCommand.newBuilder().setCompleteUpload(request),
+            Stream.empty())
         .thenApply(WriteResult::getSavedFile);
   }
 
   public CompletableFuture<Empty> abortUpload(UploadRequest request) {
     return discardResult(
-        proposeWrite(ShardCommand.newBuilder().setAbortUpload(request), Stream.empty()));
+        proposeWrite(
+            request.getHeader(),
+            ShardCommand.newBuilder().setAbortUpload(request),
+            Stream.empty()));
   }
 
   /** Aborts uploads that have been idle for their timeout. */
@@ -278,7 +294,29 @@ public final class ShardReplica implements Shard {
                 ExpireUpload.newBuilder().setUpload(upload).setActiveAtMs(row.getActiveAtMs())));
   }
 
+  /**
+   * A retry joins the write that is still pending under its request id. Replicating it again would
+   * add load to a shard that is already too slow, until no attempt finishes before its timeout.
+   */
   private CompletableFuture<WriteResult> proposeWrite(
+      RequestHeader header, ShardCommand.Builder command, Stream<NewChunk> chunks) {
+    ByteString requestId = header.getRequestId();
+    var start = new CompletableFuture<ShardCommand.Builder>();
+    CompletableFuture<WriteResult> write =
+        start
+            .thenCompose(started -> replicateWrite(started, chunks))
+            .whenComplete((_, _) -> {
+              var _ = pendingWrites.remove(requestId);
+            });
+    CompletableFuture<WriteResult> pending = pendingWrites.putIfAbsent(requestId, write);
+    if (pending != null) {
+      return pending;
+    }
+    start.complete(command);
+    return write;
+  }
+
+  private CompletableFuture<WriteResult> replicateWrite(
       ShardCommand.Builder command, Stream<NewChunk> chunks) {
     return synchronizeHostsOf(chunks.flatMap(chunk -> chunk.getPiecesList().stream()))
         .thenCompose(_ ->

@@ -6,11 +6,16 @@ import io.grpc.Status;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
   private final List<ShardLogEntry> entries = new ArrayList<>();
@@ -37,6 +42,23 @@ class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
     entryResults.get(2).complete(new ShardResult(expected));
     assertThat(results.subList(2, 4)).extracting(CompletableFuture::resultNow).isEqualTo(expected);
     assertThat(results.get(1)).isNotDone();
+  }
+
+  @Test
+  void replicatesRetryOnlyAfterPendingAttemptHasFailed(@TempDir Path directory) {
+    try (var stateMachine =
+        new ShardStateMachine(0, TestShard.CONFIG, directory, EventSink.DISABLED)) {
+      var replica =
+          new ShardReplica(stateMachine, this, _ -> new CompletableFuture<>(), () -> Instant.EPOCH);
+      PutFilesRequest request = TestShard.createPutRequest(TestShard.createFile("a"));
+      var attempts = List.of(replica.putFiles(request), replica.putFiles(request));
+      assertThat(entries).hasSize(1);
+
+      entryResults.getFirst().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
+      assertThat(attempts).allMatch(CompletableFuture::isCompletedExceptionally);
+      assertThat(replica.putFiles(request)).isNotDone();
+      assertThat(entries).hasSize(2);
+    }
   }
 
   @Override
