@@ -19,8 +19,11 @@ final class Adoptions implements EventHandler {
     }
   }
 
-  /** Returns the chunks of replaced, except where the only new piece was proposed for adoption. */
-  List<Long> listRepairedChunkIds(PiecesReplaced replaced) {
+  /**
+   * Returns the chunks of replaced, except where the only new piece was proposed for adoption into
+   * a chunk that has been unavailable.
+   */
+  List<Long> listRepairedChunkIds(ShardModel shard, PiecesReplaced replaced) {
     var chunkIds = new ArrayList<Long>();
     int hostOffset = 0;
     for (int index = 0; index < replaced.getChunkIdsCount(); index++) {
@@ -30,6 +33,7 @@ final class Adoptions implements EventHandler {
               .setChunkId(replaced.getChunkIds(index))
               .setPieceIndex(Long.numberOfTrailingZeros(pieceMask));
       if (Long.bitCount(pieceMask) != 1
+          || !shard.getChunk(replaced.getChunkIds(index)).wasUnavailable
           || !proposals.contains(firstPiece.setHostId(replaced.getHostIds(hostOffset)).build())) {
         chunkIds.add(replaced.getChunkIds(index));
       }

@@ -19,6 +19,9 @@ final class ChunkModel {
   /** The chunk is in the chunk table. */
   boolean committed;
 
+  /** The recorded health has been below data_pieces at some time since the commit. */
+  boolean wasUnavailable;
+
   long unreadableMask;
   long verifiedMask;
   int activeGrantCount;

@@ -78,6 +78,7 @@ final class ClusterModel {
     waitingIndex.removeChunk(chunk);
     mutation.run();
     chunk.recountHealth(parameters, time);
+    chunk.wasUnavailable |= chunk.committed && chunk.recordedHealth < parameters.getDataPieces();
     waitingIndex.addChunk(chunk, time);
     totals.countChunk(chunk, 1);
     if (!chunk.committed || isRecoverable(chunk)) {

@@ -109,7 +109,7 @@ final class GrantCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    for (long chunkId : adoptions.listRepairedChunkIds(change.getPiecesReplaced())) {
+    for (long chunkId : adoptions.listRepairedChunkIds(shard, change.getPiecesReplaced())) {
       ChunkModel chunk = shard.getChunk(chunkId);
       lastCommitTimes.put(chunk, time);
       GrantState grant = lastBegunGrants.get(chunk);

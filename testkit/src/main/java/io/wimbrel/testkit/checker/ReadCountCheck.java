@@ -61,7 +61,7 @@ final class ReadCountCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    repairCount += adoptions.listRepairedChunkIds(change.getPiecesReplaced()).size();
+    repairCount += adoptions.listRepairedChunkIds(shard, change.getPiecesReplaced()).size();
     replacedPieceCount += change.getPiecesReplaced().getHostIdsCount();
   }
 

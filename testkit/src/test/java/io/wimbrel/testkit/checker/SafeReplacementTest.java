@@ -30,18 +30,25 @@ final class SafeReplacementTest {
 
   @Test
   void acceptsAdoptedPieceWithoutCountingRepair() {
-    adoptPiece(31);
+    adoptPiece(31, 9);
     assertEquals(0, history.assertViolations().repairedChunks());
   }
 
   @Test
   void rejectsCommitThatNeitherWorkerNorAdoptionExplains() {
-    adoptPiece(32);
+    adoptPiece(32, 9);
     history.assertViolations(Rule.CONSISTENT_HISTORY);
   }
 
-  private void adoptPiece(int proposedHostId) {
+  @Test
+  void rejectsAdoptionForChunkThatWasNeverUnavailable() {
+    adoptPiece(31, 10);
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
+  }
+
+  private void adoptPiece(int proposedHostId, int health) {
     history.addChunk(1, 25);
+    history.commitOnline(health + 1, 25, false);
     history.countReads("metadata-0", 2);
     history.addEvent(
         "metadata-0",
