@@ -22,9 +22,27 @@ Equal samples per shard would fail when one subscriber holds most of the data, s
 
 ## Reading references
 
-Going through the host index reads each chunk record 30 times in a full pass. Holding all references takes 16 bytes per piece, 4.5 GB for a shard of 9 million chunks. A pass instead scans the table for as many hosts as fit in a million references. That took 4.9–8.6 s for 4.0–6.3 million pieces on an idle cluster, and 22–33 s for 1.9–4.2 million while loading saturated the VM.
+Going through the host index reads each chunk record 30 times in a full pass. Holding all references takes 16 bytes per piece, 4.5 GB for a shard of 9 million chunks. The first version instead scanned the table for as many hosts as fit in a million references. That took 4.9–8.6 s for 4.0–6.3 million pieces on an idle cluster, and 22–33 s for 1.9–4.2 million while loading saturated the VM.
 
-The number of scans grows with the shard, so the cost is quadratic: about 270 scans at 9 million chunks. That size was not measured. Spilling one scan into files by host would make it linear.
+The number of scans grew with the shard, so the cost was quadratic: about 270 scans at 9 million chunks (computed). A pass now scans once and spills.
+
+| Spill layout | Cost |
+| --- | --- |
+| A file per host | 5,000 descriptors, or an open per append |
+| A file per batch of hosts | Host sizes must be known before the scan to bound a batch |
+| One file, each host's segments linked backward (chosen) | One random read of about 3 kB per host and million references |
+
+A reference lost from the spill would make a live piece look like garbage. So each link carries the checksum of the segment that it points to, and any mismatch ends the pass before that host is listed. A full disk stops the replica, so the spill takes at most a quarter of the free space, and beyond that the pass falls back to more scans.
+
+The fence argument does not depend on the age of the scan: later commits have epochs at or above the fence. The set of unavailable chunks does age, so collection pauses while their count is higher than at the scan.
+
+The spill alone, with 5,000 hosts and a 64 MiB heap; thread CPU time of one run on a loaded 8-core VM. A whole pass at these sizes was not measured.
+
+| Chunks | References | Buffer and write, s | Read, s |
+| --- | --- | --- | --- |
+| 1 million | 30 million | 3.4 | 0.9 |
+| 3 million | 90 million | 8.7 | 2.6 |
+| 9 million | 270 million | 26.3 | 7.2 |
 
 ## Restoring moved chunks
 

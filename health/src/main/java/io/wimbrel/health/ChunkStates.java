@@ -93,8 +93,7 @@ final class ChunkStates {
 
   /** Returns the number of threads that a pass over all chunks should use. */
   int getTaskCount() {
-    return Math.clamp(
-        pages.length / MIN_PAGES_PER_TASK, 1, Runtime.getRuntime().availableProcessors());
+    return Math.clamp(pages.length / MIN_PAGES_PER_TASK, 1, ParallelTasks.THREAD_COUNT);
   }
 
   void setState(int chunkIndex, int state) {
@@ -112,6 +111,17 @@ final class ChunkStates {
   int scanMinima(int firstChunkIndex, int chunkCount) {
     byte[] page = pages[firstChunkIndex >>> PAGE_SHIFT];
     int start = firstChunkIndex & (PAGE_SIZE - 1);
+    if (chunkCount > 0 && start + chunkCount <= PAGE_SIZE - Long.BYTES) {
+      // Without flags or unavailable chunks, the least healthy chunk determines both minima.
+      int minimum = ByteMinimum.findMinimum(page, start, chunkCount);
+      if (minimum >= options.dataPieces()) {
+        return minimaByState[minimum];
+      }
+    }
+    return scanStates(page, start, chunkCount);
+  }
+
+  private int scanStates(byte[] page, int start, int chunkCount) {
     int trueHealth = NO_HEALTH;
     int lowestPacked = Minima.EMPTY;
     for (int i = start; i < start + chunkCount; i++) {
@@ -120,6 +130,17 @@ final class ChunkStates {
       lowestPacked = Math.min(lowestPacked, minimaByState[page[i] & 0xFF]);
     }
     return Minima.packMinima(trueHealth, Minima.getSchedulable(lowestPacked));
+  }
+
+  /** Computes the packed minima of a batch of extents, which may be empty. */
+  void scanExtents(int[] firstChunks, int[] chunkCounts, int[] minima) {
+    // The first loop stores placeholders. It is short, so the cache misses of its loads overlap.
+    for (int i = 0; i < minima.length; i++) {
+      minima[i] = getState(firstChunks[i]);
+    }
+    for (int i = 0; i < minima.length; i++) {
+      minima[i] = chunkCounts[i] == 0 ? Minima.EMPTY : scanMinima(firstChunks[i], chunkCounts[i]);
+    }
   }
 
   /** Changes count chunks that lie in one page. Call {@link #recountStates} after the last page. */

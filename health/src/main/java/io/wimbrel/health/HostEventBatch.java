@@ -50,7 +50,7 @@ final class HostEventBatch {
   /** Returns true if it recomputed the whole tree, which notifies no listener. */
   boolean applyBatch(HostPieceIndex index, ChunkStates chunks, HealthTree tree) {
     long entryCount = listKeysByChange.values().stream().mapToLong(index::countRunEntries).sum();
-    if (entryCount * PROPAGATION_COST < chunks.getCapacity()) {
+    if (entryCount * PROPAGATION_COST <= chunks.getCapacity()) {
       listKeysByChange.forEach((change, listKeys) ->
           index.scanLists(listKeys, (indexes, count) -> tree.applyChange(change, indexes, count)));
       return false;

@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,23 +105,13 @@ final class HostPieceIndex implements AutoCloseable {
   /** Scans the pages below pageCount as taskCount concurrent ranges, each in page order. */
   void scanListsInParallel(LongList listKeys, int pageCount, int taskCount, ChunkVisitor visitor) {
     IndexDelta selection = delta.selectLists(listKeys);
-    // A parallel stream that throws returns while its other tasks still run.
-    var failure = new AtomicReference<@Nullable RuntimeException>();
-    IntStream.range(0, taskCount)
-        .parallel()
-        .forEach(task -> {
+    ParallelTasks.runTasks(
+        taskCount,
+        task -> {
           int fromChunkIndex = (pageCount * task / taskCount) << ChunkStates.PAGE_SHIFT;
           int endPage = pageCount * (task + 1) / taskCount;
-          try {
-            scanPages(listKeys, selection, fromChunkIndex, page -> page < endPage, visitor);
-          } catch (RuntimeException e) {
-            failure.set(e);
-          }
+          scanPages(listKeys, selection, fromChunkIndex, page -> page < endPage, visitor);
         });
-    RuntimeException error = failure.get();
-    if (error != null) {
-      throw error;
-    }
   }
 
   /**

@@ -19,7 +19,7 @@ final class IndexRun implements AutoCloseable {
 
   private final Path path;
 
-  /** Not a FileChannel, which an interrupt of any reading thread would close for all. */
+  /** Only pool threads use its channel, which an interrupt of a reader would close for all. */
   private final RandomAccessFile file;
 
   private final long[] listKeys;
@@ -114,10 +114,9 @@ final class IndexRun implements AutoCloseable {
   }
 
   /** Reads a block into buffer and verifies its checksum. */
-  synchronized void readBlock(int blockIndex, byte[] buffer) {
+  void readBlock(int blockIndex, byte[] buffer) {
     try {
-      file.seek(offsets[blockIndex]);
-      file.readFully(buffer, 0, getBlockLength(blockIndex));
+      readFully(offsets[blockIndex], buffer, getBlockLength(blockIndex));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read block " + blockIndex + " of " + path, e);
     }
@@ -131,13 +130,23 @@ final class IndexRun implements AutoCloseable {
     file.close();
   }
 
+  private void readFully(long offset, byte[] buffer, int length) throws IOException {
+    if (ParallelTasks.isPoolThread()
+        && file.getChannel().read(ByteBuffer.wrap(buffer, 0, length), offset) == length) {
+      return;
+    }
+    synchronized (this) {
+      file.seek(offset);
+      file.readFully(buffer, 0, length);
+    }
+  }
+
   private byte[] readTail(long length) throws IOException {
     if (length > Math.min(byteCount, Integer.MAX_VALUE)) {
       throw Storage.createCorruptionError(path, "its size of " + byteCount + " bytes is too small");
     }
     byte[] tail = new byte[(int) length];
-    file.seek(byteCount - length);
-    file.readFully(tail);
+    readFully(byteCount - length, tail, tail.length);
     return tail;
   }
 }

@@ -182,6 +182,30 @@ final class NodeTable {
     setBits(node, 0, 0xFFFF, minima);
   }
 
+  /**
+   * Copies consecutive nodes of one page into the arrays. Other nodes than extents yield 0 chunks.
+   */
+  void readExtents(int firstNode, int[] firstChunks, int[] chunkCounts, int[] parents) {
+    int[] page = pages[firstNode >>> PAGE_SHIFT];
+    int start = (firstNode & (PAGE_SIZE - 1)) * FIELD_COUNT;
+    for (int i = 0; i < parents.length; i++) {
+      int packed = page[start + i * FIELD_COUNT + PACKED];
+      int extentMask = packed >> 31;
+      firstChunks[i] = page[start + i * FIELD_COUNT + FIRST] & extentMask;
+      chunkCounts[i] = (packed >>> 16) & 0x3FF & extentMask;
+      parents[i] = page[start + i * FIELD_COUNT + PARENT];
+    }
+  }
+
+  /** Sets the minima of consecutive nodes of one page. */
+  void writeMinima(int firstNode, int[] minima) {
+    int[] page = pages[firstNode >>> PAGE_SHIFT];
+    int start = (firstNode & (PAGE_SIZE - 1)) * FIELD_COUNT + PACKED;
+    for (int i = 0; i < minima.length; i++) {
+      page[start + i * FIELD_COUNT] = (page[start + i * FIELD_COUNT] & ~0xFFFF) | minima[i];
+    }
+  }
+
   /** Atomically lowers the node's minima to at most minima, and returns whether they changed. */
   boolean lowerMinima(int node, int minima) {
     int[] page = pages[node >>> PAGE_SHIFT];

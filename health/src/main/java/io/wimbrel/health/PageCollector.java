@@ -22,12 +22,32 @@ final class PageCollector {
   EntryBuffer collectChunks(List<PostingCursor> cursors, int pageIndex) {
     buffer.count = 0;
     Arrays.fill(seenBits, 0);
-    for (PostingCursor cursor : cursors) {
+    for (int i = 0; i < cursors.size(); i++) {
       int start = buffer.count;
-      cursor.readEntries(PostingCursor.getLastEntry(pageIndex), buffer);
-      buffer.count = keepUnseenChunks(buffer.entries, start, buffer.count);
+      cursors.get(i).readEntries(PostingCursor.getLastEntry(pageIndex), buffer);
+      buffer.count =
+          i < cursors.size() - 1
+              ? keepUnseenChunks(buffer.entries, start, buffer.count)
+              : filterOldestEntries(buffer.entries, start, buffer.count);
     }
     return buffer;
+  }
+
+  /**
+   * The oldest run has most of the entries. They need not be recorded as seen, and few are dropped,
+   * so a branch costs less than a store address that depends on the bitmap.
+   */
+  private int filterOldestEntries(int[] entries, int start, int end) {
+    int keptCount = start;
+    for (int i = start; i < end; i++) {
+      int entry = entries[i];
+      int chunkIndex = entry >>> 1;
+      long word = seenBits[(chunkIndex >>> 6) & (seenBits.length - 1)];
+      if (((entry | (int) (word >>> chunkIndex)) & 1) == 0) {
+        entries[keptCount++] = chunkIndex;
+      }
+    }
+    return keptCount;
   }
 
   private int keepUnseenChunks(int[] entries, int start, int end) {

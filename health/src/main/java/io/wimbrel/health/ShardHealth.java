@@ -69,6 +69,7 @@ public final class ShardHealth implements AutoCloseable {
       health.hosts.readCheckpoint(reader);
       health.chunks.readCheckpoint(reader);
       health.tree.readCheckpoint(reader);
+      JitWarmup.startIfLarge(health.chunks.getCapacity());
       return health;
     } catch (RuntimeException e) {
       health.close();
@@ -127,6 +128,7 @@ public final class ShardHealth implements AutoCloseable {
   public synchronized int addChunk(int chunkIndex, int fileIndex, ChunkPieces pieces) {
     int state = computeState(pieces);
     tree.addChunk(chunkIndex, fileIndex, state);
+    JitWarmup.startIfLarge(chunks.getCapacity());
     for (int i = 0; i < options.totalPieces(); i++) {
       appendIndexEntry(pieces.getListKey(i), chunkIndex, false);
     }

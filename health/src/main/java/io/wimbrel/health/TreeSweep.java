@@ -1,92 +1,112 @@
 package io.wimbrel.health;
 
+import static io.wimbrel.health.NodeTable.PAGE_SHIFT;
 import static io.wimbrel.health.NodeTable.PAGE_SIZE;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
  * Recomputes every node from the chunk states. It visits nodes in memory order and pushes minima
  * upward, so no load depends on a sibling pointer and pages can be processed concurrently.
+ *
+ * <p>Most nodes are files with one extent. Each task combines their minima in a private table of 2
+ * bytes per possible parent, which stays in the cache and needs no atomic updates.
  */
 record TreeSweep(NodeTable nodes, ChunkStates chunks) {
-  private static final int BATCH_SIZE = 512;
+  /** Many calls of a short loop reach the optimizing compiler without on-stack replacement. */
+  private static final int BATCH_SIZE = 256;
 
   void recomputeMinima() {
-    streamPages().forEach(this::scanExtents);
-    streamPages().forEach(this::lowerAncestors);
+    int[] pageStarts = nodes.streamPageStarts().toArray();
+    int taskCount = chunks.getTaskCount();
+    char[][][] tables = new char[taskCount][][];
+    ParallelTasks.runTasks(
+        taskCount,
+        task -> {
+          tables[task] = createParentTable(pageStarts);
+          for (int i = pageStarts.length * task / taskCount;
+              i < pageStarts.length * (task + 1) / taskCount;
+              i++) {
+            scanPage(pageStarts[i], tables[task]);
+          }
+        });
+    ParallelTasks.runTasks(
+        taskCount,
+        task -> {
+          for (int i = task; i < pageStarts.length; i += taskCount) {
+            if (NodeTable.getKind(pageStarts[i]) == NodeTable.INTERNAL) {
+              propagateExtents(pageStarts[i]);
+            }
+          }
+          for (int firstNode : pageStarts) {
+            if (canBeFileParent(firstNode)) {
+              propagateTablePage(firstNode, tables[task][firstNode >>> PAGE_SHIFT]);
+            }
+          }
+        });
   }
 
-  private IntStream streamPages() {
-    return chunks.getTaskCount() > 1
-        ? nodes.streamPageStarts().parallel()
-        : nodes.streamPageStarts();
+  private static boolean canBeFileParent(int node) {
+    return NodeTable.getKind(node) == NodeTable.INTERNAL
+        || NodeTable.getKind(node) == NodeTable.OWN_FILES;
   }
 
-  /** Sets the minima of each extent in a page, and empties those of the other nodes. */
-  private void scanExtents(int firstNode) {
-    // The first loop stores placeholders. It is short, so the cache misses of its loads overlap.
-    for (int i = 0; i < PAGE_SIZE; i++) {
-      int node = firstNode + i;
-      nodes.setMinima(
-          node, nodes.isExtent(node) ? chunks.getState(nodes.getFirst(node)) : Minima.EMPTY);
-    }
-    for (int i = 0; i < PAGE_SIZE; i++) {
-      int node = firstNode + i;
-      if (nodes.isExtent(node)) {
-        nodes.setMinima(node, chunks.scanMinima(nodes.getFirst(node), nodes.getCount(node)));
+  private char[][] createParentTable(int[] pageStarts) {
+    char[][] table = new char[nodes.getPageCount()][];
+    for (int firstNode : pageStarts) {
+      if (canBeFileParent(firstNode)) {
+        table[firstNode >>> PAGE_SHIFT] = new char[PAGE_SIZE];
+        Arrays.fill(table[firstNode >>> PAGE_SHIFT], (char) Minima.EMPTY);
       }
     }
+    return table;
   }
 
-  /** Pushes the minima of a page's extents upward, one tree level at a time. */
-  private void lowerAncestors(int firstNode) {
-    int[] targets = new int[BATCH_SIZE];
+  private void scanPage(int firstNode, char[][] table) {
+    int[] firstChunks = new int[BATCH_SIZE];
+    int[] chunkCounts = new int[BATCH_SIZE];
+    int[] parents = new int[BATCH_SIZE];
     int[] minima = new int[BATCH_SIZE];
-    for (int start = 0; start < PAGE_SIZE; start += BATCH_SIZE) {
-      int count = 0;
-      for (int i = start; i < start + BATCH_SIZE; i++) {
-        targets[count] = nodes.getParent(firstNode + i);
-        minima[count] = nodes.getMinima(firstNode + i);
-        count += nodes.isExtent(firstNode + i) ? 1 : 0;
-      }
-      while (count > 0) {
-        count = applyUpdates(targets, minima, dropRedundantUpdates(targets, minima, count));
+    for (int offset = 0; offset < PAGE_SIZE; offset += BATCH_SIZE) {
+      nodes.readExtents(firstNode + offset, firstChunks, chunkCounts, parents);
+      chunks.scanExtents(firstChunks, chunkCounts, minima);
+      nodes.writeMinima(firstNode + offset, minima);
+      if (NodeTable.getKind(firstNode) == NodeTable.FILE) {
+        lowerParents(parents, minima, table);
       }
     }
   }
 
-  /** Keeps the updates that lower their target. It has no branch, so its cache misses overlap. */
-  private int dropRedundantUpdates(int[] targets, int[] minima, int count) {
-    for (int i = 0; i < count; i++) {
-      minima[i] |= nodes.getMinima(targets[i]) << 16;
+  private static void lowerParents(int[] parents, int[] minima, char[][] table) {
+    // An unattached file has empty minima and NO_NODE as its parent, which is in the root's page.
+    for (int i = 0; i < parents.length; i++) {
+      char[] page = table[parents[i] >>> PAGE_SHIFT];
+      int offset = parents[i] & (PAGE_SIZE - 1);
+      page[offset] = (char) Minima.combineMinima(page[offset], minima[i]);
     }
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      int current = minima[i] >>> 16;
-      int lowered = Minima.combineMinima(current, minima[i]);
-      targets[keptCount] = targets[i];
-      minima[keptCount] = lowered;
-      keptCount += (lowered - current) >>> 31;
-    }
-    return keptCount;
   }
 
-  /** Applies the updates, and replaces each one that lowered its target with one for the parent. */
-  private int applyUpdates(int[] targets, int[] minima, int count) {
-    int nextCount = 0;
-    int combined = Minima.EMPTY;
-    for (int i = 0; i < count; i++) {
-      int target = targets[i];
-      combined = Minima.combineMinima(combined, minima[i]);
-      if (i + 1 < count && targets[i + 1] == target) {
-        continue;
+  private void propagateExtents(int firstNode) {
+    for (int i = 0; i < PAGE_SIZE; i++) {
+      if (nodes.isExtent(firstNode + i)) {
+        lowerAncestors(nodes.getParent(firstNode + i), nodes.getMinima(firstNode + i));
       }
-      if (nodes.lowerMinima(target, combined) && target != NodeTable.ROOT_NODE) {
-        targets[nextCount] = nodes.getParent(target);
-        minima[nextCount++] = combined;
-      }
-      combined = Minima.EMPTY;
     }
-    return nextCount;
+  }
+
+  private void propagateTablePage(int firstNode, char[] minima) {
+    for (int i = 0; i < PAGE_SIZE; i++) {
+      if (minima[i] != Minima.EMPTY) {
+        lowerAncestors(firstNode + i, minima[i]);
+      }
+    }
+  }
+
+  /** Lowers start and its ancestors to at most minima, until a node does not change. */
+  private void lowerAncestors(int start, int minima) {
+    int node = start;
+    while (node != NodeTable.NO_NODE && nodes.lowerMinima(node, minima)) {
+      node = nodes.getParent(node);
+    }
   }
 }
