@@ -1,0 +1,119 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Resources;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.testkit.cluster.BucketClient;
+import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.JavaCommands;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens data that release 0.1.0 wrote, with nodes started by {@code wimbrel server}. The archive
+ * holds a configuration with a test master key, a metadata node's and a host process's directories,
+ * a backup, and the saved files under expected/. Never regenerate it; add one per format change.
+ */
+class StoredDataIT {
+  // The stored Raft configuration and host records contain these addresses.
+  private static final String METADATA_ADDRESS = "127.0.0.1:1731";
+  private static final String FIRST_HOST_ADDRESS = "127.0.0.1:1740";
+  private static final String GATEWAY_ADDRESS = "127.0.0.1:1732";
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir Path directory;
+  private final ResourceStack resources = new ResourceStack();
+
+  @BeforeEach
+  void extractArchive() throws Exception {
+    try (var archive =
+            FileSystems.newFileSystem(Path.of(Resources.getResource("cluster-0.1.0.zip").toURI()));
+        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, directory.resolve(entry.toString().substring(1)));
+      }
+    }
+    Credentials.issueCertificates(directory.resolve("credentials"), List.of());
+  }
+
+  @AfterEach
+  void stopServers() {
+    resources.close();
+  }
+
+  @Test
+  void readsEveryFileFromDataDirectories() throws IOException {
+    assertAllFilesReadable("metadata");
+  }
+
+  @Test
+  void readsEveryFileFromBackup() throws IOException {
+    CommandResult.runCommand(
+            List.of("metadata", "restore", "--json", getConfigOption(), getDataOption("restored")))
+        .parseJson();
+    assertAllFilesReadable("restored");
+  }
+
+  private void assertAllFilesReadable(String metadataDirectory) throws IOException {
+    startServer(
+        "host", "Serving", "--address", FIRST_HOST_ADDRESS, "--count=32", getDataOption("host"));
+    startServer(
+        "metadata",
+        "is running",
+        "--address",
+        METADATA_ADDRESS,
+        getConfigOption(),
+        getDataOption(metadataDirectory));
+    startServer("gateway", "is running", "--address", GATEWAY_ADDRESS, getConfigOption());
+    var client =
+        resources.addResource(
+            new ClusterClient(ConfigFiles.readConfig(directory.resolve("wimbrel.json"))));
+    var bucket =
+        new BucketClient(
+            resources.addResource(BucketClient.createHttpClient(client.getContext().credentials())),
+            URI.create("http://" + GATEWAY_ADDRESS),
+            client.refreshSnapshot().findSubscriber("archive"));
+    for (String key : List.of("empty", "a/small", "a/b/chunks", "multipart")) {
+      assertThat(directory.resolve("expected").resolve(key))
+          .hasBinaryContent(bucket.getObject(key));
+    }
+    assertThat(bucket.readObject("deleted", _ -> {})).isFalse();
+    assertThat(client.countMismatches()).isZero();
+  }
+
+  private void startServer(String role, String readyText, String... options) throws IOException {
+    Path logFile = directory.resolve(role + ".log");
+    Process process =
+        JavaCommands.createCommand(
+                List.of("-Xmx2g"),
+                Main.class.getName(),
+                Stream.concat(Stream.of("server", role), Stream.of(options)).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    resources.<AutoCloseable>addResource(() -> process.destroyForcibly().waitFor());
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(logFile).content().contains(readyText));
+  }
+
+  private String getConfigOption() {
+    return "--config=" + directory.resolve("wimbrel.json");
+  }
+
+  private String getDataOption(String name) {
+    return "--data-dir=" + directory.resolve(name);
+  }
+}
