@@ -80,8 +80,9 @@ final class Dispatcher {
     }
   }
 
-  /** Stops dispatch until every reachable shard has applied the host events known now. */
-  void requireLatestHostEvent() {
+  /** Stops dispatch until each shard has applied the host events known now, or fails a new poll. */
+  void resumeAfterLeaseExpiry() {
+    shards.forEach(TrackedShard::requireNewPoll);
     requiredHostEvent.skipDelay();
   }
 
@@ -106,7 +107,10 @@ final class Dispatcher {
     } else {
       poller.discardQueue();
     }
-    poller.sendHeartbeats(nowNanos);
+    // Without a lease, a report could not be passed on to a successor.
+    if (leaseValid) {
+      poller.sendHeartbeats(nowNanos);
+    }
     if (nowNanos - rateSamples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
       rateSamples.addLast(new RateSample(nowNanos, workers.getRepairedCount()));
       if (rateSamples.size() > RATE_SAMPLE_COUNT) {

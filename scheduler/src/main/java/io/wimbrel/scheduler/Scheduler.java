@@ -138,7 +138,7 @@ public final class Scheduler {
     }
     if (dispatcher != null && environment.getTimeNanos() - leaseDeadlineNanos >= 0) {
       // The cluster group was unreachable, so a host event that just arrived may be old.
-      dispatcher.requireLatestHostEvent();
+      dispatcher.resumeAfterLeaseExpiry();
     }
     leaseDeadlineNanos = sentNanos + TimeUnit.MILLISECONDS.toNanos(response.getDurationMs());
     if (dispatcher == null || dispatcher.getTerm() != response.getLease().getTerm()) {

@@ -175,6 +175,11 @@ final class TrackedShard {
     return request;
   }
 
+  /** Withdraws the verdict that the shard is silent until another poll fails. */
+  void requireNewPoll() {
+    failureCount = Math.min(failureCount, SILENT_FAILURE_COUNT - 1);
+  }
+
   void recordFailure() {
     pollPending = false;
     failureCount = Math.min(failureCount + 1, SILENT_FAILURE_COUNT);

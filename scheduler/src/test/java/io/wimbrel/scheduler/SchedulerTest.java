@@ -159,6 +159,18 @@ class SchedulerTest {
   }
 
   @Test
+  void leaderWithoutALeaseRequestsNoReport() {
+    addBacklog();
+    fixture.leaseReachable = false;
+    fixture.advanceTime(5000);
+    second.addChunks(1, 10);
+    fixture.advanceTime(1000);
+
+    assertThat(fixture.scheduler.getStatus().getShards(1).getReport().getOverallMinimum())
+        .isEqualTo(20);
+  }
+
+  @Test
   void briefPauseRequiresFreshReports() {
     addBacklog();
     fixture.pauseProcess(2000);
