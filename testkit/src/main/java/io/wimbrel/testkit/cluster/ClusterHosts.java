@@ -96,10 +96,15 @@ public final class ClusterHosts implements AutoCloseable {
   }
 
   /** Starts and registers empty hosts, in the processes that serve the fewest, on free ports. */
-  public synchronized List<LocalHost> addHosts(List<HostSpec> specs) {
+  public List<LocalHost> addHosts(List<HostSpec> specs) {
+    return addHosts(specs, listResponsiveProcesses());
+  }
+
+  /** As {@link #addHosts(List)}, in the given host processes only. */
+  public synchronized List<LocalHost> addHosts(List<HostSpec> specs, List<NodeSpec> hostProcesses) {
     var hostCounts = new LinkedHashMap<NodeSpec, Integer>();
-    listResponsiveProcesses()
-        .forEach(process -> hostCounts.put(process, getControl(process).listHosts().size()));
+    hostProcesses.forEach(
+        process -> hostCounts.put(process, getControl(process).listHosts().size()));
     int capacity =
         hostCounts.values().stream()
             .mapToInt(count -> ClusterOptions.MAX_HOSTS_PER_PROCESS - count)
@@ -241,7 +246,8 @@ public final class ClusterHosts implements AutoCloseable {
                 HostRecord::getIdentity, host -> host.getStatus().getHostId(), Math::max));
   }
 
-  private List<NodeSpec> listResponsiveProcesses() {
+  /** Returns the host processes that are neither killed nor paused. */
+  public List<NodeSpec> listResponsiveProcesses() {
     return controls.keySet().stream().filter(processes::isResponsive).toList();
   }
 

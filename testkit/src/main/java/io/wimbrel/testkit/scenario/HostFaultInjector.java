@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.wimbrel.protocol.node.EventSink;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.ScenarioFaultPhase;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
-import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.cluster.NodeSpec;
@@ -208,13 +206,13 @@ final class HostFaultInjector {
     timeline.startTask(
         "hosts_join",
         () -> {
-          ClusterProcesses processes = cluster.getProcesses();
-          while (!timeline.hasEnded()
-              && processes.listNodes(Role.HOST).stream().noneMatch(processes::isResponsive)) {
+          while (!timeline.hasEnded()) {
+            List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
+            if (!hostProcesses.isEmpty()) {
+              cluster.getHosts().addHosts(specs, hostProcesses);
+              return;
+            }
             Waits.sleepFor(Duration.ofMillis(100));
-          }
-          if (!timeline.hasEnded()) {
-            cluster.getHosts().addHosts(specs);
           }
         });
   }
