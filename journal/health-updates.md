@@ -64,5 +64,37 @@ method, at load average 43 to 48.
 | Ancestors lowered level by level in batches | 22 (20-155) | 51 (48-78) | 590 (546-1,123) | 224 (208-238) |
 | Word scan replaced by the byte loop (chosen) | 23 (21-121) | 54 (47-70) | 503 (447-859) | 194 (174-212) |
 
-The single-host loss is within its CPU budget. The 400-host event is 26% over it at the median. How
-much of that is contention for caches and cores is unknown until it runs on an idle machine.
+## Full size
+
+300 million chunks, 40 million files, 5,000 hosts and 32 shards, on an 8-core AMD EPYC VM with huge
+pages. The first run took 2,452 ms and 19.2 CPU s for the outage, twice the extrapolation from above.
+The first single-host event took 727 ms, against a median of 86.
+
+Variants were compared by reopening one set of checkpoints and timing each phase's thread CPU. A row
+is the range of the second to fourth 400-host events in one process. The hypervisor took 28% of the
+VM's busy time (steal) since boot, so elapsed times vary more than CPU times.
+
+| Variant | Index scan, s | Extent scan, s | All CPU, s | Elapsed, ms |
+| --- | --- | --- | --- | --- |
+| Private parent tables, 40 threads, branch-free extent scan | 7.0-7.9 | 5.5-5.6 | 13.6-14.8 | 1,775-1,936 |
+| Same, 8 threads | 7.2-7.7 | 5.2-5.5 | 14.1-14.3 | 2,006-2,124 |
+| Same, byte loop per extent | 7.1-7.6 | 3.2-3.6 | 11.8-12.2 | 1,678-1,852 |
+| **Chosen:** also word minima, a branching filter, positional reads | 6.6-6.9 | 2.5-2.6 | 10.1-10.7 | 1,410-1,429 |
+| Chosen, with the state update unrolled | 6.8-7.1 | 2.6-2.7 | 10.6-11.2 | 1,551-1,661 |
+| Unrolled, without word minima | 6.5-6.7 | 2.8-3.1 | 10.4-11.1 | 1,457-1,486 |
+| Unrolled, without the branching filter | 7.3-7.7 | 2.5-2.7 | 11.0-11.7 | 1,564-1,644 |
+| Unrolled, with reads under a lock | 6.9-7.3 | 2.6-2.8 | 10.7-11.6 | 1,577-1,928 |
+
+- **Ancestor updates** led the first profile. A private table per task, with atomic updates only
+  above it, takes that phase to 0.5 s.
+- **Wrong guess, again: branch-free code is faster.** It lost for extents and for the tombstone
+  filter. Both have store addresses that depend on loads. Disabled speculative store bypass on the
+  hypervisor would explain it; that was not tested.
+- **Word minima** pay a little now, because they compute one minimum and leave flagged chunks to the
+  byte loop. The earlier attempt gained nothing.
+- **One thread per core** saved no CPU once compiled. It stays because it shortened the first event
+  (820-840 against 1,069 ms), and because threads that are never interrupted can share a file channel.
+- **Uncompiled code** makes the first event slow. A warm-up on a small temporary shard cut the first
+  single-host event from 820-1,069 to 189-409 ms in these processes.
+- **What remains** is the index scan, at 10 ns per entry, of which reading is about 2. Fusing its
+  decode, filter and update loops was not tried.

@@ -1,0 +1,35 @@
+# Replacing every piece several times
+
+## Problem
+
+The index, the Raft log, disk and memory must stay bounded while repair replaces every piece, and throughput must not decay.
+
+## Method
+
+One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
+
+## Result: the run failed
+
+**Repair fell behind in the first 100 s, and 26,041 chunks were lost.** The run was killed during the slow read-back of lost files, so the history checker did not run.
+
+| Seconds | 0–20 | 20–40 | 40–60 | 60–80 | 80–100 | 100–120 | 120–140 | 140–200 | 200–260 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Repairs/s | 219 | 587 | 827 | 224 | 388 | 1,085 | 3,166 | 2,298 | 2,484 |
+
+From 135 s on, repair kept up with the 34,000 remaining chunks, so those rates are demand. At 20, 40 and 60 s only 81, 235 and 90 grants were outstanding, with over 40,000 chunks waiting, although the two workers start with 512 slots. The suspected cause is that the workers' concurrency limit takes waits on failed but undetected hosts for congestion. That is not confirmed.
+
+## Resources
+
+Ranges of samples taken every 10 s. Files are those of one replica; memory is the largest process's.
+
+| Quantity | First half | Second half |
+| --- | --- | --- |
+| Host index, MiB | 0.4–4.1 | 1.8–4.3 |
+| Index runs | 1–4 | 2–4 |
+| Shard's Raft log, MiB | 53–117 | 86–117 |
+| Metadata directory, MiB | 75–142 | 123–161 |
+| Metadata process, resident MiB | 693–1,312 | 1,315–1,365 |
+| Scheduler, resident MiB | 186–222 | 219–224 |
+| Worker, resident MiB | 568–1,032 | 1,071–1,303 |
+
+The index and the metadata and scheduler memory levelled off. The run is too short to show a bound for the log, which is kept back to the snapshot before the last. Worker memory was still rising; resident size does not distinguish heap growth from a leak.
