@@ -68,6 +68,24 @@ class StoredDataIT {
     assertAllFilesReadable("restored");
   }
 
+  @Test
+  void refusesHostsWhenStartedEmptyWithoutRestore() throws IOException {
+    startServer(
+        "metadata",
+        "is running",
+        "--address",
+        METADATA_ADDRESS,
+        getConfigOption(),
+        getDataOption("empty"));
+    CommandResult.runCommand(
+            List.of(
+                "host",
+                "import",
+                directory.resolve("host/hosts.csv").toString(),
+                getConfigOption()))
+        .assertFailure(1, "wimbrel metadata restore");
+  }
+
   private void assertAllFilesReadable(String metadataDirectory) throws IOException {
     startServer(
         "host", "Serving", "--address", FIRST_HOST_ADDRESS, "--count=32", getDataOption("host"));

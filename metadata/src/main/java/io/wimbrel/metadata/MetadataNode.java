@@ -1,6 +1,7 @@
 package io.wimbrel.metadata;
 
 import io.grpc.BindableService;
+import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
@@ -78,8 +79,10 @@ public final class MetadataNode implements Node {
                   alerts,
                   log::isLeader,
                   changes -> ClusterRpcService.proposeHostChanges(log, changes)));
-      services.add(new ClusterRpcService(cluster, log, detector::reportSuspects));
-      resources.addResource(BackupSchedule.start(context, alerts));
+      var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
+      services.add(
+          new ClusterRpcService(cluster, log, detector::reportSuspects, backups::requireNoBackups));
+      resources.addResource(BackupSchedule.start(context, view, alerts));
     }
     ShardReplicas shards =
         stateMachines.addResource(

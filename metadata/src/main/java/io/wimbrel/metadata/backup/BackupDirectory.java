@@ -1,7 +1,9 @@
 package io.wimbrel.metadata.backup;
 
+import io.grpc.Status;
 import io.wimbrel.metadata.store.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,6 +27,26 @@ public record BackupDirectory(Path path) {
     return DurableFiles.listDirectory(path).stream()
         .filter(file -> file.getFileName().toString().matches(NAME_PATTERN))
         .toList();
+  }
+
+  /**
+   * Called for a cluster that has no hosts yet. If backups exist, its metadata nodes were started
+   * on empty disks without a restore. Using it would displace those backups and collect their
+   * pieces.
+   */
+  public void requireNoBackups() {
+    try {
+      if (!listBackups().isEmpty()) {
+        throw Status.FAILED_PRECONDITION
+            .withDescription(
+                "the cluster is empty, but "
+                    + path
+                    + " holds backups; run 'wimbrel metadata restore', or move them away to start a new cluster")
+            .asRuntimeException();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list backup_directory " + path, e);
+    }
   }
 
   Path getBackupFile(Instant startTime) {

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.backup;
 
 import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;
@@ -23,22 +24,24 @@ public final class BackupSchedule {
   private static final String FAILED_ALERT = "metadata_backup_failed";
 
   private final NodeContext context;
+  private final ClusterView view;
   private final AlertRegistry alerts;
   private final BackupDirectory directory;
   private final Duration interval;
 
-  private BackupSchedule(NodeContext context, AlertRegistry alerts) {
+  private BackupSchedule(NodeContext context, ClusterView view, AlertRegistry alerts) {
+    this.view = view;
     this.context = context;
     this.alerts = alerts;
     directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
     interval = Duration.ofSeconds(context.config().backupIntervalS());
   }
 
-  public static PeriodicTask start(NodeContext context, AlertRegistry alerts) {
+  public static PeriodicTask start(NodeContext context, ClusterView view, AlertRegistry alerts) {
     var checkInterval =
         Duration.ofSeconds(Math.clamp(context.config().backupIntervalS() / 20, 1, 60));
     return PeriodicTask.start(
-        "metadata-backup", checkInterval, new BackupSchedule(context, alerts)::runCheck);
+        "metadata-backup", checkInterval, new BackupSchedule(context, view, alerts)::runCheck);
   }
 
   /** The first backup is due one interval after the directory's first use. */
@@ -65,7 +68,9 @@ public final class BackupSchedule {
 
   private void runCheck() {
     try {
-      if (isBackupDue(directory, interval, Instant.now())) {
+      if (view.awaitSnapshot().getHosts().isEmpty()) {
+        directory.requireNoBackups();
+      } else if (isBackupDue(directory, interval, Instant.now())) {
         writeDueBackup();
       }
       alerts.clearAlert(FAILED_ALERT, context.name());

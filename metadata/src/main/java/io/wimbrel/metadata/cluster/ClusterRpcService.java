@@ -34,13 +34,16 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   private final ClusterStateMachine stateMachine;
   private final ReplicatedLog<StatusOr<Message>> log;
   private final Consumer<List<Integer>> suspectHandler;
+  private final Runnable firstRegistrationCheck;
   private LeaseArbiter arbiter = new LeaseArbiter(System.nanoTime());
   private long arbiterRaftTerm;
 
   public ClusterRpcService(
       ClusterStateMachine stateMachine,
       ReplicatedLog<StatusOr<Message>> log,
-      Consumer<List<Integer>> suspectHandler) {
+      Consumer<List<Integer>> suspectHandler,
+      Runnable firstRegistrationCheck) {
+    this.firstRegistrationCheck = firstRegistrationCheck;
     this.stateMachine = stateMachine;
     this.log = log;
     this.suspectHandler = suspectHandler;
@@ -63,6 +66,9 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     respondAsLeader(
         observer,
         () -> {
+          if (!stateMachine.hasHosts()) {
+            firstRegistrationCheck.run();
+          }
           request.getHostsList().forEach(host -> Endpoint.parse(host.getAddress()));
           return proposeCommand(
               ClusterCommand.newBuilder().setRegisterHosts(request), HostList.class);

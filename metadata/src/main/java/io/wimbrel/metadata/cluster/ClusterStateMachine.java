@@ -119,6 +119,10 @@ public final class ClusterStateMachine
     return tables.getLease();
   }
 
+  synchronized boolean hasHosts() {
+    return tables.hasHosts();
+  }
+
   Leadership getLeadership() {
     return leadership;
   }

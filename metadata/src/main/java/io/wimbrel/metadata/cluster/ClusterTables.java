@@ -83,6 +83,10 @@ final class ClusterTables {
     return lease;
   }
 
+  boolean hasHosts() {
+    return !hosts.isEmpty();
+  }
+
   @Nullable HostRecord findHost(int hostId) {
     return hosts.get(hostId);
   }
