@@ -11,6 +11,8 @@ import java.util.List;
 
 /** Explains, as alerts, why dispatch is held or limited. */
 final class DispatchAlerts {
+  static final String NO_WORKERS = "no_workers";
+
   private DispatchAlerts() {}
 
   /** A shard that has not applied overdueHostEventSequence is reported as lagging. */
@@ -32,8 +34,7 @@ final class DispatchAlerts {
       repairNeeded |= shard.getReport().getOverallMinimum() != Healths.NONE;
     }
     if (repairNeeded && status.getWorkersCount() == 0) {
-      alerts.add(
-          createAlert("no_workers", "Chunks need repair, but no worker polls the scheduler"));
+      alerts.add(createAlert(NO_WORKERS, "Chunks need repair, but no worker polls the scheduler"));
     }
     for (WorkerStatus worker : status.getWorkersList()) {
       if (worker.getFailing()) {

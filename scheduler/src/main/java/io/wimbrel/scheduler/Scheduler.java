@@ -28,6 +28,9 @@ public final class Scheduler {
   /** How long a standby must reach more shards than the leader before the leader yields. */
   private static final long YIELD_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** How long chunks must wait without any worker before the leader lets a standby try. */
+  private static final long WORKERLESS_YIELD_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final SchedulerEnvironment environment;
   private SchedulerLease identity;
   private final StandbyProbes probes;
@@ -38,6 +41,7 @@ public final class Scheduler {
   private long nextLeaseRequestNanos;
   private long leaseDeadlineNanos;
   private long yieldDeadlineNanos;
+  private long workerDeadlineNanos;
 
   /** The holderId is odd and random, so that it differs for every instance. */
   public Scheduler(SchedulerEnvironment environment, long holderId, String address) {
@@ -145,9 +149,24 @@ public final class Scheduler {
       endTerm();
       dispatcher = new Dispatcher(environment, response.getLease(), hostEventSequence, settings);
       yieldDeadlineNanos = sentNanos + YIELD_DELAY_NANOS;
-    } else if (response.getStandbyReachableShardCount() <= dispatcher.getReachableShardCount()) {
-      yieldDeadlineNanos = sentNanos + YIELD_DELAY_NANOS;
-    } else if (sentNanos - yieldDeadlineNanos >= 0) {
+      workerDeadlineNanos = sentNanos + WORKERLESS_YIELD_DELAY_NANOS;
+    } else {
+      yieldToBetterStandby(dispatcher, response.getStandbyReachableShardCount(), sentNanos);
+    }
+  }
+
+  private void yieldToBetterStandby(Dispatcher current, int standbyShardCount, long nowNanos) {
+    int shardCount = current.getReachableShardCount();
+    if (standbyShardCount <= shardCount) {
+      yieldDeadlineNanos = nowNanos + YIELD_DELAY_NANOS;
+    }
+    // Workers poll only the leader, so a leader cannot tell dead workers from a partition.
+    if (standbyShardCount < Math.max(1, shardCount)
+        || current.getStatus().getAlertsList().stream()
+            .noneMatch(alert -> alert.getName().equals(DispatchAlerts.NO_WORKERS))) {
+      workerDeadlineNanos = nowNanos + WORKERLESS_YIELD_DELAY_NANOS;
+    }
+    if (nowNanos - yieldDeadlineNanos >= 0 || nowNanos - workerDeadlineNanos >= 0) {
       sendLeaseRequest(resignLeadership());
     }
   }

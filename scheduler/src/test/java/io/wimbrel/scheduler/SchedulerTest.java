@@ -208,6 +208,20 @@ class SchedulerTest {
   }
 
   @Test
+  void leaderWithoutWorkersYieldsOnlyWithBacklogAndStandby() {
+    fixture.leaseResponse.setStandbyReachableShardCount(2);
+    fixture.advanceTime(20_000);
+    fixture.leaseResponse.setStandbyReachableShardCount(0);
+    addBacklog();
+    fixture.advanceTime(20_000);
+    assertThat(fixture.leaseRequests).noneMatch(LeaseRequest::getRelease);
+
+    fixture.leaseResponse.setStandbyReachableShardCount(2);
+    fixture.advanceTime(9000);
+    assertThat(fixture.leaseRequests).anyMatch(LeaseRequest::getRelease);
+  }
+
+  @Test
   void pausedRepairGrantsNothing() {
     addBacklog();
     fixture.scheduler.updateCluster(0, Settings.newBuilder().setRepairPaused(true).build());

@@ -238,6 +238,7 @@ final class HostReconciliation {
             .setBootId(bootId);
     return Optional.of(
         RepairCommit.newBuilder()
+            .setAdoption(true)
             .setChunkIndex(chunkIndex)
             .setChunkId(entry.chunkId())
             .setEpoch(epoch)

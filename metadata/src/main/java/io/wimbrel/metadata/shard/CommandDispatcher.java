@@ -4,6 +4,7 @@ import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UpdateEpochs;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.RepairCommit;
 
 /** Routes each committed command to its implementation. */
 final class CommandDispatcher {
@@ -61,7 +62,12 @@ final class CommandDispatcher {
       case COMMIT_REPAIRS ->
           new CommandResult.Repairs(
               pieces.commitRepairs(
-                  command.getCommitRepairs().getCommitsList(), logIndex, repairPurpose));
+                  command.getCommitRepairs().getCommitsList(),
+                  logIndex,
+                  command.getCommitRepairs().getCommitsList().stream()
+                          .allMatch(RepairCommit::getAdoption)
+                      ? ReadPurpose.RECONCILIATION
+                      : repairPurpose));
       case REPORT_PIECES -> {
         pieces.reportPieces(command.getReportPieces().getReportsList());
         yield new CommandResult.Completed();
