@@ -100,7 +100,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     int missingCount = context.scheme().dataPieces() - Long.bitCount(wholeMask);
     long expectedMask = wholeMask | fragmentMask;
     if (missingCount == 0 || coversRange(expectedMask)) {
-      return createResult(true, nowNanos);
+      return createResult(true);
     }
     for (PieceRequest request : pendingRequests) {
       if (!request.overdue) {
@@ -111,7 +111,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     if (missingCount > 0 && !coversRange(expectedMask)) {
       requestFastestPieces(missingCount, nowNanos);
     }
-    return pendingRequests.isEmpty() ? createResult(false, nowNanos) : null;
+    return pendingRequests.isEmpty() ? createResult(false) : null;
   }
 
   @Override
@@ -260,7 +260,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     return containsIndex(chunk.record().getUnreadableMask(), index);
   }
 
-  private Result createResult(boolean sufficient, long nowNanos) {
+  private Result createResult(boolean sufficient) {
     long unresolvedMask = transportErrorMask & chunk.liveMask() & ~(wholeMask | badMask);
     return new Result(
         sufficient,
@@ -271,6 +271,6 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         badMask,
         unresolvedMask,
         reports,
-        getStatistics(nowNanos));
+        getStatistics());
   }
 }

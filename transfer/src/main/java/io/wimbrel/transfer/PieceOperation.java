@@ -43,7 +43,7 @@ abstract class PieceOperation<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger eventCount = new AtomicInteger();
-  private final long startNanos = System.nanoTime();
+
   private @Nullable ScheduledFuture<?> timer;
   private long timerDeadlineNanos;
   private boolean deadlinesChanged;
@@ -54,6 +54,7 @@ abstract class PieceOperation<R> {
   private int failedCount;
   private long byteCount;
   private long totalElapsedNanos;
+  private long maxElapsedNanos;
   private long totalQueuedNanos;
 
   PieceOperation(TransferContext context, TransferPolicy policy, Direction direction) {
@@ -150,10 +151,13 @@ abstract class PieceOperation<R> {
         + policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
   }
 
-  final Statistics getStatistics(long nowNanos) {
+  /**
+   * Only successful requests count as queued: lower concurrency shortens no wait for a silent host.
+   */
+  final Statistics getStatistics() {
     double queuedFraction = (double) totalQueuedNanos / Math.max(1, totalElapsedNanos);
     return new Statistics(
-        byteCount, succeededCount, failedCount, (long) (queuedFraction * (nowNanos - startNanos)));
+        byteCount, succeededCount, failedCount, (long) (queuedFraction * maxElapsedNanos));
   }
 
   private void submitEvent(Runnable event) {
@@ -201,6 +205,7 @@ abstract class PieceOperation<R> {
     // Waiting for a batch is not congestion: more concurrency makes it more efficient.
     totalQueuedNanos += Math.max(0, queuedNanos - request.batchDelayNanos);
     totalElapsedNanos += elapsedNanos;
+    maxElapsedNanos = Math.max(maxElapsedNanos, elapsedNanos);
     byteCount += request.byteCount;
     succeededCount++;
     if (medianNanos == 0 && succeededCount >= pendingRequests.size()) {

@@ -97,7 +97,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
         storedPieces.isEmpty()
             && refusalCount < MAX_REFUSAL_COUNT
             && Arrays.stream(requestCounts).allMatch(count -> count == 0);
-    return new Result(storedPieces, allHostsFull, getStatistics(nowNanos));
+    return new Result(storedPieces, allHostsFull, getStatistics());
   }
 
   @Override

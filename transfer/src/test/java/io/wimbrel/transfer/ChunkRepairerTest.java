@@ -137,6 +137,22 @@ class ChunkRepairerTest {
   }
 
   @Test
+  void excludesWaitForSilentHostsFromQueueDelay() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.takeOffline(record, 0, 10);
+    fixture.changeStatus(spareHosts.subList(10, 30), status -> status.setFull(true));
+    fixture.startRepair(record).join();
+    spareHosts.forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 50));
+    fixture.injectFault(spareHosts.subList(0, 2), Fault.SILENT);
+
+    long startNanos = System.nanoTime();
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.queueDelayNanos())
+        .isPositive()
+        .isLessThan((System.nanoTime() - startNanos) / 2);
+  }
+
+  @Test
   void copiesDrainingPieceWithOneRead() {
     fixture.changeStatus(List.of(record.getHostIds(25)), status -> status.setDraining(true));
     ChunkRecord repaired = applyCommit(record, fixture.startRepair(record).join());
