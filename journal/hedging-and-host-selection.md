@@ -66,9 +66,17 @@ With 200,000 chunks, cumulatively:
 
 The changes within a row were not measured separately.
 
+## The congestion signal
+
+Workers lower their concurrency when repairs report queueing. The first signal multiplied the queued
+fraction of successful requests by the duration of the whole transfer, so a wait for a silent host
+counted as congestion. In a run where 2.8 of 200 hosts died each second, as few as 81 repairs were
+outstanding with 40,000 waiting, and chunks were lost. The signal now scales by the slowest successful
+request instead.
+
 ## Missed: restore p99 within twice its normal value
 
 In the last row GET p99 is 220 ms before detection and 315 ms in the next 4.5 s, against 49 ms. All 16
-processes share 8 cores, and repair saturates them. Lower worker priority halved the later latency but
-not the first seconds. The likely remainder is that hedging, suspect handling and repair commits run
+processes share 8 cores, and repair saturates them. The row with lower worker priority halved the
+later latency but not the first seconds. The likely remainder is that hedging, suspect handling and repair commits run
 uncompiled then; that was not profiled.
