@@ -1,0 +1,65 @@
+# Control-plane throughput
+
+The targets were 40,000 durable, replicated repairs per second with all processes on 8 cores, and
+100,000 on many machines. An earlier probe had shown that the state machine, not Raft, takes most of
+the CPU. So the first version already read each batch with one `multiGet`, wrote one row per repair,
+and merged concurrent proposals into one log entry. It reached 46,800 chunks/s.
+
+All figures are control plane only, on 8-core AMD EPYC VMs, which were noisy.
+
+## Profile of the first version
+
+Metadata nodes used 109 of the 142 µs of CPU per repair. Within one node: apply 50% (store reads 20%,
+health update 8%, store write 7%), RPC handlers 18%, network threads 8%, Raft log 7%, JIT 6%, index
+compaction 6%. At 142 µs, 8 cores allow 56,000 chunks/s, and the warm half ran at 53,000.
+
+## Changes
+
+`io.wimbrel.benchmarks.shard.ApplyBenchmark 1000000 250` gives the applying thread's CPU per repair.
+`wimbrel bench scheduler` gives chunks/s. Versions ran alternately; each row includes those above it.
+
+| Version | Apply, µs | Chunks/s |
+| --- | --- | --- |
+| First (`8f19758`) | 24.5, 16.7, 17.6 | 44,500; 49,500; 48,300 |
+| One byte per host instead of a hash map of objects; no unused draining check | 20.0, 20.5, 13.9 | not run |
+| RocksDB memtable Bloom filter and data block hash index | 17.4, 14.0, 10.9 | 44,300; 44,600; 46,700 |
+| Store reads and validation outside the shard lock (`8431403`) | not run | 51,200; 49,100; 45,300 |
+
+The first two changes together saved 16% to 38% of apply time in isolation, and **nothing measurable
+end to end**. The comparison has a flaw: the later builds also load in larger batches, so their RPC
+code is probably less compiled when the measurement starts. But the warm halves do not separate
+either (49,600 to 57,800 before; 52,100 to 54,900 after). The lock change is within the noise too, as
+expected when the CPU is saturated. It stays because the part of apply under the lock fell from 93% to
+22% in profiles, so a slow read no longer delays refills.
+
+RocksDB point reads remain the largest term: 36% of a node's CPU at 24 million chunks, including a
+visible share of `malloc` in the JNI layer. Not tried: `multiGet` on direct buffers, and replicating
+the resulting record so that followers need not read.
+
+## 1,000 workers
+
+24,400 chunks/s on one VM, below the two-worker rate. With 16 slots each, workers send small
+requests. CPU per repair rose from about 23 to 93 µs in workers, 11 to 26 µs in the scheduler and 110
+to 159 µs in metadata. About 40% of the workers' share is threads waiting and waking, which would
+be spread over 1,000 machines in production. This was not optimized.
+
+## Full size
+
+**Wrong guess.** With 48 shards, the scheduler divides its heap into refills of 21 chunks, which
+looked too small to reach 100,000 chunks/s. A minimum of 200 per refill gave 171,400 and 132,600 chunks/s
+in the second halves of two measurements; the unchanged scheduler, measured once between them, gave
+171,900. The change was dropped.
+
+**The first load collapsed.** 24 loaders, each with 12 requests of several hundred kilobytes in flight,
+stalled, and 20 of them failed after 180 s of timeouts. The other four then finished. The likely cause,
+from logs and code and not from a profile: loader threads accumulate on the slowest shard, its queue
+exceeds the 3 s attempt timeout, and every retry was replicated again, because request ids were
+checked only at apply. A retry now joins the pending proposal with the same request id. That fix has
+a unit test but was not rerun at this scale; the load was completed without it by six loaders, at
+about 650,000 chunks/s.
+
+**No offline loader.** Loading through the Raft log takes minutes at that rate and cannot diverge
+from the real formats, so none was written.
+
+**Audits work.** The first benchmark run failed within seconds, because reconciliation and audits
+found that the pieces did not exist. `maintenance_enabled` exists for this benchmark only.
