@@ -98,3 +98,17 @@ VM's busy time (steal) since boot, so elapsed times vary more than CPU times.
   single-host event from 820-1,069 to 189-409 ms in these processes.
 - **What remains** is the index scan, at 10 ns per entry, of which reading is about 2. Fusing its
   decode, filter and update loops was not tried.
+
+### Results of the whole benchmark
+
+`wimbrel bench health --chunks 300000000 --files 40000000 --hosts 5000 --offline-hosts 400` with
+`-Xmx3g`, on a shared 8-core AMD EPYC VM. Every run was verified. **The 1 s target is not met.**
+
+| Run | Outage, ms | Outage CPU, s | One host: median (first), ms | Memory, GB |
+| --- | --- | --- | --- | --- |
+| Before these changes | 2,452 | 19.2 | 86 (727) | 1.98 |
+| `--cold-cache` (5% steal) | 14,448 | 25.0 | 121 (332) | 2.01 |
+| 1 (14% steal) | 2,254 | 12.0 | 268 (363) | 2.00 |
+
+With a cold cache the outage reads 1.1 GB in blocks of about 7 kB, eight at a time. The pool may have
+made that worse, because each shard used to read on its own thread; the old version was not measured cold.
