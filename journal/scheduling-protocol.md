@@ -23,7 +23,7 @@ Only the chosen side of these was built, so the reasons are arguments, not measu
 | Version | Result |
 | --- | --- |
 | Read the record at begin and compare its hosts with the accepting hosts; reread only after a host starts accepting | 2.09 reads per repair in `host-scarcity.json`, which looked sufficient. The simulation then found 5.4 (2,914 reads, 541 repairs): a flapping host made the shard reread 259 blocked chunks at each return. |
-| Look the chunk up in the accepting hosts' posting lists | No read. The lookup runs only when a chunk has at least as many live pieces as there are accepting hosts. |
+| Look the chunk up in the accepting hosts' posting lists | No read: 2.00 reads per repair in the same scenario. The lookup runs only when a chunk has at least as many live pieces as there are accepting hosts. |
 
 ## Measurements
 
@@ -48,4 +48,5 @@ In an early `stale-health.json` run the 11-piece chunk started 0.16 s after it b
 was safe only after 27 s. The outage was committed in several host events, so the chunk was granted at
 health 24. That attempt took 24 s and rebuilt 6 pieces; a second one took 2.6 s. A started chunk cannot
 be granted again, so the fix was in the transfer: it stops using hosts that go offline meanwhile, and
-also rebuilds their pieces.
+also rebuilds their pieces. On seeds 2 and 12 the chunk then started after 0.10 and 0.13 s and was safe
+after 4.0 and 2.8 s, with at most 1,405 chunks started at once.

@@ -19,8 +19,9 @@ All of these passed the unit tests and the first 2,000 seeds, and the code with 
 | 2 in 15,000 seeds | Inversion of 30–32 s | A leader regained its lease after a long outage, and gave host events from the outage the 1 s allowance of new ones | After a lapse it refreshes its view, and shards must catch up first |
 | 2 in 15,000 | Inversion of 24–28 s | A leader yielded, but the release was lost. It then renewed the same term with empty state, so shards kept marks that nobody would release. | A new holder id after every term |
 | 2 in 29,000 | 4.4 and 5.4 reads per repair | Blocked chunks were reread whenever a host returned | See [the protocol](scheduling-protocol.md) |
+| 3 in 100,000 | Inversion of 22–36 s | A leader with an expired lease kept polling and learned a low minimum that it could not store. The shard went silent, and the successor held it at the older minimum. | No polls without a lease. This bounds what a scheduler knows and cannot pass on; the successor still cannot order chunks that it never heard of. |
 
-A wrong guess about the second row exposed a fourth defect: a poll answered by two successive shard
+A wrong guess about the second row exposed another defect: a poll answered by two successive shard
 leaders leaked the second one's marks. The simulation could not produce that, because it delivered a
 request only to the incarnation that ran when it was sent. It now delivers to any.
 
