@@ -72,7 +72,9 @@ Workers lower their concurrency when repairs report queueing. The first signal m
 fraction of successful requests by the duration of the whole transfer, so a wait for a silent host
 counted as congestion. In a run where 2.8 of 200 hosts died each second, as few as 81 repairs were
 outstanding with 40,000 waiting, and chunks were lost. The signal now scales by the slowest successful
-request instead.
+request instead. With the default shard count and 50 s of that churn, one run each, the first 12 s
+completed 28,219 repairs instead of 11,946. Neither run lost a chunk, so this shorter test did not
+reproduce the loss.
 
 ## Missed: restore p99 within twice its normal value
 

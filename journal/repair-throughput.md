@@ -14,7 +14,7 @@ Rows are cumulative, and each lists all its runs.
 | Pool large buffers (`PieceBuffers`) and warm the data path; profiler attached | 95 | 21.5 | 14.5 | 10,172 |
 | The benchmark polls less often | 214, 92 | 19.2, 27.9 | 6.7, 9.9 | 11,066 |
 | Transparent huge pages | 89 | 26.7 | 8.9 | 11,577 |
-| Larger commit batches and other control-plane work | 188, 92, 85 | 19.7, 26.1, 26.7 | 5.9, 8.0, 10.6 | 12,753, 12,648 |
+| Larger commit batches and other control-plane work | 188, 92, 85 | 19.7, 26.1, 26.7 | 5.9, 8.0, 10.6 | 12,753, 12,648, 11,923 |
 
 The pool exists because up to 1 GiB of pieces is in flight, which outlives a young collection. A pooled
 buffer cannot receive a late response: the connection acquires it when a response begins and hands it
@@ -39,5 +39,9 @@ has not used recently. That is why halving worker CPU did not change the rate.
 | Copy from the socket buffer | 4% |
 
 A round of 438 chunks is too short to compile the control plane: compilation is 43% of metadata CPU.
+
+With the default 10-of-30 and 8 pieces lost, two runs cost 21 and 22 CPU seconds per rebuilt GiB at
+about 30 chunks/s, against a roofline of 1.4 before disk. The log writer was again the busiest host
+thread, and metadata nodes took a quarter of the CPU time.
 
 Not tried: direct or parallel log writes at hosts, and receiving into the decode buffer without a copy.
