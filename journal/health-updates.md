@@ -110,6 +110,7 @@ VM's busy time (steal) since boot, so elapsed times vary more than CPU times.
 | `--cold-cache` (5% steal) | 14,448 | 25.0 | 121 (332) | 2.01 |
 | 1 (14% steal) | 2,254 | 12.0 | 268 (363) | 2.00 |
 | 2 (2% steal) | 1,371 | 10.5 | 101 (116) | 1.99 |
+| 3 (1% steal) | 1,430 | 10.9 | 80 (177) | about 2.0 |
 
 With a cold cache the outage reads 1.1 GB in blocks of about 7 kB, eight at a time. The pool may have
 made that worse, because each shard used to read on its own thread; the old version was not measured cold.

@@ -8,7 +8,7 @@ The index, the Raft log, disk and memory must stay bounded while repair replaces
 
 One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
 
-## Result: the run failed
+## The first run failed
 
 **Repair fell behind in the first 100 s, and 26,041 chunks were lost.** The run was killed during the slow read-back of lost files, so the history checker did not run.
 
@@ -16,11 +16,27 @@ One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-d
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Repairs/s | 219 | 587 | 827 | 224 | 388 | 1,085 | 3,166 | 2,298 | 2,484 |
 
-From 135 s on, repair kept up with the 34,000 remaining chunks, so those rates are demand. At 20, 40 and 60 s only 81, 235 and 90 grants were outstanding, with over 40,000 chunks waiting, although the two workers start with 512 slots. The suspected cause is that the workers' concurrency limit takes waits on failed but undetected hosts for congestion. That is not confirmed.
+From 135 s on, repair kept up with the 34,000 remaining chunks, so those rates are demand. At 20, 40 and 60 s only 81, 235 and 90 grants were outstanding, with over 40,000 chunks waiting, although the two workers start with 512 slots. The suspected cause is that the workers' concurrency limit takes waits on failed but undetected hosts for congestion.
+
+## Later runs
+
+The congestion signal did count those waits, and commit f2a7a2b removed them. It was not the whole cause:
+
+| VM | Congestion fix | Duration, s | Repairs | Result |
+| --- | --- | --- | --- | --- |
+| A | yes | 290 | 1,275,819 | Passed, no chunk lost |
+| B | yes | 290 | 1,284,426 | Passed, no chunk lost |
+| C | no | 70 | 274,638 | Passed, no chunk lost |
+| D | yes | 70 | | Fell behind within 10 s; 2,228 chunks were unavailable at 65 s |
+| D, minutes later | no | 70 | 152,969 | No chunk lost |
+
+This churn needs about 4,400 repairs/s, which takes half of an undisturbed VM. The two long runs repaired each chunk about 21 times and kept up to the end. Both failures were on VMs that had lost about a quarter of their busy time to other tenants since boot. Too little CPU is therefore the likely cause, but steal time was not recorded during those runs, so it is not proven.
+
+Falling behind may also reinforce itself. Once the worst chunks have exactly 10 live pieces, a repair with one undetected dead source waits for its 10 s timeout and holds a slot. That was read in the code, not measured.
 
 ## Resources
 
-Ranges of samples taken every 10 s. Files are those of one replica; memory is the largest process's.
+Ranges of samples taken every 10 s in the first run. Files are those of one replica; memory is the largest process's.
 
 | Quantity | First half | Second half |
 | --- | --- | --- |
