@@ -20,3 +20,41 @@ All nine runs passed the history checker, lost no chunk, had no client error and
 | `bench scheduler`, control plane only | 40,711, 37,142, 39,871 | |
 
 `bench health` at 300 million chunks, one run: 2,452 ms from the outage to the first refill, 86 ms for one host, 1.98 GB.
+
+## The baseline against `ce8a880`
+
+The two commits ran alternately, three times each, on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `ce8a880`. The baseline's `critical-backlog` had a `duration_s` of 170 instead of 75. A ratio is the median of `ce8a880` divided by the baseline's, over the runs that gave a value.
+
+| Measure | Baseline, each run | `ce8a880`, median | Ratio | Ranges overlap |
+| --- | --- | --- | --- | --- |
+| `mass-outage`: time to safety, s | 10–15; 20–25; 15.8 | 4.3 | 0.27 | no |
+| Read p99, ms | 1,258; unknown; 1,081 | 211 | 0.18 | no |
+| CPU, s | 240; unknown; 244 | 219 | 0.90 | no |
+| Chunks repaired | unknown; unknown; 87,230 | 167,612 | 1.92 | no |
+| `critical-backlog`: time to safety, s | 100–105; 105–110; 100–105 | 55–58 | 0.52–0.58 | no |
+| `bandwidth-bound`: time to safety, s | 44.6; 43.8; 43.9 | 45.2 | 1.03 | yes |
+| Detection, s | 3.5; 3.8; 3.7 | 3.5 | 0.95 | no |
+| Drain, s | 52.3; 51.6; 51.6 | 53.0 | 1.03 | yes |
+| Read p99, ms | 4,102; 3,066; 3,181 | 2,024 | 0.64 | no |
+| CPU, s | 300; 292; 286 | 210 | 0.72 | no |
+| `bench scheduler`: chunks/s | 48,493; 44,638; 48,207 | 51,118 | 1.06 | yes |
+| `bench health`, 30 million chunks: outage, ms | 647; 730; 766 | 468 | 0.64 | no |
+| One host, ms | 20.1; 21.3; 19.8 | 22.7 | 1.13 | yes |
+| Memory, MiB | 582; 581; 585 | 602 | 1.03 | yes |
+| `bench repair`: chunks/s, first round | 74; 70; 65 | 109 | 1.55 | no |
+| Chunks/s, second round | 85; 68; 95 | 62 | 0.73 | yes |
+| CPU s per rebuilt GiB | 13.6; 16.0; 12.5 | 10.3 | 0.75 | no |
+| `bench codec`: 10 to 8, out of cache, GB/s | 1.41; 1.18; 1.37 | 1.47 | 1.07 | yes |
+| `bench client`: 4 KiB PUT/s | 835; 729; 854 | 676 | 0.81 | yes |
+| 4 KiB GET/s | 2,422; 2,025; 2,253 | 1,681 | 0.75 | no |
+| 1 MiB PUT/s | 257; 220; 245 | 237 | 0.97 | yes |
+| 1 MiB GET/s | 744; 605; 638 | 790 | 1.24 | no |
+| 16 MiB PUT/s | 14.5; 13.6; 12.7 | 8.2 | 0.60 | yes |
+| 16 MiB GET/s | 42.5; 36.3; 36.5 | 61.9 | 1.70 | no |
+
+Timeouts of 251 to 293 s ended the baseline's first two `mass-outage` runs and all its `critical-backlog` runs before a report. Their times to safety are ranges from the progress lines, which show cached health every 5 s. Its four complete scenario runs passed, with no lost chunk and no client error; the complete `mass-outage` run detected the outage in 3.5 s and did not drain. Every `bench` run was verified.
+
+- Time to safety improved in the two scenarios with tiny pieces, and not where bandwidth is the limit.
+- **4 KiB GETs regressed** by a quarter, and were slower in every run. The cause was not investigated.
+- The medians of second-round repair and of 4 KiB and 16 MiB PUTs also fell, with overlapping ranges. The commits reach each benchmark at different times, so they did not have the same concurrent load: `bench repair` and `bench client` overlapped for 10 to 17 s at the baseline, and 24 to 38 s at `ce8a880`. These runs cannot separate that from a regression.
+- Part of the lower CPU cost of `bench repair` is in the benchmark, which [polls less often](repair-throughput.md).
