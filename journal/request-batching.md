@@ -34,7 +34,7 @@ The later changes ran on the same three VMs, in different orders:
 
 - **Pacing** is kept. Below its rate it adds no delay, and a burst allowance lets the first, least healthy repairs go at once. The wait for a batch is added to the hedge delay and left out of the congestion signal. Otherwise it would cause hedges and shrink the concurrency that fills the batches.
 - **Larger control batches** are kept. Commits of 64 chunks made metadata cost about 500 µs per repair, four times its cost in `bench scheduler`.
-- **Less inlining** (`MaxInlineLevel=6`, `FreqInlineSize=80`, `InlineSmallCode=500`) is kept, for every process. It cost 4% in `bench scheduler` (40,900 against 42,500 chunks/s, one run each). In `bench codec`, encoding a whole chunk ran at 0.2 to 0.5 GB/s with it and 0.4 to 0.6 GB/s without, in four noisy runs each, so it may cost some upload throughput.
+- **Less inlining** (`MaxInlineLevel=6`, `FreqInlineSize=80`, `InlineSmallCode=500`) is kept, for every process. It cost 4% in `bench scheduler` (40,900 against 42,500 chunks/s, one run each). In `bench codec`, encoding a whole chunk ran at 0.2 to 0.5 GB/s with it and 0.4 to 0.6 GB/s without, in four noisy runs each, so it may cost some upload throughput. It does cost small S3 requests: in three alternating runs of `bench client --sizes-kib 4`, GET ran at 1,432, 1,560 and 1,444 per second with it and 1,803, 1,597 and 1,733 without, and PUT at 742, 850 and 718 against 847, 853 and 856. Exempting the gateway was not tried.
 - **Delayed host responses** are removed; commit 1b75749 has them. Host CPU did not change (156, 155, 148 s with them; 156, 163, 132 s without).
 
 ## Wrong guesses
