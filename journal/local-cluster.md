@@ -19,6 +19,10 @@ So compilation was 40 to 55% of a short run. The first demo took 36 s on an idle
 
 A worse run, on 2 virtual CPUs while two scenarios used the other 6, took 120 s.
 
+Later the loader's batches grew to 16 threads of 768 chunks. On 2 virtual CPUs the demo then took 99 s and 104 s, and failed once in three runs: hosts of the saturated process were marked offline, and a shard refused a file. The loader now uses 3 threads below 8 cores and repeats a refused batch, and the demo loads 6,000 chunks. On separate VMs it took 24, 27 and 29 s on 8 cores. On 2 virtual CPUs, six of seven runs took 71 to 87 s; the seventh, on the slowest VM, had not finished after 105 s.
+
+With so few chunks, repair kept pace with detection on 8 cores and no backlog was visible. The demo therefore pauses repair until every outage is detected, and says so.
+
 ## What the demo has to load
 
 An 8% outage takes a complete chunk below 20 pieces with a probability of about 1 in 100,000, so a demo with freshly uploaded files alone has nothing urgent to repair. It therefore adds chunks with steady-state health.

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Shows worst-first repair after an outage of 8% of the hosts, on a temporary local cluster. */
 public final class Demo {
   private static final int OFFLINE_PERCENT = 8;
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
   private static final double ROW_INTERVAL_SECONDS = 1;
   private static final double STALL_TIMEOUT_SECONDS = 120;
 
@@ -110,8 +110,11 @@ public final class Demo {
     List<Integer> offlineIds =
         hosts.stream().limit(hosts.size() * OFFLINE_PERCENT / 100).map(LocalHost::hostId).toList();
     printLine(
-        "%nTaking %d of %d hosts offline. Repair empties the leftmost column first.%n",
+        "%nTaking %d of %d hosts offline. Repair empties the leftmost column first.",
         offlineIds.size(), hosts.size());
+    printLine(
+        "Repair is paused until every outage is detected, so that the table shows the whole backlog.%n");
+    client.setRepairPaused(true);
     printHeader(client.getConfig());
     long startNanos = System.nanoTime();
     cluster.getHosts().injectFault(offlineIds, HostFault.Action.OFFLINE);
@@ -127,6 +130,7 @@ public final class Demo {
       String note = "";
       if (detected && Double.isNaN(detectionTime)) {
         detectionTime = time;
+        client.setRepairPaused(false);
         note = "  outage detected";
       }
       if (detected && summary.unsafeChunks() == 0 && Double.isNaN(safetyTime)) {

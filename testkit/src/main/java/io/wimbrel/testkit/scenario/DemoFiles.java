@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Uploads the demo's files over S3, and verifies them afterwards. */
 final class DemoFiles {
-  private static final int GENERATED_FILE_COUNT = 60;
+  private static final int GENERATED_FILE_COUNT = 24;
   private static final int THREAD_COUNT = 8;
 
   private DemoFiles() {}

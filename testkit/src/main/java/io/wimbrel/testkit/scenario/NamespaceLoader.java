@@ -2,6 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
@@ -27,8 +28,10 @@ import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.Waits;
 import io.wimbrel.transfer.ChunkWriter;
 import io.wimbrel.transfer.Transfers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -44,7 +47,9 @@ import java.util.stream.IntStream;
 
 /** Saves files with real pieces and a chosen health, in batches that bypass the gateway. */
 public final class NamespaceLoader {
-  private static final int THREAD_COUNT = 16;
+  /** On few cores, more writes in flight delay probes until hosts are marked offline. */
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors() < 8 ? 3 : 16;
+
   private static final int MAX_BATCH_CHUNKS = 768;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_WRITE_ATTEMPTS = 5;
@@ -159,11 +164,7 @@ public final class NamespaceLoader {
     }
 
     void saveFiles() {
-      if (chunkCount > batchChunkCount) {
-        uploadLargeFile(files.getFirst());
-      } else {
-        putSmallFiles();
-      }
+      writeFiles(1);
       files.forEach(this::reportPlaceholders);
       events.recordEvent(() ->
           ScenarioFilesLoaded.newBuilder()
@@ -171,6 +172,24 @@ public final class NamespaceLoader {
               .addAllKeys(storedFiles.stream().map(StoredFile::key).toList())
               .addAllContentHashes(storedFiles.stream().map(StoredFile::contentHash).toList())
               .build());
+    }
+
+    /** A shard refuses chunks while their hosts are briefly marked offline. */
+    private void writeFiles(int attemptNumber) {
+      try {
+        if (chunkCount > batchChunkCount) {
+          uploadLargeFile(files.getFirst());
+        } else {
+          putSmallFiles();
+        }
+      } catch (IllegalStateException | StatusRuntimeException e) {
+        if (attemptNumber == MAX_WRITE_ATTEMPTS || !e.toString().contains("ServiceUnavailable:")) {
+          throw e;
+        }
+        storedFiles.clear();
+        Waits.sleepFor(Duration.ofSeconds(attemptNumber));
+        writeFiles(attemptNumber + 1);
+      }
     }
 
     private void putSmallFiles() {

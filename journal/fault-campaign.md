@@ -1,0 +1,45 @@
+# Fault campaign
+
+Every run used real processes, `wimbrel scenario run` and the history checker, on an 8-core AMD EPYC VM. The VMs are shared and their speed varies by up to a factor of two, so compare times only roughly.
+
+## Final results, commit 6641463
+
+One run per VM. Each cell lists the file's own seed, seed 101, and seed 102 with `"config": {"gc_interval_s": 20}`. All 21 runs passed, with every `checked` count above 0, at most 1,000 queued chunks, no lost chunk, no `fsck` mismatch and no failed read-back. In the two largest scenarios the read-back is a sample of about 14,500 files.
+
+| Scenario | Time to safety of the first outage (s) | Drain (s) | Longest inversion (s) | Most reads per repair | Failed client requests |
+| --- | --- | --- | --- | --- | --- |
+| `mass-outage` | 4.8, 6.2, 4.8 | 114, 129, 69 | 0.13 | 2.00 | 0 |
+| `critical-backlog` | 71.8, 66.1, 70.3 | 82, 78, 82 | 0.28 | 2.00 | 0 |
+| `bandwidth-bound` | 41.8, 42.2, 43.2 | 50, 50, 51 | 0.13 | 2.00 | 0 |
+| `stale-health` | 8.7, 7.0, 7.8 | not reached | 0.06 | 2.00 | 0 |
+| `host-scarcity` | 88.0, 88.3, 88.0 | 90, 89, 89 | 0.03 | 2.01 | 456, 395, 422 |
+| `process-faults` | 4.2, 5.0, 3.9 | 67, 37, 84 | 0.09 | 2.00 | 317, 327, 344 |
+| `restart-faults` | 4.4, 4.2, 4.4 | 49, 49, 105 | 0.10 | 2.01 | 0 |
+
+- `critical-backlog` missed its 60 s target in all three runs.
+- `host-scarcity` keeps half the hosts full until 87 s after the outage, and `process-faults` kills every host process, so requests fail in both.
+- In `stale-health`, the 11-piece chunk started 0.05 to 0.25 s after it became the worst and had 20 pieces after 4.2 to 6.0 s, while over 43,000 chunks still waited and at most 1,435 were started.
+- The longest time without a commit was 4.6 s after losing the scheduler leader, 3.2 s after pausing or killing one metadata node, and 14.1 s after killing all three for 5 s.
+
+Also passed: `contended-keys`, `disk-faults`, generated seeds 1 to 20 (75 s each), and generated seeds 117, 217, 511, 518 and 801 to 804 (200 s each).
+
+**Failed: `variants/25-writable-hosts`**, on `bounded_reads`, with 13 reads and no committed repair. No repair is possible in that scenario, and 13 attempts failed before the shards knew that all the other hosts were full. The 63 grants that ended as blocked read nothing. The ratio includes failed attempts, so one such attempt violates it in a run without repairs. This is not fixed, and the check was not relaxed.
+
+## What the earlier rounds found
+
+The seven files on three seeds and 20 generated scenarios of 75 s passed at the first attempt. Expecting that this left little to find was a wrong guess: 5 of the first 48 generated runs of 200 s failed.
+
+| Seed | Symptom | Cause | Change |
+| --- | --- | --- | --- |
+| 518 | No commit for 40 s | The scheduler leader was partitioned from the workers only. It reached every shard, so it kept its lease. | A leader with a backlog and no worker for 8 s yields to a standby. The stall fell to 8.0 to 10.5 s in three runs. |
+| 117, 217 | "A repair was committed, but no worker began one" | Reconciliation adopts spare pieces of unavailable chunks, and recorded no event for it. | A new event names the piece. The checker exempts only that piece, and does not count it as a repair. |
+| 511 | 4.3 reads per repair | The previous change removed adoptions from the denominator, but their commits still counted as repair reads. | Those reads count as reconciliation: 2.1 to 2.2 in three runs. |
+| 413, with 5 metadata nodes | `hosts_join` failed | The runner listed the running host processes twice, and a fault came in between. | It lists them once. |
+
+After these changes, 10 reruns and 10 new seeds passed. The longest inversion in any round was 16.5 s (seed 415 with 5 metadata nodes), against a limit of 60 s; its cause was not examined.
+
+## Observed and not changed
+
+- While half the hosts were paused in seed 511, one reconciliation pass adopted 9,844 pieces, each read and rewritten. That is safe, but wasted if the hosts return.
+- `contended-keys` reported a detection time of 37 s. It partitions the cluster group's leader from all hosts for 40 s, and an outage in that period was detected only afterwards.
+- A host process that was saturated on 2 cores had about 200 of its 500 hosts marked offline for up to 6 s; see [local-cluster.md](local-cluster.md).
