@@ -3,7 +3,7 @@ package io.wimbrel.benchmarks.health;
 import io.wimbrel.health.HostState;
 import io.wimbrel.health.IndexStatistics;
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;

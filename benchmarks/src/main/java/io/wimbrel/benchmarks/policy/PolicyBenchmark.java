@@ -2,7 +2,7 @@ package io.wimbrel.benchmarks.policy;
 
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkResult.Metrics;
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkResult.Run;
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;
 import java.nio.file.Files;

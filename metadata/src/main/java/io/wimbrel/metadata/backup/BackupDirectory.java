@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.backup;
 
 import io.grpc.Status;
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

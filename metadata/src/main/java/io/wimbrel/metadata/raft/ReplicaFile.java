@@ -1,8 +1,8 @@
 package io.wimbrel.metadata.raft;
 
 import com.google.common.hash.Hashing;
-import io.wimbrel.metadata.store.DurableFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.ReplicaRecord;
 import java.io.IOException;

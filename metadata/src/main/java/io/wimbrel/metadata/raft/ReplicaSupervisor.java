@@ -2,8 +2,8 @@ package io.wimbrel.metadata.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.metadata.AlertRegistry;
-import io.wimbrel.metadata.store.DurableFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;

@@ -6,7 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.SnapshotBlock;
 import java.io.IOException;

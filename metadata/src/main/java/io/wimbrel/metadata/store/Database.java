@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.store;
 
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.store;
 
 import io.grpc.Status;
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

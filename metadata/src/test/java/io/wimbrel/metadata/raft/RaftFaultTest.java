@@ -3,7 +3,7 @@ package io.wimbrel.metadata.raft;
 import static io.wimbrel.metadata.raft.TestGroup.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.GetFileResponse;

@@ -1,13 +1,10 @@
 package io.wimbrel.protocol.security;
 
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 
 /** Writes small files that only their owner can read. */
@@ -19,21 +16,7 @@ public final class SecretFiles {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     try {
       Files.createDirectories(directory);
-      Path temporaryFile =
-          Files.createTempFile(
-              directory,
-              ".",
-              ".tmp",
-              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      try {
-        Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(temporaryFile);
-      }
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
+      DurableFiles.writeFile(file, content);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + file + ": " + e, e);
     }

@@ -1,6 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
-import io.wimbrel.metadata.store.DurableFiles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package io.wimbrel.metadata.store;
+package io.wimbrel.protocol.file;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -51,12 +51,20 @@ public final class DurableFiles {
     syncPath(getParent(target));
   }
 
-  /** Replaces the content of file atomically. */
+  /** Replaces file atomically, with mode 0600. */
   public static void writeFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, content);
-    syncPath(temporaryFile);
-    renamePath(temporaryFile, file);
+    Path temporaryFile =
+        Files.createTempFile(
+            getParent(file),
+            ".",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      renamePath(temporaryFile, file);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   /** Deletes path and everything below it, if it exists. */
