@@ -95,7 +95,12 @@ public final class MetadataNode implements Node {
     services.addAll(shards.createServices());
     services.add(
         new ShardRepairService(
-            shards.getShards(), view, alerts, transfers.getVerifier(), hostClient));
+            context.config(),
+            shards.getShards(),
+            view,
+            alerts,
+            transfers.getVerifier(),
+            hostClient));
     var maintenance =
         resources.addResource(
             Maintenance.start(context, view, shards.getShards(), hostClient, alerts));

@@ -5,6 +5,7 @@ import io.wimbrel.metadata.shard.HostTable;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The hosts that accept new pieces, as of one host event. Immutable. */
@@ -17,6 +18,23 @@ final class AcceptingHosts {
         hostIds.add(status.getHostId());
       }
     }
+  }
+
+  private AcceptingHosts(AcceptingHosts hosts, Set<Integer> excludedHostIds) {
+    hostIds.addAll(hosts.hostIds);
+    hostIds.removeAll(excludedHostIds);
+  }
+
+  AcceptingHosts excludeHosts(Set<Integer> excludedHostIds) {
+    return new AcceptingHosts(this, excludedHostIds);
+  }
+
+  int getCount() {
+    return hostIds.size();
+  }
+
+  int[] listHostIds() {
+    return hostIds.toIntArray();
   }
 
   boolean containsAll(AcceptingHosts other) {
@@ -35,7 +53,7 @@ final class AcceptingHosts {
     if (candidates.length == 0 || hostIds.isEmpty()) {
       return candidates;
     }
-    int[] pieceCounts = health.countReadablePieces(hostIds.toIntArray(), candidates);
+    int[] pieceCounts = health.countReadablePieces(listHostIds(), candidates);
     return IntStream.range(0, candidates.length)
         .filter(i -> pieceCounts[i] == hostIds.size())
         .map(i -> candidates[i])

@@ -22,10 +22,13 @@ import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +46,16 @@ public final class RepairCoordinator {
   private record Leadership(
       ChunkMarks marks, BlockedChunks blocked, SchedulerSession session, FailedAttempts failures) {}
 
+  /** For this long after a committed repair, targets are assumed to exist. */
+  private static final long CAPACITY_EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Shard shard;
   private final LongSupplier clock;
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
   private boolean hostsChanged;
+  private long lastCommitNanos;
   private @Nullable Leadership leadership;
 
   /** Registers with shard. The clock returns monotonic nanoseconds. */
@@ -58,6 +65,7 @@ public final class RepairCoordinator {
     this.clock = clock;
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
+    lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
     shard.addListener(new Listener());
   }
 
@@ -73,15 +81,34 @@ public final class RepairCoordinator {
     });
   }
 
-  /** Reads one record per chunk, and none for a blocked chunk or an obsolete grant. */
-  public BeginRepairsResponse beginRepairs(BeginRepairsRequest request) {
+  /**
+   * Returns the hosts for a {@link CapacityCheck}: none unless hosts are few and no repair
+   * succeeds.
+   */
+  int[] listHostsToCheck() {
+    return shard.callLocked(health -> {
+      requireLeadership(health);
+      return acceptingHosts.getCount() <= CapacityCheck.MAX_HOST_COUNT
+              && clock.getAsLong() - lastCommitNanos >= CAPACITY_EVIDENCE_NANOS
+          ? acceptingHosts.listHostIds()
+          : new int[0];
+    });
+  }
+
+  /**
+   * Reads one record per chunk, and none for a blocked chunk or an obsolete grant.
+   *
+   * @param fullHostIds hosts that are full although their status does not say so yet
+   */
+  public BeginRepairsResponse beginRepairs(BeginRepairsRequest request, Set<Integer> fullHostIds) {
     if (request.getChunkIndexesCount() != request.getGrantedHealthsCount()) {
       throw new IllegalArgumentException(
           "chunk_indexes has %d entries, but granted_healths has %d"
               .formatted(request.getChunkIndexesCount(), request.getGrantedHealthsCount()));
     }
     // The store is read without the lock, so that a slow read delays neither apply nor polls.
-    int[] readIndexes = shard.callLocked(health -> selectChunksToRead(health, request));
+    int[] readIndexes =
+        shard.callLocked(health -> selectChunksToRead(health, request, fullHostIds));
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
     var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
     for (int i = 0; i < readIndexes.length; i++) {
@@ -101,7 +128,8 @@ public final class RepairCoordinator {
     return response.build();
   }
 
-  private int[] selectChunksToRead(ShardHealth health, BeginRepairsRequest request) {
+  private int[] selectChunksToRead(
+      ShardHealth health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
     BlockedChunks blocked = requireLeadership(health).blocked();
     var indexes = new IntArrayList();
     for (int i = 0; i < request.getChunkIndexesCount(); i++) {
@@ -115,6 +143,14 @@ public final class RepairCoordinator {
     }
     for (int chunkIndex : acceptingHosts.findBlockedChunks(health, indexes.intStream())) {
       blocked.suspendChunk(health, chunkIndex);
+    }
+    if (!fullHostIds.isEmpty()) {
+      // These hosts may have space again before any host event, so a timer resumes the chunks.
+      IntStream remaining = indexes.intStream().filter(index -> !blocked.isSuspended(index));
+      for (int chunkIndex :
+          acceptingHosts.excludeHosts(fullHostIds).findBlockedChunks(health, remaining)) {
+        blocked.suspendChunkUntilRetry(health, chunkIndex, clock.getAsLong());
+      }
     }
     return indexes.intStream().filter(index -> !blocked.isSuspended(index)).toArray();
   }
@@ -169,6 +205,7 @@ public final class RepairCoordinator {
       int replacedCount = hasChanges(commit) ? remainingResults.next().replacedPieceCount() : 0;
       int chunkIndex = commit.getChunkIndex();
       if (replacedCount > 0) {
+        lastCommitNanos = clock.getAsLong();
         failures.removeChunk(health, chunkIndex);
       } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
         failures.recordFailure(health, attempt, clock.getAsLong());

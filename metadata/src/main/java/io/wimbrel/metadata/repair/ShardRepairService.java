@@ -5,12 +5,14 @@ import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -28,14 +31,26 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Map<Integer, RepairCoordinator> coordinators = new HashMap<>();
+  private final CapacityCheck capacityCheck;
 
   /** The verifier and hostClient confirm workers' transport errors. */
   public ShardRepairService(
+      ClusterConfig config,
       List<? extends Shard> shards,
       ClusterView view,
       AlertRegistry alerts,
       PieceVerifier verifier,
       HostClient hostClient) {
+    capacityCheck =
+        new CapacityCheck(
+            config.totalPieces(),
+            hostId -> {
+              HostRecord host = view.getSnapshot().findHost(hostId);
+              return host == null
+                  ? CompletableFuture.failedFuture(
+                      new NoSuchElementException("host " + hostId + " is not registered"))
+                  : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT);
+            });
     for (Shard shard : shards) {
       var confirmer =
           new SourceConfirmer(
@@ -56,7 +71,13 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   @Override
   public void beginRepairs(
       BeginRepairsRequest request, StreamObserver<BeginRepairsResponse> observer) {
-    sendResult(observer, () -> getCoordinator(request.getShardId()).beginRepairs(request));
+    sendResult(
+        observer,
+        () -> {
+          RepairCoordinator coordinator = getCoordinator(request.getShardId());
+          return coordinator.beginRepairs(
+              request, capacityCheck.findFullHosts(coordinator.listHostsToCheck()).join());
+        });
   }
 
   @Override

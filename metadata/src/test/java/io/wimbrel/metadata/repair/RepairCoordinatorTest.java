@@ -16,10 +16,12 @@ import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.transfer.PieceVerifier;
+import io.wimbrel.transfer.host.HostClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +103,27 @@ class RepairCoordinatorTest {
     commitAttempt(createReplacement(3, 4));
     timeNanos += Duration.ofMillis(1).toNanos();
     assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(Healths.NONE);
+  }
+
+  @Test
+  void chunkIsNotReadWhileProbesFindEveryTargetFull() {
+    fixture.putFile("a", 1, 1, 2, 3);
+    assertThat(coordinator.listHostsToCheck()).containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6);
+    var check =
+        new CapacityCheck(
+            5,
+            hostId ->
+                CompletableFuture.completedFuture(new HostClient.ProbeResult(1, 0, hostId > 3)));
+    assertThat(check.findFullHosts(coordinator.listHostsToCheck()).join())
+        .containsExactlyInAnyOrder(4, 5, 6);
+    assertThat(beginRepair(3, 4, 5, 6).getBlocked()).isTrue();
+    assertThat(fixture.getRepairReadCount()).isZero();
+
+    timeNanos += Duration.ofSeconds(1).toNanos();
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
+    assertThat(beginRepair(3, 5, 6).hasRecord()).isTrue();
+    commitAttempt(createReplacement(3, 4));
+    assertThat(coordinator.listHostsToCheck()).isEmpty();
   }
 
   @Test
@@ -226,13 +249,14 @@ class RepairCoordinatorTest {
     return response;
   }
 
-  private BegunRepair beginRepair(int grantedHealth) {
+  private BegunRepair beginRepair(int grantedHealth, Integer... fullHostIds) {
     return coordinator
         .beginRepairs(
             BeginRepairsRequest.newBuilder()
                 .addChunkIndexes(0)
                 .addGrantedHealths(grantedHealth)
-                .build())
+                .build(),
+            Set.of(fullHostIds))
         .getRepairs(0);
   }
 

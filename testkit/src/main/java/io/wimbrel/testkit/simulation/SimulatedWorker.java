@@ -17,6 +17,7 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.worker.Worker;
 import io.wimbrel.worker.WorkerEnvironment;
 import io.wimbrel.worker.WorkerOperations;
+import java.util.Set;
 
 /** Runs the production {@link Worker}, with transfers that move no bytes. */
 final class SimulatedWorker extends SimulatedProcess implements WorkerOperations {
@@ -77,7 +78,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
         this,
         shard,
         BEGIN_TIMEOUT,
-        responder -> responder.accept(shard.coordinator.beginRepairs(request)),
+        responder -> responder.accept(shard.coordinator.beginRepairs(request, Set.of())),
         callback);
   }
 

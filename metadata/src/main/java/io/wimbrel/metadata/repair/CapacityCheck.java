@@ -1,0 +1,63 @@
+package io.wimbrel.metadata.repair;
+
+import io.wimbrel.transfer.host.HostClient.ProbeResult;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+
+/**
+ * Finds hosts that are full although their status still accepts pieces. A status lags by up to one
+ * probe interval, in which every repair without a target would read its record. Thread-safe.
+ */
+final class CapacityCheck {
+  /** With more accepting hosts, all targets of a chunk do not fill within one probe interval. */
+  static final int MAX_HOST_COUNT = 128;
+
+  /** A host that does not answer in this time is assumed to accept pieces. */
+  static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+
+  private final int totalPieces;
+  private final IntFunction<CompletableFuture<ProbeResult>> prober;
+  private CompletableFuture<Set<Integer>> lastCheck = CompletableFuture.completedFuture(Set.of());
+
+  CapacityCheck(int totalPieces, IntFunction<CompletableFuture<ProbeResult>> prober) {
+    this.totalPieces = totalPieces;
+    this.prober = prober;
+  }
+
+  /**
+   * Returns those of hostIds that answer FULL, or an empty set as soon as so many have space that
+   * every chunk has a target. Concurrent calls share one round of probes.
+   */
+  synchronized CompletableFuture<Set<Integer>> findFullHosts(int[] hostIds) {
+    if (hostIds.length == 0) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    if (!lastCheck.isDone()) {
+      return lastCheck;
+    }
+    var check = new CompletableFuture<Set<Integer>>();
+    Set<Integer> fullHostIds = ConcurrentHashMap.newKeySet();
+    var writableCount = new AtomicInteger();
+    var probes = new CompletableFuture<?>[hostIds.length];
+    for (int i = 0; i < hostIds.length; i++) {
+      int hostId = hostIds[i];
+      probes[i] =
+          prober
+              .apply(hostId)
+              .thenAccept(result -> {
+                if (result.full()) {
+                  fullHostIds.add(hostId);
+                } else if (writableCount.incrementAndGet() > totalPieces) {
+                  check.complete(Set.of());
+                }
+              });
+    }
+    var _ = CompletableFuture.allOf(probes).whenComplete((_, _) -> check.complete(fullHostIds));
+    lastCheck = check;
+    return check;
+  }
+}
