@@ -1,6 +1,11 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.testkit.distributed.ScenarioNode;
+import io.wimbrel.testkit.distributed.ScenarioNodeOptions;
+import io.wimbrel.testkit.scenario.RemoteLoader;
 import io.wimbrel.testkit.scenario.Scenario;
 import io.wimbrel.testkit.scenario.ScenarioGenerator;
 import io.wimbrel.testkit.scenario.ScenarioReport;
@@ -37,9 +42,31 @@ final class ScenarioCommand {
               split = ",",
               description =
                   "Drive the running cluster of --config through these gateways, instead of starting a local one.")
-          @Nullable List<URI> gateways) {
+          @Nullable List<URI> gateways,
+      @Option(
+              names = "--listen",
+              paramLabel = "HOST:PORT",
+              description =
+                  "Run on the 'scenario node' processes that report to this address. Needs --config.")
+          @Nullable Endpoint listenAddress) {
+    if (gateways != null && listenAddress != null) {
+      throw new IllegalArgumentException("--gateway and --listen cannot be combined");
+    }
     ObjectNode content = Json.readFile(file, ObjectNode.class);
     Scenario scenario = Scenario.parseScenario(seed == null ? content : content.put("seed", seed));
+    if (listenAddress != null) {
+      ObjectNode figures =
+          ScenarioRunner.runDistributed(
+              scenario,
+              externalCluster.readConfig(),
+              listenAddress,
+              outputDirectory,
+              output::printProgress);
+      output.printResult(figures.without("series"), ScenarioCommand::formatReport);
+      output.printProgress(
+          "Gather the nodes' event logs, and check them with 'wimbrel scenario merge'");
+      return figures.path("errors").isEmpty() ? 0 : 1;
+    }
     return printReport(
         output,
         gateways == null
@@ -50,6 +77,59 @@ final class ScenarioCommand {
                 gateways,
                 outputDirectory,
                 output::printProgress));
+  }
+
+  @Command(name = "node", description = "Run one node of a distributed scenario.")
+  void runNode(
+      @Mixin ConfigOption cluster,
+      @Parameters(paramLabel = "NAME", description = "ROLE-INDEX, such as worker-3.") String name,
+      @Option(
+              names = "--address",
+              required = true,
+              paramLabel = "HOST:PORT",
+              description = "The address at which others reach this node. It also uses PORT + 1.")
+          Endpoint address,
+      @Option(
+              names = "--runner",
+              required = true,
+              paramLabel = "HOST:PORT",
+              description = "The --listen address of 'scenario run'.")
+          Endpoint runnerAddress,
+      @Option(
+              names = "--data-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The node stores its data in DIR/NAME.")
+          Path dataDirectory,
+      @Option(
+              names = "--event-dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "Receives the node's event logs.")
+          Path eventDirectory) {
+    ClusterConfig config = cluster.readConfig();
+    new ScenarioNode(
+            new ScenarioNodeOptions(
+                name, address, runnerAddress, config, dataDirectory.resolve(name), eventDirectory))
+        .runNode(events -> new RemoteLoader(config, events));
+  }
+
+  @Command(
+      name = "merge",
+      description = "Merge and check the event logs of a distributed scenario.")
+  int mergeLogs(
+      @Mixin OutputOption output,
+      @Parameters(index = "0", paramLabel = "DIR", description = "The output directory of the run.")
+          Path directory,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "EVENT_DIR",
+              description = "Directories that hold the nodes' event logs, at any depth.")
+          List<Path> eventDirectories) {
+    return printReport(
+        output,
+        ScenarioRunner.mergeDistributedLogs(directory, eventDirectories, output::printProgress));
   }
 
   @Command(name = "check", description = "Check a recorded history again.")

@@ -9,7 +9,6 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.piece.HostIdentities;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -28,23 +27,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Adds hosts to the host processes of a local cluster, registers them and injects host faults. */
+/** Adds hosts to the host processes of a cluster, registers them and injects host faults. */
 public final class ClusterHosts implements AutoCloseable {
   private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
 
-  private final ClusterProcesses processes;
+  private final ProcessControl processes;
   private final ClusterClient client;
   private final EventSink events;
   private final int firstPort;
   private final Map<NodeSpec, HostControlClient> controls = new LinkedHashMap<>();
 
-  ClusterHosts(
-      ClusterLayout layout,
-      ClusterProcesses processes,
+  public ClusterHosts(
+      Function<NodeSpec, HostControlClient> controlFactory,
+      ProcessControl processes,
       ClusterClient client,
       EventSink events,
       int firstPort) {
@@ -53,7 +52,7 @@ public final class ClusterHosts implements AutoCloseable {
     this.events = events;
     this.firstPort = firstPort;
     for (NodeSpec node : processes.listNodes(Role.HOST)) {
-      controls.put(node, new HostControlClient(layout.getControlDirectory(node.name())));
+      controls.put(node, controlFactory.apply(node));
     }
   }
 
@@ -66,22 +65,27 @@ public final class ClusterHosts implements AutoCloseable {
   public List<LocalHost> listHosts() {
     Map<ByteString, Integer> hostIds = getHostIdsByIdentity();
     var hosts = new ArrayList<LocalHost>();
-    for (NodeSpec process : listResponsiveProcesses()) {
-      for (HostState state : getControl(process).listHosts()) {
-        Integer hostId = hostIds.get(state.getRecord().getIdentity());
-        if (hostId != null) {
-          hosts.add(
-              new LocalHost(
-                  hostId,
-                  state.getPort(),
-                  state.getRecord().getProvider(),
-                  process,
-                  state.getOffline()));
-        }
-      }
-    }
+    listHostStates(listResponsiveProcesses())
+        .forEach((process, states) -> {
+          for (HostState state : states) {
+            Integer hostId = hostIds.get(state.getRecord().getIdentity());
+            if (hostId != null) {
+              hosts.add(
+                  new LocalHost(
+                      hostId,
+                      state.getPort(),
+                      state.getRecord().getProvider(),
+                      process,
+                      state.getOffline()));
+            }
+          }
+        });
     hosts.sort(Comparator.comparingInt(LocalHost::hostId));
     return hosts;
+  }
+
+  private Map<NodeSpec, List<HostState>> listHostStates(List<NodeSpec> hostProcesses) {
+    return ConcurrentCalls.mapTargets(hostProcesses, process -> getControl(process).listHosts());
   }
 
   /** Returns the hosts with these ids, or throws IllegalArgumentException for an unknown one. */
@@ -103,8 +107,8 @@ public final class ClusterHosts implements AutoCloseable {
   /** As {@link #addHosts(List)}, in the given host processes only. */
   public synchronized List<LocalHost> addHosts(List<HostSpec> specs, List<NodeSpec> hostProcesses) {
     var hostCounts = new LinkedHashMap<NodeSpec, Integer>();
-    hostProcesses.forEach(
-        process -> hostCounts.put(process, getControl(process).listHosts().size()));
+    listHostStates(hostProcesses)
+        .forEach((process, states) -> hostCounts.put(process, states.size()));
     int capacity =
         hostCounts.values().stream()
             .mapToInt(count -> ClusterOptions.MAX_HOSTS_PER_PROCESS - count)
@@ -129,46 +133,46 @@ public final class ClusterHosts implements AutoCloseable {
       hostCounts.merge(process, 1, Integer::sum);
       specsByProcess
           .computeIfAbsent(process, _ -> new ArrayList<>())
-          .add(spec.toBuilder().setPort(port++).build());
+          .add(
+              spec.toBuilder()
+                  .setHostName(processes.getEndpoint(process).host())
+                  .setPort(port++)
+                  .build());
     }
-    var hosts = new ArrayList<LocalHost>();
-    specsByProcess.forEach((process, processSpecs) ->
-        hosts.addAll(registerHosts(process, getControl(process).addHosts(processSpecs))));
-    return hosts;
+    return registerHosts(
+        ConcurrentCalls.mapTargets(
+            specsByProcess.keySet(),
+            process -> getControl(process).addHosts(requireNonNull(specsByProcess.get(process)))));
   }
 
   /** Registers the hosts that have a new identity, after a wipe or the loss of a disk. */
   public synchronized void registerNewHosts() {
     Set<ByteString> identities = getHostIdsByIdentity().keySet();
-    for (NodeSpec process : listResponsiveProcesses()) {
-      List<HostRecord> records =
-          getControl(process).listHosts().stream()
-              .map(HostState::getRecord)
-              .filter(host -> !identities.contains(host.getIdentity()))
-              .toList();
-      if (!records.isEmpty()) {
-        registerHosts(process, records);
-      }
-    }
+    listHostStates(listResponsiveProcesses())
+        .forEach((process, states) -> {
+          List<HostRecord> records =
+              states.stream()
+                  .map(HostState::getRecord)
+                  .filter(host -> !identities.contains(host.getIdentity()))
+                  .toList();
+          if (!records.isEmpty()) {
+            registerHosts(Map.of(process, records));
+          }
+        });
   }
 
   /** Applies fault, whose ports are ignored. After a wipe, call {@link #registerNewHosts}. */
   public void injectFault(List<LocalHost> hosts, HostFault fault) {
-    hosts.stream()
-        .collect(
-            Collectors.groupingBy(
-                LocalHost::process, Collectors.mapping(LocalHost::port, Collectors.toList())))
-        .entrySet()
-        .stream()
-        .map(entry ->
-            CompletableFuture.runAsync(
-                () ->
-                    getControl(entry.getKey())
-                        .injectFault(
-                            fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build()),
-                Thread::startVirtualThread))
-        .toList()
-        .forEach(Rpcs::await);
+    Map<NodeSpec, List<Integer>> portsByProcess =
+        hosts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    LocalHost::process, Collectors.mapping(LocalHost::port, Collectors.toList())));
+    ConcurrentCalls.callTargets(
+        portsByProcess.entrySet(),
+        entry ->
+            getControl(entry.getKey())
+                .injectFault(fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build()));
   }
 
   /** Applies a permanent fault without parameters, such as OFFLINE, FULL or CLEAR. */
@@ -182,9 +186,9 @@ public final class ClusterHosts implements AutoCloseable {
     int sealedBytes =
         PieceFormat.forChunk(config.toErasureScheme(), config.dataPieces() * config.pieceBytes())
             .getSealedBytes();
-    listResponsiveProcesses()
-        .forEach(
-            process -> getControl(process).setShaping(enabled, sealedBytes - config.pieceBytes()));
+    ConcurrentCalls.callTargets(
+        listResponsiveProcesses(),
+        process -> getControl(process).setShaping(enabled, sealedBytes - config.pieceBytes()));
   }
 
   /** Waits until the cluster considers every host online that answers and is not removed. */
@@ -212,31 +216,33 @@ public final class ClusterHosts implements AutoCloseable {
                 status -> status.getRemoved() || (status.getOnline() && status.getBootId() != 0));
   }
 
-  private List<LocalHost> registerHosts(NodeSpec process, List<HostRecord> records) {
+  /** Uses one request, because every process of the cluster receives each change to the hosts. */
+  private List<LocalHost> registerHosts(Map<NodeSpec, List<HostRecord>> recordsByProcess) {
+    var request = HostList.newBuilder();
+    recordsByProcess.values().forEach(request::addAllHosts);
     List<HostRecord> registered =
         client
-            .callCluster(
-                ClusterServiceGrpc.getRegisterHostsMethod(),
-                HostList.newBuilder().addAllHosts(records).build())
+            .callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), request.build())
             .getHostsList();
-    var added = ScenarioHostsAdded.newBuilder().setProcessName(process.name());
-    registered.forEach(host ->
-        added
-            .addHostIds(host.getStatus().getHostId())
-            .addProviders(host.getProvider())
-            .addAddresses(host.getAddress()));
     events.recordEvent(() -> HostIdentities.createRegistrationEvent(registered));
-    events.recordEvent(added::build);
-    client.refreshSnapshot();
-    return registered.stream()
-        .map(host ->
+    var hosts = new ArrayList<LocalHost>();
+    recordsByProcess.forEach((process, records) -> {
+      var added = ScenarioHostsAdded.newBuilder().setProcessName(process.name());
+      for (HostRecord host : registered.subList(hosts.size(), hosts.size() + records.size())) {
+        int hostId = host.getStatus().getHostId();
+        added.addHostIds(hostId).addProviders(host.getProvider()).addAddresses(host.getAddress());
+        hosts.add(
             new LocalHost(
-                host.getStatus().getHostId(),
+                hostId,
                 Endpoint.parse(host.getAddress()).port(),
                 host.getProvider(),
                 process,
-                false))
-        .toList();
+                false));
+      }
+      events.recordEvent(added::build);
+    });
+    client.refreshSnapshot();
+    return hosts;
   }
 
   private Map<ByteString, Integer> getHostIdsByIdentity() {

@@ -107,7 +107,7 @@ public final class ClusterOptions {
     return configOverrides;
   }
 
-  List<HostSpec> getHosts() {
+  public List<HostSpec> getHosts() {
     return hosts;
   }
 
@@ -123,7 +123,7 @@ public final class ClusterOptions {
     return events != null;
   }
 
-  EventSink getEvents() {
+  public EventSink getEvents() {
     return requireNonNullElse(events, EventSink.DISABLED);
   }
 }

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.SecretFiles;
@@ -20,7 +21,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Starts, signals and stops the processes of a local cluster, and maintains processes.json. */
-public final class ClusterProcesses {
+public final class ClusterProcesses implements ProcessControl {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(180);
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
@@ -43,12 +44,14 @@ public final class ClusterProcesses {
     }
   }
 
+  @Override
   public List<NodeSpec> listNodes() {
     return topology.nodes();
   }
 
-  public List<NodeSpec> listNodes(Role role) {
-    return topology.listNodes(role);
+  @Override
+  public Endpoint getEndpoint(NodeSpec node) {
+    return node.toEndpoint();
   }
 
   /** Returns the running processes of nodes. */
@@ -60,17 +63,18 @@ public final class ClusterProcesses {
         .toList();
   }
 
+  @Override
   public boolean isRunning(NodeSpec node) {
     return !listProcesses(List.of(node)).isEmpty();
   }
 
-  /** Returns whether the node has finished starting and is not paused. */
+  @Override
   public boolean isResponsive(NodeSpec node) {
     return Files.exists(NodeMain.getReadyFile(layout, node))
         && listProcesses(List.of(node)).stream().anyMatch(process -> !process.isPaused());
   }
 
-  /** Returns the names of the nodes that exited without being killed or stopped by this object. */
+  @Override
   public synchronized List<String> listCrashedNodes() {
     return processes.values().stream()
         .filter(process -> !process.isRunning())
@@ -78,7 +82,7 @@ public final class ClusterProcesses {
         .toList();
   }
 
-  /** Starts those of nodes that are not running, and waits until all of them listen. */
+  @Override
   public void startNodes(List<NodeSpec> nodes) {
     launchNodes(nodes);
     awaitNodes(nodes);
@@ -162,7 +166,7 @@ public final class ClusterProcesses {
     }
   }
 
-  /** Sends SIGKILL to all of nodes at once, and waits until they have exited. */
+  @Override
   public void killNodes(List<NodeSpec> nodes) {
     terminateNodes(nodes, Duration.ZERO);
   }
@@ -228,7 +232,7 @@ public final class ClusterProcesses {
     FileTrees.deleteTree(layout.getDataDirectory(node.name()));
   }
 
-  /** Returns the usage of the role's processes, including those killed or stopped earlier. */
+  @Override
   public synchronized ProcessUsage readUsage(Role role) {
     return listProcesses(listNodes(role)).stream()
         .map(NodeProcess::readUsage)

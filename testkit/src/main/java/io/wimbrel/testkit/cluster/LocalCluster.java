@@ -11,6 +11,7 @@ import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
 import java.net.URI;
@@ -35,7 +36,7 @@ import java.util.function.IntConsumer;
  * }
  * }
  */
-public final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements ControlledCluster, AutoCloseable {
   public static final String DEFAULT_BUCKET = "backup";
 
   /** The process name under which the launcher records its events. */
@@ -60,7 +61,12 @@ public final class LocalCluster implements AutoCloseable {
         resources.addResource(new ClusterClient(ConfigFiles.readConfig(layout.getConfigFile())));
     hosts =
         resources.addResource(
-            new ClusterHosts(layout, processes, client, events, topology.firstHostPort()));
+            new ClusterHosts(
+                node -> new HostControlClient(layout.getControlDirectory(node.name())),
+                processes,
+                client,
+                events,
+                topology.firstHostPort()));
     httpClient = BucketClient.createHttpClient(client.getContext().credentials());
     resources.addResource(httpClient::shutdownNow);
   }
@@ -212,18 +218,22 @@ public final class LocalCluster implements AutoCloseable {
     return layout;
   }
 
+  @Override
   public ClusterProcesses getProcesses() {
     return processes;
   }
 
+  @Override
   public ClusterHosts getHosts() {
     return hosts;
   }
 
+  @Override
   public ClusterClient getClient() {
     return client;
   }
 
+  @Override
   public List<URI> listGatewayUris() {
     return processes.listNodes(Role.GATEWAY).stream()
         .map(node -> URI.create("http://" + node.toEndpoint()))

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
@@ -69,20 +68,7 @@ public record NodeProcess(
   }
 
   ProcessUsage readUsage() {
-    if (!isRunning()) {
-      return ProcessUsage.NONE;
-    }
-    Duration cpuTime =
-        ProcessHandle.of(pid)
-            .flatMap(handle -> handle.info().totalCpuDuration())
-            .orElse(Duration.ZERO);
-    long peakRssKib =
-        readProcFile(pid + "/status")
-            .lines()
-            .filter(line -> line.startsWith("VmHWM:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-            .sum();
-    return new ProcessUsage(cpuTime.toMillis() / 1e3, peakRssKib / 1024.0);
+    return isRunning() ? ProcessUsage.readUsage(pid) : ProcessUsage.NONE;
   }
 
   private static String createStartToken(List<String> stat) {
@@ -99,7 +85,7 @@ public record NodeProcess(
   }
 
   /** Returns the empty string when the process no longer exists. */
-  private static String readProcFile(String name) {
+  static String readProcFile(String name) {
     try {
       return Files.readString(Path.of("/proc", name), StandardCharsets.ISO_8859_1);
     } catch (IOException _) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Consecutive free loopback ports. Ports are unbound until their node starts, so a lock on the same
  * byte range of a per-user file keeps concurrent launchers from choosing overlapping ranges.
  */
-final class PortRange implements AutoCloseable {
+public final class PortRange implements AutoCloseable {
   private static final int MIN_PORT = 1024;
   private static final int SEARCH_END_PORT = 16_384;
   private static final int MAX_END_PORT = 65_536;
@@ -39,7 +39,7 @@ final class PortRange implements AutoCloseable {
   }
 
   /** Reserves portCount ports from basePort or, if it is 0, a free range below 16384. */
-  static synchronized PortRange reservePorts(int basePort, int portCount) {
+  public static synchronized PortRange reservePorts(int basePort, int portCount) {
     if (basePort != 0) {
       if (basePort < MIN_PORT || basePort > MAX_END_PORT - portCount) {
         throw new IllegalArgumentException(
@@ -94,7 +94,7 @@ final class PortRange implements AutoCloseable {
     }
   }
 
-  int getBasePort() {
+  public int getBasePort() {
     return basePort;
   }
 

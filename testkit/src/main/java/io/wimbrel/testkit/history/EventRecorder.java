@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.Message;
 import io.wimbrel.protocol.node.EventSink;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -86,6 +87,10 @@ public final class EventRecorder implements EventSink, AutoCloseable {
     }
   }
 
+  public synchronized long getEventCount() {
+    return nextSequence;
+  }
+
   private void appendRecord(int typeIndex, long sequence, byte[] payload) {
     int size = RECORD_HEADER_BYTES + payload.length;
     reserveBytes(EventLogFormat.alignSize(size));
@@ -129,6 +134,11 @@ public final class EventRecorder implements EventSink, AutoCloseable {
     if (!closed) {
       closed = true;
       arena.close();
+      try (var log = new RandomAccessFile(file.toFile(), "rw")) {
+        log.setLength(windowStart + windowOffset);
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot truncate event log " + file, e);
+      }
     }
   }
 }

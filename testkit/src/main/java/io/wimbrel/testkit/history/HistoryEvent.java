@@ -5,7 +5,7 @@ import com.google.protobuf.Message;
 /**
  * One recorded event.
  *
- * @param timeNanos the machine's monotonic clock, which all local processes share
+ * @param timeNanos the monotonic clock of the runner's machine
  * @param process the process name, such as metadata-0
  * @param incarnation the number of earlier starts of the process
  * @param sequence consecutive from 0 within an incarnation

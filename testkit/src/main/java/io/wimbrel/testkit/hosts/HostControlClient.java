@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.hosts;
 
+import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -37,11 +38,23 @@ public final class HostControlClient implements AutoCloseable {
       Metadata.Key.of("wimbrel-token", Metadata.ASCII_STRING_MARSHALLER);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private final Path controlDirectory;
+  private interface ChannelSource {
+    Channel getChannel() throws IOException;
+  }
+
+  private final String processName;
+  private final ChannelSource channelSource;
   private @Nullable ManagedChannel channel;
 
   public HostControlClient(Path controlDirectory) {
-    this.controlDirectory = controlDirectory;
+    processName = "the host process of " + controlDirectory;
+    channelSource = () -> openChannel(controlDirectory);
+  }
+
+  /** Controls a process on another machine. The caller closes remoteChannel. */
+  public HostControlClient(String processName, Channel remoteChannel) {
+    this.processName = processName;
+    channelSource = () -> remoteChannel;
   }
 
   /** Starts hosts, and returns the records to register, in the order of specs. */
@@ -72,7 +85,8 @@ public final class HostControlClient implements AutoCloseable {
     while (true) {
       try {
         return call.apply(
-            HostControlServiceGrpc.newBlockingStub(openChannel()).withDeadlineAfter(TIMEOUT));
+            HostControlServiceGrpc.newBlockingStub(channelSource.getChannel())
+                .withDeadlineAfter(TIMEOUT));
       } catch (IOException | StatusRuntimeException e) {
         Status status = e instanceof IOException ? Status.UNAVAILABLE : Status.fromThrowable(e);
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
@@ -80,15 +94,14 @@ public final class HostControlClient implements AutoCloseable {
         }
         close();
         if (status.getCode() != Status.Code.UNAVAILABLE || System.nanoTime() - deadlineNanos > 0) {
-          throw new IllegalStateException(
-              "call to the host process of " + controlDirectory + " failed: " + e, e);
+          throw new IllegalStateException("call to " + processName + " failed: " + e, e);
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
       }
     }
   }
 
-  private ManagedChannel openChannel() throws IOException {
+  private ManagedChannel openChannel(Path controlDirectory) throws IOException {
     if (channel == null) {
       var endpoint =
           ControlEndpoint.parseFrom(Files.readAllBytes(controlDirectory.resolve(ENDPOINT_FILE)));

@@ -35,7 +35,7 @@ final class HostControlServer extends HostControlServiceGrpc.HostControlServiceI
   private final HostFleet fleet;
   private final String token = UUID.randomUUID().toString();
 
-  private HostControlServer(HostFleet fleet) {
+  HostControlServer(HostFleet fleet) {
     this.fleet = fleet;
   }
 

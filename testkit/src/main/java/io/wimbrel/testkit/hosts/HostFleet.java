@@ -5,6 +5,7 @@ import io.wimbrel.host.HostDirectory;
 import io.wimbrel.host.server.PieceServer;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.HostIdentities;
 import io.wimbrel.protocol.piece.HostListFile;
@@ -175,13 +176,18 @@ final class HostFleet implements AutoCloseable {
             spec,
             events);
     applyFaults(spec.getPort(), handler);
-    InetAddress loopback = InetAddress.getLoopbackAddress();
+    String hostName =
+        spec.getHostName().isEmpty()
+            ? InetAddress.getLoopbackAddress().getHostAddress()
+            : spec.getHostName();
+    // The port of an Endpoint cannot be 0, and does not affect the interface.
+    InetAddress bindAddress = new Endpoint(hostName, 1).toBindAddress().getAddress();
     PieceServer.Listener listener =
         server.openListener(
-            new InetSocketAddress(loopback, spec.getPort()), eventLoop, identity, handler);
+            new InetSocketAddress(bindAddress, spec.getPort()), eventLoop, identity, handler);
     HostRecord record =
         identity.toBuilder()
-            .setAddress(loopback.getHostAddress() + ":" + listener.port())
+            .setAddress(hostName + ":" + listener.port())
             .setProvider(spec.getProvider())
             .setCapacityBytes(capacityBytes)
             .build();

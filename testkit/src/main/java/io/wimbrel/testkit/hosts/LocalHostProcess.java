@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.hosts;
 
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Node;
@@ -35,6 +36,11 @@ public final class LocalHostProcess implements Node {
       throw new IllegalStateException(
           "cannot start the hosts of " + controlDirectory + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the control API without the token check, for a server that authenticates callers. */
+  public BindableService createControlService() {
+    return new HostControlServer(fleet);
   }
 
   @Override

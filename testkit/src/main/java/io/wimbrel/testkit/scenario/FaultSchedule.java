@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
-import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.ControlledCluster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,20 +19,21 @@ final class FaultSchedule {
   private FaultSchedule() {}
 
   /** Saves the disks that events restore, and enables the hosts' latency and bandwidth limits. */
-  static void prepareCluster(Scenario scenario, LocalCluster cluster) {
-    ClusterProcesses processes = cluster.getProcesses();
-    scenario.events().stream()
-        .filter(event -> event.disk().equals("old"))
-        .flatMap(event -> processes.listNodes(requireNonNull(event.role())).stream())
-        .distinct()
-        .forEach(processes::saveDisk);
+  static void prepareCluster(Scenario scenario, ControlledCluster cluster) {
+    if (cluster.getProcesses() instanceof ClusterProcesses processes) {
+      scenario.events().stream()
+          .filter(event -> event.disk().equals("old"))
+          .flatMap(event -> processes.listNodes(requireNonNull(event.role())).stream())
+          .distinct()
+          .forEach(processes::saveDisk);
+    }
     cluster.getHosts().awaitOnline();
     cluster.getClient().awaitShards();
     cluster.getHosts().setShaping(true);
   }
 
   static void startFaults(
-      Scenario scenario, LocalCluster cluster, Timeline timeline, EventSink events) {
+      Scenario scenario, ControlledCluster cluster, Timeline timeline, EventSink events) {
     var injectionLock = new Object();
     var hostFaults = new HostFaultInjector(scenario, cluster, timeline, events, injectionLock);
     var processFaults =

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.ScenarioFaultPhase;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
-import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.Waits;
@@ -26,7 +26,7 @@ final class HostFaultInjector {
   private static final double ENDING_MARGIN_SECONDS = 0.05;
 
   private final Scenario scenario;
-  private final LocalCluster cluster;
+  private final ControlledCluster cluster;
   private final Timeline timeline;
   private final EventSink events;
   private final Object injectionLock;
@@ -35,7 +35,7 @@ final class HostFaultInjector {
   /** Holding injectionLock keeps host processes from being killed or paused. */
   HostFaultInjector(
       Scenario scenario,
-      LocalCluster cluster,
+      ControlledCluster cluster,
       Timeline timeline,
       EventSink events,
       Object injectionLock) {

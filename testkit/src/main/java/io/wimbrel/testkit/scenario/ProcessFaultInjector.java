@@ -14,10 +14,13 @@ import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeProcess;
 import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.ProcessControl;
 import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.distributed.RemoteProcesses;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,15 +36,15 @@ final class ProcessFaultInjector {
   private static final double LEADER_TIMEOUT_SECONDS = 10;
 
   private final Scenario scenario;
-  private final LocalCluster cluster;
-  private final ClusterProcesses processes;
+  private final ControlledCluster cluster;
+  private final ProcessControl processes;
   private final Timeline timeline;
   private final EventSink events;
   private final Object injectionLock;
 
   ProcessFaultInjector(
       Scenario scenario,
-      LocalCluster cluster,
+      ControlledCluster cluster,
       Timeline timeline,
       EventSink events,
       Object injectionLock) {
@@ -58,7 +61,10 @@ final class ProcessFaultInjector {
    */
   void startEvent(int eventIndex, RandomGenerator random) {
     ScenarioEvent event = scenario.events().get(eventIndex);
-    List<NodeSpec> candidates = orderCandidates(event, random);
+    List<NodeSpec> candidates =
+        event.select().equals("silent") && processes instanceof RemoteProcesses remoteProcesses
+            ? awaitSilentNodes(event, remoteProcesses)
+            : orderCandidates(event, random);
     synchronized (injectionLock) {
       boolean selectAll = event.select().equals("all");
       boolean killing = event.action() == FaultAction.PROCESS_KILL;
@@ -106,6 +112,17 @@ final class ProcessFaultInjector {
 
   /** Returns the action that ends the fault. */
   private Runnable applyFault(ScenarioEvent event, List<NodeSpec> nodes) {
+    if (cluster instanceof LocalCluster localCluster) {
+      return applyLocalFault(localCluster, event, nodes);
+    }
+    // ScenarioEvent.checkDistributed admits no other process fault.
+    processes.killNodes(nodes);
+    return () -> processes.startNodes(nodes);
+  }
+
+  private static Runnable applyLocalFault(
+      LocalCluster cluster, ScenarioEvent event, List<NodeSpec> nodes) {
+    ClusterProcesses processes = cluster.getProcesses();
     if (event.action() == FaultAction.PROCESS_PARTITION) {
       return cluster.partitionNodes(
           nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from()));
@@ -129,6 +146,22 @@ final class ProcessFaultInjector {
       }
       processes.startNodes(nodes);
     };
+  }
+
+  /** Waits until event.count nodes of the role stop reporting, because their machines failed. */
+  private List<NodeSpec> awaitSilentNodes(ScenarioEvent event, RemoteProcesses remoteProcesses) {
+    while (!timeline.hasEnded()) {
+      List<NodeSpec> nodes =
+          processes.listNodes(requireNonNull(event.role())).stream()
+              .filter(remoteProcesses::isSilent)
+              .toList();
+      if (nodes.size() >= event.count()) {
+        return nodes;
+      }
+      Waits.sleepFor(Duration.ofMillis(20));
+    }
+    throw new IllegalStateException(
+        "fewer than %d %s processes became silent".formatted(event.count(), event.role()));
   }
 
   /** Returns the nodes of the event's role in random order, but a selected leader first. */

@@ -40,7 +40,7 @@ public record Scenario(
     Integer readBackChunks) {
   private static final int MAX_HOST_COUNT = 1_000_000;
   private static final int MAX_ENTRY_COUNT = 50_000_000;
-  private static final int MAX_PROCESS_COUNT = 64;
+  private static final int MAX_PROCESS_COUNT = 2000;
   private static final double MAX_ZIPF_EXPONENT = 10;
   private static final double MAX_REQUESTS_PER_S = 100_000;
 

@@ -41,7 +41,7 @@ public record ScenarioEvent(
             "select",
             select,
             action.isProcessAction()
-                ? List.of("random", "leader", "all")
+                ? List.of("random", "leader", "all", "silent")
                 : List.of("random", "provider", "worst_chunk"));
     disk = Checks.requireChoice("disk", disk, List.of("same", "empty", "old"));
     from = Checks.copyList("from", from);
@@ -60,6 +60,20 @@ public record ScenarioEvent(
     if (select.equals("leader") && role != Role.METADATA && role != Role.SCHEDULER) {
       throw new IllegalArgumentException(
           "select 'leader' needs role metadata or scheduler, but role was '" + role + "'");
+    }
+  }
+
+  void checkLocal() {
+    if (select.equals("silent")) {
+      throw new IllegalArgumentException("select 'silent' needs a distributed scenario");
+    }
+  }
+
+  void checkDistributed() {
+    if (action.isProcessAction() && (action != FaultAction.PROCESS_KILL || !disk.equals("same"))) {
+      throw new IllegalArgumentException(
+          "a process event of a distributed scenario must be process_kill with disk 'same', but was %s with disk '%s'"
+              .formatted(action, disk));
     }
   }
 

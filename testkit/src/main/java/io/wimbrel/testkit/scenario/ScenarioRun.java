@@ -11,10 +11,10 @@ import io.wimbrel.protocol.v1.ScenarioRunEnded;
 import io.wimbrel.protocol.v1.ScenarioVerificationEnded;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.ClusterClient;
-import io.wimbrel.testkit.cluster.ClusterLayout;
-import io.wimbrel.testkit.cluster.ClusterProcesses;
-import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.ControlledCluster;
+import io.wimbrel.testkit.cluster.ProcessControl;
 import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.distributed.DistributedCluster;
 import java.net.URI;
 import java.util.EnumMap;
 import java.util.List;
@@ -32,23 +32,23 @@ final class ScenarioRun {
 
   private final Scenario scenario;
   private final ClusterClient client;
-  private final @Nullable LocalCluster localCluster;
+  private final @Nullable ControlledCluster cluster;
   private final EventSink events;
   private final Consumer<String> log;
   private final List<String> errors = new CopyOnWriteArrayList<>();
   private final ObjectNode figures = Json.MAPPER.createObjectNode();
   private final ArrayNode healthSamples = Json.MAPPER.createArrayNode();
 
-  /** Faults are injected only if localCluster is present. */
+  /** Faults are injected only if cluster is present. */
   ScenarioRun(
       Scenario scenario,
       ClusterClient client,
-      @Nullable LocalCluster localCluster,
+      @Nullable ControlledCluster cluster,
       EventSink events,
       Consumer<String> log) {
     this.scenario = scenario;
     this.client = client;
-    this.localCluster = localCluster;
+    this.cluster = cluster;
     this.events = events;
     this.log = log;
   }
@@ -67,7 +67,12 @@ final class ScenarioRun {
     var loader = new NamespaceLoader(client, scenario.getChunkBytes(), events, log);
     List<Subscriber> subscribers =
         loader.createSubscribers(subscriberPrefix, scenario.namespace().subscribers());
-    List<StoredFile> files = loader.loadFiles(subscribers, NamespacePlanner.planFiles(scenario));
+    List<PlannedFile> plannedFiles = NamespacePlanner.planFiles(scenario);
+    List<StoredFile> files =
+        cluster instanceof DistributedCluster distributedCluster
+            ? RemoteLoader.distributeFiles(
+                distributedCluster.getProcesses(), subscribers, plannedFiles)
+            : loader.loadFiles(subscribers, plannedFiles);
     figures.put(
         "loading_s", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - loadingStartNanos) / 1e3);
     try (var s3Client = new RecordingClient(client, gateways, events)) {
@@ -82,13 +87,11 @@ final class ScenarioRun {
         errors.add(traffic.getWrongReadCount() + " reads returned a result that was never written");
       }
     }
-    if (localCluster != null) {
-      ClusterLayout layout = localCluster.getLayout();
-      localCluster
+    if (cluster != null) {
+      cluster
           .getProcesses()
           .listCrashedNodes()
-          .forEach(
-              name -> errors.add(name + " exited unexpectedly; see " + layout.getLogFile(name)));
+          .forEach(name -> errors.add(name + " exited unexpectedly; see its log"));
     }
     events.recordEvent(ScenarioVerificationEnded::getDefaultInstance);
     errors.forEach(figures.putArray("errors")::add);
@@ -97,15 +100,15 @@ final class ScenarioRun {
   }
 
   private void runTimeline(TrafficGenerator traffic) {
-    if (localCluster != null) {
-      FaultSchedule.prepareCluster(scenario, localCluster);
+    if (cluster != null) {
+      FaultSchedule.prepareCluster(scenario, cluster);
     }
     Map<Role, ProcessUsage> loadingUsage = readUsage();
     events.recordEvent(ScenarioLoadingEnded::getDefaultInstance);
     var timeline = new Timeline(scenario.durationS(), log, errors);
     timeline.logMessage("loading ended");
-    if (localCluster != null) {
-      FaultSchedule.startFaults(scenario, localCluster, timeline, events);
+    if (cluster != null) {
+      FaultSchedule.startFaults(scenario, cluster, timeline, events);
     }
     timeline.startTask("resuming repair", () -> client.setRepairPaused(false));
     traffic.startTraffic(timeline);
@@ -154,8 +157,8 @@ final class ScenarioRun {
   private void verifyCluster(TrafficGenerator traffic) {
     // Repairs without the hosts' limits would distort the figures.
     client.setRepairPaused(true);
-    if (localCluster != null) {
-      localCluster.getHosts().setShaping(false);
+    if (cluster != null) {
+      cluster.getHosts().setShaping(false);
     }
     client.awaitShards();
     log.accept("Running fsck and reading files back");
@@ -165,16 +168,16 @@ final class ScenarioRun {
       errors.add("fsck found " + mismatchCount + " mismatches");
     }
     long failedReadCount = traffic.readBack(figures, log);
-    // On a local cluster, the history checker decides whether the injected faults explain them.
-    if (localCluster == null && failedReadCount > 0) {
+    // With the nodes' events, the history checker decides whether the injected faults explain them.
+    if (cluster == null && failedReadCount > 0) {
       errors.add(failedReadCount + " files could not be read back");
     }
   }
 
   private Map<Role, ProcessUsage> readUsage() {
     var usage = new EnumMap<Role, ProcessUsage>(Role.class);
-    if (localCluster != null) {
-      ClusterProcesses processes = localCluster.getProcesses();
+    if (cluster != null) {
+      ProcessControl processes = cluster.getProcesses();
       processes
           .listNodes()
           .forEach(node -> usage.computeIfAbsent(node.role(), processes::readUsage));

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
@@ -16,14 +17,15 @@ import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.FileTrees;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.distributed.DistributedCluster;
 import io.wimbrel.testkit.history.EventRecorder;
-import io.wimbrel.testkit.history.HistoryWriter;
+import io.wimbrel.testkit.history.LogMerger;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -32,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Runs a scenario, and writes history.jsonl, report.json and report.html to a directory. */
 public final class ScenarioRunner {
   private static final String MARKER_FILE = ".scenario";
+  private static final int MAX_LOCAL_PROCESS_COUNT = 64;
 
   private ScenarioRunner() {}
 
@@ -48,16 +51,20 @@ public final class ScenarioRunner {
       Path outputDirectory,
       Consumer<String> log,
       Consumer<ClusterOptions> customizer) {
+    scenario.events().forEach(ScenarioEvent::checkLocal);
+    for (Role role : Role.values()) {
+      Checks.checkRange(
+          "cluster." + role, scenario.getProcessCount(role), 0, MAX_LOCAL_PROCESS_COUNT);
+    }
     ClusterConfig config = createConfig(scenario);
     ClusterOptions options = createOptions(scenario);
     customizer.accept(options);
     ClusterLayout layout = prepareDirectory(outputDirectory);
-    return recordRun(
+    recordRun(
         outputDirectory,
         layout,
         describeRun(scenario, config, false),
-        log,
-        (events, incarnationCounts) -> {
+        (events, finished) -> {
           log.accept(
               "Starting a local cluster with "
                   + scenario.hosts().count()
@@ -69,12 +76,13 @@ public final class ScenarioRunner {
                 new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
                     .runPhases(cluster.listGatewayUris(), "subscriber");
             for (NodeSpec node : cluster.getProcesses().listNodes()) {
-              incarnationCounts.put(
+              finished.putIncarnationCounts(
                   node.name(), EventRecorder.countLogs(layout.getEventDirectory(), node.name()));
             }
             return figures;
           }
         });
+    return mergeLocalLogs(outputDirectory, log);
   }
 
   /**
@@ -87,25 +95,15 @@ public final class ScenarioRunner {
       List<URI> gateways,
       Path outputDirectory,
       Consumer<String> log) {
-    JsonNode actualValues = Json.MAPPER.valueToTree(config);
-    scenario
-        .getConfigOverrides()
-        .forEach((key, value) -> {
-          if (!actualValues.path(key).asString("").equals(String.valueOf(value))) {
-            throw new IllegalArgumentException(
-                "%s is %s in the scenario, but %s in the cluster"
-                    .formatted(key, value, actualValues.get(key)));
-          }
-        });
+    checkConfig(scenario, config);
     if (!scenario.events().isEmpty() || scenario.churn() != null) {
       log.accept(
           "The scenario's events and churn are not injected into an external cluster; inject them after 'loading ended'");
     }
-    return recordRun(
+    recordRun(
         outputDirectory,
         prepareDirectory(outputDirectory),
         describeRun(scenario, config, true),
-        log,
         (events, _) -> {
           try (var client = new ClusterClient(config)) {
             boolean repairPaused =
@@ -123,6 +121,88 @@ public final class ScenarioRunner {
             }
           }
         });
+    return mergeLocalLogs(outputDirectory, log);
+  }
+
+  /**
+   * Runs scenario on the {@link ScenarioNode} processes that report to address, and returns the
+   * runner's figures. {@link #mergeDistributedLogs} then creates the history and the report.
+   */
+  public static ObjectNode runDistributed(
+      Scenario scenario,
+      ClusterConfig config,
+      Endpoint address,
+      Path outputDirectory,
+      Consumer<String> log) {
+    checkConfig(scenario, config);
+    scenario.events().forEach(ScenarioEvent::checkDistributed);
+    return recordRun(
+        outputDirectory,
+        prepareDirectory(outputDirectory),
+        describeRun(scenario, config, false),
+        (events, finished) -> {
+          log.accept("Waiting for the nodes on " + address);
+          try (var cluster =
+              DistributedCluster.awaitCluster(
+                  config, address, createOptions(scenario).withRecording(events))) {
+            ObjectNode figures =
+                new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
+                    .runPhases(cluster.listGatewayUris(), "subscriber");
+            finished.mergeFrom(cluster.getProcesses().stopNodes());
+            return figures;
+          }
+        });
+  }
+
+  /** Merges the nodes' logs below logDirectories with the runner's, and returns the report. */
+  public static ObjectNode mergeDistributedLogs(
+      Path outputDirectory, List<Path> logDirectories, Consumer<String> log) {
+    Path figuresFile = outputDirectory.resolve(ScenarioReport.FIGURES_FILE);
+    ObjectNode figures = Json.readFile(figuresFile, ObjectNode.class);
+    var directories = new ArrayList<>(logDirectories);
+    directories.add(getLayout(outputDirectory).getEventDirectory());
+    LogMerger.Summary summary =
+        LogMerger.mergeDistributedLogs(
+            directories, outputDirectory.resolve(ScenarioReport.HISTORY_FILE));
+    figures
+        .putObject("clock_error_bound_ms")
+        .put("p50", summary.clockErrorNanos().getValueAtPercentile(50) / 1e6)
+        .put("p99", summary.clockErrorNanos().getValueAtPercentile(99) / 1e6)
+        .put("max", summary.clockErrorNanos().getMaxValue() / 1e6);
+    Json.MAPPER.writeValue(figuresFile, figures);
+    return checkHistory(outputDirectory, summary, log);
+  }
+
+  private static ObjectNode mergeLocalLogs(Path outputDirectory, Consumer<String> log) {
+    Path eventDirectory = getLayout(outputDirectory).getEventDirectory();
+    LogMerger.Summary summary =
+        LogMerger.mergeLocalLogs(
+            eventDirectory, outputDirectory.resolve(ScenarioReport.HISTORY_FILE));
+    FileTrees.deleteTree(eventDirectory);
+    return checkHistory(outputDirectory, summary, log);
+  }
+
+  private static ObjectNode checkHistory(
+      Path outputDirectory, LogMerger.Summary summary, Consumer<String> log) {
+    log.accept("Checking " + summary.eventCount() + " recorded events");
+    return ScenarioReport.writeReport(outputDirectory);
+  }
+
+  private static void checkConfig(Scenario scenario, ClusterConfig config) {
+    JsonNode actualValues = Json.MAPPER.valueToTree(config);
+    scenario
+        .getConfigOverrides()
+        .forEach((key, value) -> {
+          if (!actualValues.path(key).asString("").equals(String.valueOf(value))) {
+            throw new IllegalArgumentException(
+                "%s is %s in the scenario, but %s in the cluster"
+                    .formatted(key, value, actualValues.get(key)));
+          }
+        });
+  }
+
+  private static ClusterLayout getLayout(Path outputDirectory) {
+    return new ClusterLayout(outputDirectory.resolve("cluster"));
   }
 
   /** The run function returns its figures, and adds the incarnation count of each process. */
@@ -130,28 +210,21 @@ public final class ScenarioRunner {
       Path outputDirectory,
       ClusterLayout layout,
       ScenarioStarted started,
-      Consumer<String> log,
-      BiFunction<EventSink, Map<String, Integer>, ObjectNode> run) {
+      BiFunction<EventSink, ScenarioFinished.Builder, ObjectNode> run) {
     try (var recorder = EventRecorder.open(layout.getEventDirectory(), LocalCluster.RUNNER_NAME)) {
       recorder.recordEvent(() -> started);
-      var incarnationCounts = new TreeMap<>(Map.of(LocalCluster.RUNNER_NAME, 1));
-      Json.MAPPER.writeValue(
-          outputDirectory.resolve(ScenarioReport.FIGURES_FILE),
-          run.apply(recorder, incarnationCounts));
-      recorder.recordEvent(
-          () -> ScenarioFinished.newBuilder().putAllIncarnationCounts(incarnationCounts).build());
+      var finished =
+          ScenarioFinished.newBuilder().putIncarnationCounts(LocalCluster.RUNNER_NAME, 1);
+      ObjectNode figures = run.apply(recorder, finished);
+      Json.MAPPER.writeValue(outputDirectory.resolve(ScenarioReport.FIGURES_FILE), figures);
+      recorder.recordEvent(finished::build);
+      return figures;
     }
-    long eventCount =
-        HistoryWriter.mergeLogs(
-            layout.getEventDirectory(), outputDirectory.resolve(ScenarioReport.HISTORY_FILE));
-    FileTrees.deleteTree(layout.getEventDirectory());
-    log.accept("Checking " + eventCount + " recorded events");
-    return ScenarioReport.writeReport(outputDirectory);
   }
 
   /** Removes the results of an earlier run, so that a failed run leaves no stale report. */
   private static ClusterLayout prepareDirectory(Path outputDirectory) {
-    var layout = new ClusterLayout(outputDirectory.resolve("cluster"));
+    ClusterLayout layout = getLayout(outputDirectory);
     Path marker = layout.directory().resolve(MARKER_FILE);
     if (Files.exists(layout.getConfigFile())
         || (Files.exists(layout.directory()) && !Files.exists(marker))) {

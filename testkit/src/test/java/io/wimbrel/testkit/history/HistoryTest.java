@@ -41,7 +41,7 @@ class HistoryTest {
 
   private List<HistoryEvent> mergeAndRead() {
     Path historyFile = directory.resolve("history.jsonl");
-    HistoryWriter.mergeLogs(directory, historyFile);
+    LogMerger.mergeLocalLogs(directory, historyFile);
     var events = new ArrayList<HistoryEvent>();
     HistoryReader.readHistory(historyFile, events::add);
     return events;

@@ -1,0 +1,130 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.testkit.cluster.JavaCommands;
+import io.wimbrel.testkit.cluster.PortRange;
+import io.wimbrel.testkit.distributed.ScenarioNode;
+import io.wimbrel.testkit.scenario.ScenarioReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class DistributedScenarioIT {
+  private static final List<String> NODE_NAMES =
+      List.of("metadata-0", "scheduler-0", "worker-0", "gateway-0", "host-0");
+  private static final String SCENARIO =
+      """
+      {"name": "distributed", "seed": 1, "cluster": {"metadata": 1, "scheduler": 1, "worker": 1},
+       "hosts": {"count": 50}, "namespace": {"files": 30, "chunks": 100},
+       "initial_health": [{"live_pieces": 15, "chunks": 20}],
+       "traffic": {"reads_per_s": 5, "uploads_per_s": 2},
+       "events": [{"at_s": 0, "action": "hosts_offline", "count": 4},
+                  {"at_s": 7, "action": "process_kill", "role": "scheduler", "duration_s": 1}],
+       "duration_s": 8}\
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private volatile boolean finished;
+
+  @AfterEach
+  void killNodes() {
+    finished = true;
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  /** Runs a node, restarts it after a kill, and returns its final exit status. */
+  private int superviseNode(String name, int port, String configFile, String runnerAddress) {
+    ProcessBuilder command =
+        JavaCommands.createCommand(
+                List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"),
+                Main.class.getName(),
+                List.of(
+                    "scenario",
+                    "node",
+                    name,
+                    "--config=" + configFile,
+                    "--address=127.0.0.1:" + port,
+                    "--runner=" + runnerAddress,
+                    "--data-dir=" + directory.resolve("data"),
+                    "--event-dir=" + directory.resolve("events").resolve(name)))
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(name + ".log").toFile()));
+    try {
+      while (true) {
+        Process process = command.start();
+        processes.add(process);
+        int exitStatus = process.onExit().join().exitValue();
+        if (finished || exitStatus != ScenarioNode.KILLED_EXIT_STATUS) {
+          return exitStatus;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void assertSuccess(String... arguments) {
+    CommandResult result = CommandResult.runCommand(List.of(arguments));
+    assertThat(result.exitStatus()).as(result.toString()).isZero();
+  }
+
+  @Test
+  void checksEveryGuaranteeFromGatheredLogs() throws IOException {
+    String configFile = directory.resolve("wimbrel.json").toString();
+    Path outputDirectory = directory.resolve("output");
+    try (PortRange ports = PortRange.reservePorts(0, 70)) {
+      String runnerAddress = "127.0.0.1:" + ports.getBasePort();
+      int firstNodePort = ports.getBasePort() + 1;
+      assertSuccess(
+          "init",
+          "--output-dir=" + directory,
+          "--metadata-nodes=127.0.0.1:" + firstNodePort,
+          "--set=piece_bytes=1024");
+      List<CompletableFuture<Integer>> exitStatuses =
+          NODE_NAMES.stream()
+              .map(name ->
+                  CompletableFuture.supplyAsync(
+                      () ->
+                          superviseNode(
+                              name,
+                              firstNodePort + 2 * NODE_NAMES.indexOf(name),
+                              configFile,
+                              runnerAddress),
+                      Thread::startVirtualThread))
+              .toList();
+      Path file = Files.writeString(directory.resolve("scenario.json"), SCENARIO);
+      assertSuccess(
+          "scenario",
+          "run",
+          file.toString(),
+          "--output-dir=" + outputDirectory,
+          "--config=" + configFile,
+          "--listen=" + runnerAddress);
+      assertThat(exitStatuses).map(CompletableFuture::join).containsOnly(0);
+    }
+    assertSuccess(
+        "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString());
+
+    JsonNode report = ScenarioReport.checkDirectory(outputDirectory);
+    assertThat(report.path("passed").asBoolean()).isTrue();
+    assertThat(report.path("guarantees"))
+        .hasSize(6)
+        .allMatch(counts -> counts.path("checked").asLong() > 0);
+    assertThat(report.at("/clock_error_bound_ms/max").asDouble()).isPositive();
+    assertThat(directory.resolve("events/scheduler-0/scheduler-0.1.events")).exists();
+  }
+}

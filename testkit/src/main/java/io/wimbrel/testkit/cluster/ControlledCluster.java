@@ -1,0 +1,15 @@
+package io.wimbrel.testkit.cluster;
+
+import java.net.URI;
+import java.util.List;
+
+/** A cluster whose nodes were started through the testkit, and so accept injected faults. */
+public interface ControlledCluster {
+  ClusterClient getClient();
+
+  ClusterHosts getHosts();
+
+  ProcessControl getProcesses();
+
+  List<URI> listGatewayUris();
+}

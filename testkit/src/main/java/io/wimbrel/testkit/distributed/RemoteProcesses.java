@@ -1,0 +1,195 @@
+package io.wimbrel.testkit.distributed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Channel;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.RpcTransport;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.ScenarioFinished;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.ConcurrentCalls;
+import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.ProcessControl;
+import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.distributed.v1.NodeDirective;
+import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
+import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
+import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Tracks {@link ScenarioNode} processes by their heartbeats. It starts no process: the operator's
+ * supervisor restarts a killed node, which then waits for {@link #startNodes}.
+ */
+public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryServiceImplBase
+    implements ProcessControl {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration HALT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CRASH_TIMEOUT = Duration.ofSeconds(30);
+  private static final int SILENT_HEARTBEAT_COUNT = 5;
+  private static final int MAX_LISTED_NAMES = 20;
+
+  private final RpcTransport transport;
+  private final List<NodeSpec> specs;
+  private final Map<String, RemoteNode> nodesByName = new HashMap<>();
+  private volatile boolean stopping;
+
+  RemoteProcesses(RpcTransport transport, ClusterOptions options) {
+    this.transport = transport;
+    specs =
+        Stream.of(Role.values())
+            .flatMap(role ->
+                IntStream.range(0, options.getProcessCount(role))
+                    .mapToObj(index ->
+                        new NodeSpec(role, role + "-" + index, 0, ScenarioNode.class.getName())))
+            .toList();
+    specs.forEach(spec -> nodesByName.put(spec.name(), new RemoteNode()));
+  }
+
+  @Override
+  public void sendHeartbeat(NodeHeartbeat heartbeat, StreamObserver<NodeDirective> response) {
+    Rpcs.respond(response, () -> CompletableFuture.completedFuture(createDirective(heartbeat)));
+  }
+
+  private NodeDirective createDirective(NodeHeartbeat heartbeat) {
+    RemoteNode node = nodesByName.get(heartbeat.getName());
+    if (node == null) {
+      throw new IllegalArgumentException(
+          "the scenario's cluster has no node " + heartbeat.getName());
+    }
+    NodeDirective.Action action = node.acceptHeartbeat(heartbeat);
+    return NodeDirective.newBuilder()
+        .setAction(stopping ? NodeDirective.Action.STOP : action)
+        .setRunnerTimeNs(System.nanoTime())
+        .build();
+  }
+
+  @Override
+  public List<NodeSpec> listNodes() {
+    return specs;
+  }
+
+  @Override
+  public Endpoint getEndpoint(NodeSpec node) {
+    return getNode(node).getEndpoint();
+  }
+
+  /** Returns the channel to the node's fault and loader services. */
+  public Channel getControlChannel(NodeSpec node) {
+    return transport.getChannel(ScenarioNode.getControlEndpoint(getEndpoint(node)), Role.ADMIN);
+  }
+
+  @Override
+  public boolean isRunning(NodeSpec node) {
+    return getNode(node).isRunning();
+  }
+
+  @Override
+  public boolean isResponsive(NodeSpec node) {
+    return getNode(node).isReady();
+  }
+
+  /** Returns whether a node that was not killed has missed five heartbeats in a row. */
+  public boolean isSilent(NodeSpec node) {
+    return getNode(node)
+        .isSilentFor(
+            ScenarioNode.getHeartbeatInterval(node.role()).multipliedBy(SILENT_HEARTBEAT_COUNT));
+  }
+
+  @Override
+  public List<String> listCrashedNodes() {
+    return listNames(
+        specs, node -> node.hasRestartedUnexpectedly() || node.isSilentFor(CRASH_TIMEOUT));
+  }
+
+  @Override
+  public void startNodes(List<NodeSpec> nodes) {
+    nodes.forEach(node -> getNode(node).allowStart());
+    awaitNodes(nodes, "started", RemoteNode::hasFinishedStarting);
+  }
+
+  @Override
+  public void killNodes(List<NodeSpec> nodes) {
+    ConcurrentCalls.callTargets(
+        nodes,
+        node -> {
+          boolean reachable = !isSilent(node);
+          getNode(node).markKilled();
+          if (reachable) {
+            // The call fails when the process exits and its connection closes.
+            Rpcs.callUnary(
+                    getControlChannel(node),
+                    NodeFaultServiceGrpc.getHaltProcessMethod(),
+                    Empty.getDefaultInstance(),
+                    HALT_TIMEOUT)
+                .exceptionally(_ -> Empty.getDefaultInstance())
+                .join();
+          }
+        });
+  }
+
+  @Override
+  public ProcessUsage readUsage(Role role) {
+    return streamLastHeartbeats(listNodes(role))
+        .map(heartbeat -> new ProcessUsage(heartbeat.getCpuS(), heartbeat.getPeakRssMib()))
+        .reduce(ProcessUsage.NONE, ProcessUsage::addUsage);
+  }
+
+  /** Makes every node close its event log and exit, and returns what the logs must contain. */
+  public ScenarioFinished stopNodes() {
+    stopping = true;
+    awaitNodes(specs, "stopped", node -> !node.hasProcess() || node.isSilentFor(CRASH_TIMEOUT));
+    var finished = ScenarioFinished.newBuilder();
+    streamLastHeartbeats(specs)
+        .forEach(heartbeat ->
+            finished
+                .putIncarnationCounts(heartbeat.getName(), heartbeat.getIncarnation() + 1)
+                .putRemoteEventCounts(
+                    heartbeat.getName() + "." + heartbeat.getIncarnation(),
+                    heartbeat.getEventCount()));
+    return finished.build();
+  }
+
+  private void awaitNodes(List<NodeSpec> nodes, String state, Predicate<RemoteNode> condition) {
+    try {
+      Waits.waitUntil(
+          "all nodes have " + state,
+          START_TIMEOUT,
+          () -> nodes.stream().map(this::getNode).allMatch(condition));
+    } catch (IllegalStateException e) {
+      List<String> names = listNames(nodes, condition.negate());
+      throw new IllegalStateException(
+          "%s; %d have not, including %s"
+              .formatted(
+                  e.getMessage(), names.size(), names.stream().limit(MAX_LISTED_NAMES).toList()),
+          e);
+    }
+  }
+
+  private List<String> listNames(List<NodeSpec> nodes, Predicate<RemoteNode> condition) {
+    return nodes.stream()
+        .filter(node -> condition.test(getNode(node)))
+        .map(NodeSpec::name)
+        .toList();
+  }
+
+  private Stream<NodeHeartbeat> streamLastHeartbeats(List<NodeSpec> nodes) {
+    return nodes.stream().flatMap(node -> getNode(node).listLastHeartbeats().stream());
+  }
+
+  private RemoteNode getNode(NodeSpec node) {
+    return requireNonNull(nodesByName.get(node.name()), node.name());
+  }
+}

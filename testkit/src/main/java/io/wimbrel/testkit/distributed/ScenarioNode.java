@@ -1,0 +1,169 @@
+package io.wimbrel.testkit.distributed;
+
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.rpc.RpcTransport;
+import io.wimbrel.protocol.v1.ClockSampled;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.distributed.v1.NodeDirective;
+import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
+import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
+import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc;
+import io.wimbrel.testkit.history.EventRecorder;
+import io.wimbrel.testkit.hosts.LocalHostProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One process of a distributed scenario: a role that records its events and reports to the runner.
+ */
+public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImplBase {
+  /** The status that a shell reports after SIGKILL. */
+  public static final int KILLED_EXIT_STATUS = 137;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioNode.class);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RUNNER_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ScenarioNodeOptions options;
+  private final RpcTransport transport;
+  private final NodeHeartbeat.Builder heartbeat;
+  private volatile boolean ready;
+
+  private record Exchange(NodeDirective.Action action, ClockSampled clockSample) {}
+
+  public ScenarioNode(ScenarioNodeOptions options) {
+    this.options = options;
+    transport = NodeContext.openClient(options.config()).transport();
+    heartbeat =
+        NodeHeartbeat.newBuilder()
+            .setName(options.name())
+            .setAddress(options.address().toString())
+            .setIncarnation(EventRecorder.countLogs(options.eventDirectory(), options.name()));
+  }
+
+  static Endpoint getControlEndpoint(Endpoint address) {
+    return new Endpoint(address.host(), address.port() + 1);
+  }
+
+  /** There can be thousands of workers and host processes, so they report less often. */
+  static Duration getHeartbeatInterval(Role role) {
+    return Duration.ofMillis(role == Role.WORKER || role == Role.HOST ? 1000 : 200);
+  }
+
+  /**
+   * Waits for the runner, and returns when the scenario is over. The caller must then end the
+   * process, because the role is still running.
+   */
+  public void runNode(Function<EventSink, BindableService> loaderFactory) {
+    Exchange exchange = exchangeHeartbeat(Long.MAX_VALUE);
+    var recorder = EventRecorder.open(options.eventDirectory(), options.name());
+    try (recorder) {
+      boolean started = false;
+      while (true) {
+        recorder.recordEvent(exchange::clockSample);
+        if (exchange.action() == NodeDirective.Action.STOP) {
+          break;
+        } else if (exchange.action() == NodeDirective.Action.HALT) {
+          Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
+        } else if (exchange.action() == NodeDirective.Action.RUN && !started) {
+          started = true;
+          Thread.ofPlatform()
+              .name("role-start")
+              .start(() -> startRole(recorder, loaderFactory.apply(recorder)));
+        }
+        Waits.sleepFor(getHeartbeatInterval(options.getRole()));
+        heartbeat.setEventCount(recorder.getEventCount());
+        exchange = exchangeHeartbeat(RUNNER_TIMEOUT.toNanos());
+      }
+    }
+    heartbeat.setEventCount(recorder.getEventCount()).setStopped(true);
+    try {
+      exchangeHeartbeat(0);
+    } catch (IllegalStateException e) {
+      LOGGER.debug("The runner exited before it answered the last heartbeat", e);
+    }
+  }
+
+  @Override
+  public void haltProcess(Empty request, StreamObserver<Empty> response) {
+    Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
+  }
+
+  /** Sends heartbeats until the runner answers one, or timeoutNanos have passed. */
+  private Exchange exchangeHeartbeat(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    var stub =
+        NodeRegistryServiceGrpc.newBlockingStub(
+            transport.getChannel(options.runnerAddress(), Role.ADMIN));
+    while (true) {
+      ProcessUsage usage = ProcessUsage.readUsage(ProcessHandle.current().pid());
+      NodeHeartbeat request =
+          heartbeat
+              .setReady(ready)
+              .setCpuS(usage.cpuSeconds())
+              .setPeakRssMib(usage.peakRssMib())
+              .build();
+      try {
+        var sample = ClockSampled.newBuilder().setSentNs(System.nanoTime());
+        NodeDirective directive = stub.withDeadlineAfter(HEARTBEAT_TIMEOUT).sendHeartbeat(request);
+        sample.setReceivedNs(System.nanoTime()).setRunnerNs(directive.getRunnerTimeNs());
+        return new Exchange(directive.getAction(), sample.build());
+      } catch (StatusRuntimeException e) {
+        Status.Code code = e.getStatus().getCode();
+        if (code == Status.Code.INVALID_ARGUMENT || code == Status.Code.FAILED_PRECONDITION) {
+          throw new IllegalArgumentException(e.getStatus().getDescription(), e);
+        }
+        if (System.nanoTime() - startNanos > timeoutNanos) {
+          throw new IllegalStateException(
+              "the runner at " + options.runnerAddress() + " does not answer: " + e.getMessage(),
+              e);
+        }
+        Waits.sleepFor(getHeartbeatInterval(options.getRole()));
+      }
+    }
+  }
+
+  private void startRole(EventSink events, BindableService loader) {
+    try {
+      var services = new ArrayList<BindableService>(List.of(this, loader));
+      Path directory = options.dataDirectory();
+      if (options.getRole() == Role.HOST) {
+        services.add(
+            LocalHostProcess.start(directory.resolve("disk"), directory.resolve("control"), events)
+                .createControlService());
+      } else {
+        RoleLauncher.startNode(
+            NodeContext.open(
+                options.getRole(),
+                options.name(),
+                options.config(),
+                options.address(),
+                directory,
+                events,
+                NetworkInterceptors.NONE));
+      }
+      transport.startServer(getControlEndpoint(options.address()), services);
+      ready = true;
+      LOGGER.info("{} is running", options.name());
+    } catch (Throwable e) {
+      LOGGER.error("Node {} failed to start", options.name(), e);
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}
