@@ -4,23 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
+import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.Waits;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairIT {
   private static final int HOST_COUNT = 60;
@@ -101,6 +106,23 @@ class RepairIT {
         .hasMessageContaining("<Error>");
 
     assertThat(bucket.getObject("file")).isEqualTo(content);
+  }
+
+  /** One of the three nodes leads the cluster group, and must delegate detection. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void detectsOutageWhileOneMetadataNodeReachesNoHost(int nodeIndex) {
+    NodeSpec node = cluster.getProcesses().listNodes(Role.METADATA).get(nodeIndex);
+    Runnable endPartition = cluster.partitionNodes(List.of(node), Set.of(Role.HOST));
+    try {
+      disconnectHosts(listHostIds(3));
+
+      assertThat(cluster.getClient().refreshSnapshot().getHosts())
+          .filteredOn(host -> !host.getStatus().getOnline())
+          .hasSize(3);
+    } finally {
+      endPartition.run();
+    }
   }
 
   private FileChunk getChunk(String key) {

@@ -63,6 +63,7 @@ public final class MetadataNode implements Node {
     RaftRuntime raft = resources.addResource(new RaftRuntime(context, alerts));
     services.addAll(raft.getServices());
 
+    var detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
     if (raft.hostsGroup(CLUSTER_GROUP_INDEX)) {
       Path directory =
           RaftRuntime.getStateDirectory(context.dataDirectory(), ClusterStateMachine.GROUP_NAME);
@@ -70,15 +71,7 @@ public final class MetadataNode implements Node {
           stateMachines.addResource(
               new ClusterStateMachine(directory, context.config().shardCount()));
       var log = raft.startGroup(ClusterStateMachine.GROUP_NAME, CLUSTER_GROUP_INDEX, cluster);
-      var detector =
-          resources.addResource(
-              new FailureDetector(
-                  context,
-                  view,
-                  hostClient,
-                  alerts,
-                  log::isLeader,
-                  changes -> ClusterRpcService.proposeHostChanges(log, changes)));
+      detector.setLeadership(log::isLeader);
       var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
       services.add(
           new ClusterRpcService(cluster, log, detector::reportSuspects, backups::requireNoBackups));
@@ -105,7 +98,8 @@ public final class MetadataNode implements Node {
         resources.addResource(
             Maintenance.start(context, view, shards.getShards(), hostClient, alerts));
     services.add(maintenance.createService());
-    services.add(new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), alerts));
+    services.add(
+        new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
     var server = context.transport().startServer(context.listenAddress(), services);
     resources.<AutoCloseable>addResource(server::shutdownNow);
   }

@@ -77,14 +77,11 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void updateHosts(UpdateHostsRequest request, StreamObserver<ClusterVersion> observer) {
-    respondAsLeader(observer, () -> proposeHostChanges(log, request));
-  }
-
-  /** Commits host changes through the local replica, which must be the leader. */
-  public static CompletableFuture<ClusterVersion> proposeHostChanges(
-      ReplicatedLog<StatusOr<Message>> log, UpdateHostsRequest request) {
-    return proposeCommand(
-        log, ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class);
+    respondAsLeader(
+        observer,
+        () ->
+            proposeCommand(
+                ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class));
   }
 
   @Override
@@ -168,11 +165,6 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   private <T> CompletableFuture<T> proposeCommand(
       ClusterCommand.Builder command, Class<T> resultType) {
-    return proposeCommand(log, command, resultType);
-  }
-
-  private static <T> CompletableFuture<T> proposeCommand(
-      ReplicatedLog<StatusOr<Message>> log, ClusterCommand.Builder command, Class<T> resultType) {
     return log.proposeCommand(command.build().toByteArray())
         .thenApply(result -> {
           if (!result.hasValue()) {

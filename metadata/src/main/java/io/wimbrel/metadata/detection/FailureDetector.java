@@ -1,77 +1,68 @@
 package io.wimbrel.metadata.detection;
 
+import io.grpc.Status;
 import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
-import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
-import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
-import io.wimbrel.protocol.v1.SuspectHosts;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Probes hosts while this node leads the cluster group, and commits their state changes. */
+/**
+ * Probes hosts and commits their state changes, while this node leads the cluster group or is the
+ * delegate of a leader that cannot reach the hosts.
+ */
 public final class FailureDetector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final String ISOLATION_ALERT = "hosts_unreachable";
-  private static final int CONFIRMER_COUNT = 2;
+  private static final Duration DELEGATION_DURATION = Duration.ofSeconds(3);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private final ClusterView cluster;
   private final HostClient hostClient;
   private final AlertRegistry alerts;
-  private final BooleanSupplier leadership;
-  private final Function<UpdateHostsRequest, CompletableFuture<ClusterVersion>> committer;
-  private final List<Endpoint> confirmers;
+  private final PeerObservers peers;
   private final PeriodicTask tickTask;
 
   /** Results from other threads, which the tick thread applies, so I/O threads take no lock. */
   private final Queue<Runnable> results = new ConcurrentLinkedQueue<>();
 
   private @Nullable ProbeTracker tracker;
+  private volatile BooleanSupplier leadership = () -> false;
+  private volatile boolean isolated;
+  private volatile long delegationEndNanos = System.nanoTime();
 
   /** The version of the last commit; no further change is sent until the view includes it. */
   private CompletableFuture<Long> committedVersion = CompletableFuture.completedFuture(0L);
 
   public FailureDetector(
-      NodeContext context,
-      ClusterView cluster,
-      HostClient hostClient,
-      AlertRegistry alerts,
-      BooleanSupplier leadership,
-      Function<UpdateHostsRequest, CompletableFuture<ClusterVersion>> committer) {
+      NodeContext context, ClusterView cluster, HostClient hostClient, AlertRegistry alerts) {
     this.context = context;
     this.cluster = cluster;
     this.hostClient = hostClient;
     this.alerts = alerts;
-    this.leadership = leadership;
-    this.committer = committer;
-    List<Endpoint> nodes = context.config().metadataNodes();
-    confirmers =
-        nodes.stream()
-            .filter(node -> nodes.size() == 1 || !node.equals(context.listenAddress()))
-            .limit(CONFIRMER_COUNT)
-            .toList();
+    peers = new PeerObservers(context);
     tickTask = PeriodicTask.start("failure-detector", TICK_INTERVAL, this::runTick);
+  }
+
+  /** Sets the test for whether this node leads the cluster group, if it has a replica of it. */
+  public void setLeadership(BooleanSupplier leadership) {
+    this.leadership = leadership;
   }
 
   /** Probes the hosts ahead of their schedule. */
@@ -83,21 +74,33 @@ public final class FailureDetector implements AutoCloseable {
     });
   }
 
+  /** Detects failures for DELEGATION_DURATION. Throws if this node is known to be isolated. */
+  public void acceptDelegation() {
+    delegationEndNanos = System.nanoTime() + DELEGATION_DURATION.toNanos();
+    if (isolated) {
+      throw Status.UNAVAILABLE
+          .withDescription(context.name() + " reaches too few hosts")
+          .asRuntimeException();
+    }
+  }
+
   private void runTick() {
     for (Runnable result = results.poll(); result != null; result = results.poll()) {
       result.run();
     }
-    if (!leadership.getAsBoolean()) {
+    long nowNanos = System.nanoTime();
+    boolean leader = leadership.getAsBoolean();
+    if (!leader && nowNanos - delegationEndNanos >= 0) {
       tracker = null;
+      isolated = false;
       alerts.clearAlert(ISOLATION_ALERT, context.name());
       return;
     }
-    long nowNanos = System.nanoTime();
     ProbeTracker current = tracker == null ? new ProbeTracker(nowNanos) : tracker;
     tracker = current;
     ClusterSnapshot snapshot = cluster.getSnapshot();
     ProbeTracker.Actions actions = current.handleTick(snapshot.getHosts(), nowNanos);
-    actions.probes().forEach(host -> probeHost(current, host));
+    actions.probes().forEach(host -> probeHost(current, host, nowNanos));
     if (!actions.suspectHostIds().isEmpty()) {
       requestConfirmation(current, actions.suspectHostIds(), nowNanos);
     }
@@ -105,7 +108,11 @@ public final class FailureDetector implements AutoCloseable {
         && committedVersion.getNow(Long.MAX_VALUE) <= snapshot.getVersion()) {
       commitChanges(actions.changes());
     }
-    if (current.isIsolated()) {
+    isolated = current.isIsolated();
+    if (isolated && leader) {
+      peers.renewDelegation(nowNanos);
+    }
+    if (isolated) {
       alerts.raiseAlert(
           ISOLATION_ALERT,
           context.name(),
@@ -115,36 +122,24 @@ public final class FailureDetector implements AutoCloseable {
     }
   }
 
-  private void probeHost(ProbeTracker target, HostRecord host) {
+  private void probeHost(ProbeTracker target, HostRecord host, long sentNanos) {
     var _ =
         hostClient
             .probeHost(host, Duration.ofSeconds(5))
             .whenComplete((result, _) -> {
               long endNanos = System.nanoTime();
-              results.add(
-                  () -> target.handleProbeResult(host.getStatus().getHostId(), result, endNanos));
+              results.add(() ->
+                  target.handleProbeResult(
+                      host.getStatus().getHostId(), result, sentNanos, endNanos));
             });
   }
 
-  /** Asks two nodes at once and uses the first answer, so that a failed node adds no delay. */
   private void requestConfirmation(ProbeTracker target, List<Integer> hostIds, long sentNanos) {
-    var request = SuspectHosts.newBuilder().addAllHostIds(hostIds).build();
-    var failureCount = new AtomicInteger();
-    for (Endpoint confirmer : confirmers) {
-      var _ =
-          Rpcs.callUnary(
-                  context.transport().getChannel(confirmer, Role.METADATA),
-                  MetadataNodeServiceGrpc.getConfirmSilentHostsMethod(),
-                  request,
-                  SilenceConfirmer.MAX_DURATION)
-              .whenComplete((silent, error) -> {
-                if (error == null || failureCount.incrementAndGet() == confirmers.size()) {
-                  Set<Integer> silentIds =
-                      error == null ? Set.copyOf(silent.getHostIdsList()) : Set.of();
-                  results.add(() -> target.handleConfirmation(hostIds, silentIds, sentNanos));
-                }
-              });
-    }
+    var _ =
+        peers
+            .confirmSilence(hostIds)
+            .thenAccept(silentIds ->
+                results.add(() -> target.handleConfirmation(hostIds, silentIds, sentNanos)));
   }
 
   private void commitChanges(List<HostChange> changes) {
@@ -154,8 +149,12 @@ public final class FailureDetector implements AutoCloseable {
         offlineCount,
         changes.size() - offlineCount);
     committedVersion =
-        committer
-            .apply(UpdateHostsRequest.newBuilder().addAllChanges(changes).build())
+        context
+            .metadata()
+            .callCluster(
+                ClusterServiceGrpc.getUpdateHostsMethod(),
+                UpdateHostsRequest.newBuilder().addAllChanges(changes).build(),
+                COMMIT_TIMEOUT)
             .handle((version, error) -> error == null ? version.getVersion() : 0);
   }
 

@@ -28,6 +28,13 @@ final class ProbeTracker {
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
   private static final long STATISTICS_INTERVAL_NANOS = SECONDS.toNanos(15);
 
+  /** The silence required while suspects often turn out to be slow rather than offline. */
+  private static final long EXTENDED_SILENCE_NANOS = SECONDS.toNanos(5);
+
+  private static final int SUSPECTS_PER_LATE_ANSWER = 4;
+  private static final long LATE_ANSWER_NANOS = MILLISECONDS.toNanos(1500);
+  private static final double LATE_ANSWER_DECAY_NANOS = SECONDS.toNanos(5);
+
   /** This many suspects at once indicate a correlated outage, so every host is probed at once. */
   private static final int SWEEP_SUSPECT_COUNT = 5;
 
@@ -46,7 +53,7 @@ final class ProbeTracker {
 
   private static final class HostState {
     Phase phase = Phase.ANSWERING;
-    boolean probeInFlight;
+    boolean awaitingProbe;
     long nextProbeNanos;
     long probeSentNanos;
     long unansweredSinceNanos;
@@ -66,6 +73,10 @@ final class ProbeTracker {
   private long lastSweepNanos;
   private long lastStatisticsNanos;
   private boolean isolated;
+  private int suspectCount;
+
+  /** An exponentially decaying count of the hosts that answered after a long silence. */
+  private double lateAnswerCount;
 
   ProbeTracker(long nowNanos) {
     lastTickNanos = nowNanos;
@@ -76,6 +87,7 @@ final class ProbeTracker {
   /** Returns the due actions. A change is returned by every tick until hosts reflects it. */
   Actions handleTick(List<HostRecord> hosts, long nowNanos) {
     boolean paused = nowNanos - lastTickNanos > PAUSE_NANOS;
+    lateAnswerCount *= Math.exp((lastTickNanos - nowNanos) / LATE_ANSWER_DECAY_NANOS);
     lastTickNanos = nowNanos;
     if (paused) {
       discardSilence(nowNanos);
@@ -98,8 +110,17 @@ final class ProbeTracker {
       } else if (status.getOnline() && state.isSuspect(nowNanos)) {
         advanceSuspect(status.getHostId(), state, nowNanos, actions);
       }
-      if (!state.probeInFlight
-          && (nowNanos - state.nextProbeNanos >= 0 || (sweep && status.getOnline()))) {
+      boolean scheduled =
+          !state.awaitingProbe
+              && (nowNanos - state.nextProbeNanos >= 0 || (sweep && status.getOnline()));
+      // Repeated probes keep a host online that dropped requests for less than the confirmation
+      // time.
+      boolean repeated =
+          status.getOnline()
+              && state.phase != Phase.ANSWERING
+              && state.phase != Phase.UNANSWERED
+              && nowNanos - state.probeSentNanos >= MIN_SUSPICION_NANOS;
+      if (scheduled || repeated) {
         startProbe(status.getHostId(), state, nowNanos);
         actions.probes().add(host);
       }
@@ -107,18 +128,25 @@ final class ProbeTracker {
     return actions;
   }
 
-  /** Records the end of a probe; result is null when it failed. */
-  void handleProbeResult(int hostId, @Nullable ProbeResult result, long nowNanos) {
+  /** Records the end of the probe sent at sentNanos; result is null when it failed. */
+  void handleProbeResult(int hostId, @Nullable ProbeResult result, long sentNanos, long nowNanos) {
     HostState state = getState(hostId, nowNanos);
-    state.probeInFlight = false;
+    if (sentNanos == state.probeSentNanos) {
+      state.awaitingProbe = false;
+    }
     if (result != null) {
+      long silenceNanos = nowNanos - state.unansweredSinceNanos;
+      if (state.phase != Phase.ANSWERING
+          && silenceNanos >= LATE_ANSWER_NANOS
+          && silenceNanos < EXTENDED_SILENCE_NANOS) {
+        lateAnswerCount++;
+      }
       // Rises at once and decays slowly, so that a host with variable latency is not suspected.
       state.latencyNanos =
-          Math.max(
-              Math.min(nowNanos - state.probeSentNanos, MAX_SUSPICION_NANOS),
-              state.latencyNanos / 2);
+          Math.max(Math.min(nowNanos - sentNanos, MAX_SUSPICION_NANOS), state.latencyNanos / 2);
       state.lastResult = result;
       state.phase = Phase.ANSWERING;
+      state.awaitingProbe = false;
     }
   }
 
@@ -156,7 +184,7 @@ final class ProbeTracker {
   /** Updates {@link #isolated}, and returns whether to probe every online host now. */
   private boolean assessSilence(List<HostRecord> hosts, long nowNanos) {
     int onlineCount = 0;
-    int suspectCount = 0;
+    suspectCount = 0;
     int newSuspectCount = 0;
     for (HostRecord host : hosts) {
       if (host.getStatus().getOnline() && !host.getStatus().getRemoved()) {
@@ -201,7 +229,10 @@ final class ProbeTracker {
       actions.suspectHostIds().add(hostId);
     } else if (state.phase == Phase.CONFIRMED_SILENT
         // A refused connection is confirmed at once; the delay lets a sweep reveal isolation first.
-        && nowNanos - state.confirmationSentNanos >= 3 * MIN_SUSPICION_NANOS) {
+        && nowNanos - state.confirmationSentNanos >= 3 * MIN_SUSPICION_NANOS
+        // Late answers from a comparable number of hosts indicate overload rather than an outage.
+        && (suspectCount > SUSPECTS_PER_LATE_ANSWER * lateAnswerCount
+            || nowNanos - state.unansweredSinceNanos >= EXTENDED_SILENCE_NANOS)) {
       actions.changes().add(HostChange.newBuilder().setHostId(hostId).setOnline(false).build());
     }
   }
@@ -241,7 +272,7 @@ final class ProbeTracker {
       state.phase = Phase.UNANSWERED;
       state.unansweredSinceNanos = nowNanos;
     }
-    state.probeInFlight = true;
+    state.awaitingProbe = true;
     state.probeSentNanos = nowNanos;
     long intervalNanos =
         nowNanos - state.unansweredSinceNanos > LONG_SILENCE_NANOS

@@ -71,6 +71,24 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void keepsHostsOnlineThatDropRequestsForOneSecond() {
+    latencyMs = hostId -> hostId % 10 == 0 && (nowMs + 37L * hostId) % 14_300 < 1000 ? SILENT : 20;
+    advanceTime(120_000);
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @Test
+  void detectsOnlyTheSilentHostWhileManyAnswerLate() {
+    var random = new Random(1);
+    IntUnaryOperator overloaded = hostId -> hostId % 3 == 0 ? random.nextInt(4500) : 20;
+    latencyMs = overloaded;
+    advanceTime(60_000);
+    latencyMs = hostId -> hostId == 7 ? SILENT : overloaded.applyAsInt(hostId);
+    advanceTime(8000);
+    assertThat(markedOffline).containsExactly(7);
+  }
+
+  @Test
   void keepsHostOnlineThatSecondObserverReaches() {
     latencyMs = hostId -> hostId <= 100 ? SILENT : 20;
     confirmerLatencyMs = _ -> 20;
@@ -134,9 +152,12 @@ class ProbeTrackerTest {
   private void sendProbe(int hostId) {
     int delayMs = Math.min(5000, latencyMs.applyAsInt(hostId));
     ProbeResult result = delayMs < 5000 ? new ProbeResult(bootId, 0, false) : null;
+    long sentNanos = nowMs * NANOS_PER_MS;
     long endMs = nowMs + delayMs;
     deliveries.add(
-        new Delivery(endMs, () -> tracker.handleProbeResult(hostId, result, endMs * NANOS_PER_MS)));
+        new Delivery(
+            endMs,
+            () -> tracker.handleProbeResult(hostId, result, sentNanos, endMs * NANOS_PER_MS)));
   }
 
   private void applyChange(HostChange change) {

@@ -1,0 +1,94 @@
+package io.wimbrel.metadata.detection;
+
+import io.grpc.MethodDescriptor;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
+import io.wimbrel.protocol.v1.SuspectHosts;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The other metadata nodes, as a failure detector uses them. A node that fails a request moves to
+ * the end of the order, so any working node is eventually used. Thread-safe.
+ */
+final class PeerObservers {
+  private static final int CONFIRMER_COUNT = 2;
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
+  private final NodeContext context;
+  private final Map<Endpoint, Long> failureSequences = new HashMap<>();
+  private long failureSequence;
+  private long nextRenewalNanos = System.nanoTime();
+
+  PeerObservers(NodeContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns the hosts that a second node finds silent, or none if no node can tell. It asks two
+   * nodes at once and uses the first answer, so that a failed node adds no delay.
+   */
+  CompletableFuture<Set<Integer>> confirmSilence(List<Integer> hostIds) {
+    var request = SuspectHosts.newBuilder().addAllHostIds(hostIds).build();
+    var silentIds = new CompletableFuture<Set<Integer>>();
+    CompletableFuture<?>[] calls =
+        selectNodes(CONFIRMER_COUNT).stream()
+            .map(node ->
+                callNode(
+                        node,
+                        MetadataNodeServiceGrpc.getConfirmSilentHostsMethod(),
+                        request,
+                        SilenceConfirmer.MAX_DURATION)
+                    .thenAccept(silent -> silentIds.complete(Set.copyOf(silent.getHostIdsList()))))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> silentIds.complete(Set.of()));
+    return silentIds;
+  }
+
+  /** Asks one node to detect failures in place of this one, at most once per RENEWAL_INTERVAL. */
+  synchronized void renewDelegation(long nowNanos) {
+    if (nowNanos - nextRenewalNanos >= 0) {
+      nextRenewalNanos = nowNanos + RENEWAL_INTERVAL.toNanos();
+      var _ =
+          callNode(
+              selectNodes(1).getFirst(),
+              MetadataNodeServiceGrpc.getDelegateDetectionMethod(),
+              Empty.getDefaultInstance(),
+              RENEWAL_INTERVAL);
+    }
+  }
+
+  /** The only node of a cluster is its own second observer. */
+  private synchronized List<Endpoint> selectNodes(int count) {
+    List<Endpoint> nodes = context.config().metadataNodes();
+    return nodes.stream()
+        .filter(node -> nodes.size() == 1 || !node.equals(context.listenAddress()))
+        .sorted(Comparator.comparingLong(node -> failureSequences.getOrDefault(node, 0L)))
+        .limit(count)
+        .toList();
+  }
+
+  private <Q, R> CompletableFuture<R> callNode(
+      Endpoint node, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return Rpcs.callUnary(
+            context.transport().getChannel(node, Role.METADATA), method, request, timeout)
+        .whenComplete((_, error) -> {
+          if (error != null) {
+            recordFailure(node);
+          }
+        });
+  }
+
+  private synchronized void recordFailure(Endpoint node) {
+    failureSequences.put(node, ++failureSequence);
+  }
+}
