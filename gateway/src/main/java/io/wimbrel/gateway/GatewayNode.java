@@ -1,5 +1,6 @@
 package io.wimbrel.gateway;
 
+import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
 import io.wimbrel.gateway.storage.ObjectStore;
@@ -10,6 +11,7 @@ import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.transfer.Transfers;
+import java.time.Duration;
 
 /** The gateway role: serves S3 over HTTP on loopback, and over TLS on any other address. */
 public final class GatewayNode implements Node {
@@ -40,19 +42,22 @@ public final class GatewayNode implements Node {
             transfers.getReader(),
             transfers.getWriter(),
             config.dataPieces() * config.pieceBytes(),
-            (long) config.gatewayMemoryMib() << 20);
+            (long) config.gatewayMemoryMib() << 20,
+            GatewayLimits.DEFAULT.memoryTimeout());
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),
             context.metadata()::callShard,
             store,
+            GatewayLimits.DEFAULT,
             context.metrics());
     Endpoint address = context.listenAddress();
     resources.addResource(
         new GatewayServer(
             address.toBindAddress(),
             address.isLoopback() ? null : context.credentials().createSslContext(),
-            handler));
+            handler,
+            Duration.ofSeconds(config.gatewayDrainS())));
   }
 
   @Override

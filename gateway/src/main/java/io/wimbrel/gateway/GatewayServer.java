@@ -4,7 +4,10 @@ import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -17,20 +20,31 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP listener. Closing it refuses new requests and lets those in progress finish. */
+/**
+ * The HTTP listener. Closing it fails readiness, then refuses connections, and lets requests
+ * finish.
+ */
 final class GatewayServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayServer.class);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(75);
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(45);
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
 
   private final Server server;
   private final ServerConnector connector;
+  private final ReadinessHandler readiness;
+  private final GracefulHandler requests;
+  private final Duration drainTime;
 
   /** Starts listening; with TLS unless sslContext is null. */
-  GatewayServer(InetSocketAddress address, @Nullable SSLContext sslContext, S3Handler handler) {
+  GatewayServer(
+      InetSocketAddress address,
+      @Nullable SSLContext sslContext,
+      S3Handler handler,
+      Duration drainTime) {
+    this.drainTime = drainTime;
     var threads = new QueuedThreadPool();
     threads.setName("gateway");
     threads.setReservedThreads(0);
@@ -55,13 +69,16 @@ final class GatewayServer implements AutoCloseable {
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    // Jetty's default of 1 s would fail transfers whose clients pause during a shutdown.
+    connector.setShutdownIdleTimeout(IDLE_TIMEOUT.toMillis());
     server.addConnector(connector);
-    server.setHandler(new GracefulHandler(handler));
-    server.setStopTimeout(SHUTDOWN_TIMEOUT.toMillis());
+    readiness = new ReadinessHandler(handler);
+    requests = new GracefulHandler(readiness);
+    server.setHandler(requests);
     try {
       server.start();
     } catch (Exception e) {
-      close();
+      stopServer();
       throw new IllegalStateException("cannot serve S3 on " + address + ": " + e.getMessage(), e);
     }
   }
@@ -73,12 +90,37 @@ final class GatewayServer implements AutoCloseable {
   @Override
   public void close() {
     try {
-      server.stop();
+      if (server.isRunning()) {
+        finishRequests();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (Exception e) {
+    } catch (ExecutionException | TimeoutException e) {
       LOGGER.warn(
-          "S3 listener did not stop gracefully within {} s", SHUTDOWN_TIMEOUT.toSeconds(), e);
+          "{} requests did not finish within {} s of the shutdown",
+          requests.getCurrentRequestCount(),
+          SHUTDOWN_TIMEOUT.toSeconds());
+    } finally {
+      stopServer();
+    }
+  }
+
+  private void finishRequests() throws InterruptedException, ExecutionException, TimeoutException {
+    readiness.drainTraffic(drainTime);
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    var _ = connector.shutdown();
+    // Until the gateway is idle, an open connection may send one more request.
+    while (requests.getCurrentRequestCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(10);
+    }
+    requests.shutdown().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  private void stopServer() {
+    try {
+      server.stop();
+    } catch (Exception e) {
+      LOGGER.warn("S3 listener did not stop", e);
     }
   }
 }

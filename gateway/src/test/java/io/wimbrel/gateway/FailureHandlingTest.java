@@ -9,9 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wimbrel.transfer.TransferException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -155,13 +161,42 @@ class FailureHandlingTest {
     Awaitility.await().until(() -> gateway.chunks.peakWriteBytes.get() > 0);
 
     Future<?> shutdown = executor.submit(gateway.server::close);
-    // Longer than the idle timeout that applies to connections during shutdown.
     assertThatThrownBy(() -> shutdown.get(1500, TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);
     gateway.chunks.writeBarrier.complete(null);
 
     assertThat(upload.get().eTag()).isNotEmpty();
     shutdown.get();
+  }
+
+  @Test
+  void failsReadinessBeforeRefusingConnectionsAndAwaitsPausedClient() throws Exception {
+    assertThat(probeReadiness()).isEqualTo(200);
+    Future<?> shutdown = executor.submit(gateway.server::close);
+    Awaitility.await().until(() -> probeReadiness() == 503);
+
+    try (var upload =
+        new RawRequest(gateway.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "1"))) {
+      // The pause outlasts Jetty's default idle timeout during a shutdown.
+      Awaitility.await()
+          .during(Duration.ofMillis(2500))
+          .untilAsserted(
+              () -> assertThatThrownBy(this::probeReadiness).isInstanceOf(ConnectException.class));
+      upload.sendBody(new byte[1]);
+
+      assertThat(upload.readResponse()).startsWith("HTTP/1.1 200").contains("Connection: close");
+    }
+    shutdown.get();
+  }
+
+  private int probeReadiness() throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(gateway.endpoint.resolve("/-/ready")).build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
   }
 
   private void failReads(int firstIndex, int lastIndex) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
 import io.wimbrel.gateway.storage.ObjectStore;
@@ -52,7 +53,7 @@ final class GatewayFixture implements AutoCloseable {
   final GatewayServer server;
   final URI endpoint;
   final S3Client client;
-  private final ObjectStore store;
+  final ObjectStore store;
 
   private static final class FixedSubscribers implements SubscriberDirectory {
     @Override
@@ -73,12 +74,17 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(int chunkBytes, long memoryBytes, SSLContext sslContext) {
-    store = new ObjectStore(chunks, chunks, chunkBytes, memoryBytes);
+    this(chunkBytes, memoryBytes, sslContext, GatewayLimits.DEFAULT);
+  }
+
+  GatewayFixture(int chunkBytes, long memoryBytes, SSLContext sslContext, GatewayLimits limits) {
+    store = new ObjectStore(chunks, chunks, chunkBytes, memoryBytes, limits.memoryTimeout());
     server =
         new GatewayServer(
             new InetSocketAddress("127.0.0.1", 0),
             sslContext,
-            new S3Handler(new FixedSubscribers(), namespace, store, metrics));
+            new S3Handler(new FixedSubscribers(), namespace, store, limits, metrics),
+            Duration.ofSeconds(3));
     endpoint =
         URI.create((sslContext == null ? "http" : "https") + "://127.0.0.1:" + server.getPort());
     client = createClientBuilder(getCredentials(BUCKET)).build();

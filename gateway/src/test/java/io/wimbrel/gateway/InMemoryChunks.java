@@ -12,11 +12,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** Keeps chunks in memory, completes transfers on other threads, and injects failures. */
 final class InMemoryChunks implements ChunkReader, ChunkWriter {
   final AtomicInteger remainingWrites = new AtomicInteger(Integer.MAX_VALUE);
   final AtomicLong peakWriteBytes = new AtomicLong();
+  final AtomicInteger startedReadCount = new AtomicInteger();
+  volatile boolean degraded;
+  volatile CompletableFuture<Void> readBarrier = CompletableFuture.completedFuture(null);
   volatile Runnable readInterceptor = () -> {};
   volatile CompletableFuture<Void> writeBarrier = CompletableFuture.completedFuture(null);
 
@@ -26,15 +30,29 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
 
   @Override
   public CompletableFuture<byte[]> readChunk(
-      int shardId, int chunkIndex, ChunkRecord record, int offset, int length) {
+      int shardId,
+      int chunkIndex,
+      ChunkRecord record,
+      int offset,
+      int length,
+      byte[] output,
+      Supplier<CompletableFuture<?>> reconstructionMemory) {
     try {
       readInterceptor.run();
     } catch (TransferException e) {
       return CompletableFuture.failedFuture(e);
     }
     Objects.checkFromIndexSize(offset, length, record.getLength());
-    return CompletableFuture.supplyAsync(
-        () -> Arrays.copyOfRange(plaintextById.get(record.getChunkId()), offset, offset + length));
+    CompletableFuture<?> memory =
+        degraded ? reconstructionMemory.get() : CompletableFuture.completedFuture(null);
+    return memory
+        .thenRun(startedReadCount::incrementAndGet)
+        .thenCombineAsync(
+            readBarrier,
+            (_, _) -> {
+              System.arraycopy(plaintextById.get(record.getChunkId()), offset, output, 0, length);
+              return output;
+            });
   }
 
   @Override

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.Socket;
 import java.time.Clock;
 import java.time.Duration;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -100,15 +98,6 @@ class PayloadVerificationTest {
     assertRejected(
         "RequestTimeTooSkewed",
         sendRequest(signPut(PayloadMode.WHOLE_PAYLOAD_SIGNED, staleClock), message -> message));
-  }
-
-  @Test
-  void rejectsOversizedPayloadBeforeReadingIt() {
-    var body = RequestBody.fromInputStream(InputStream.nullInputStream(), (5L << 30) + 1);
-
-    assertS3Error(
-        "EntityTooLarge",
-        () -> gateway.client.putObject(request -> request.bucket(BUCKET).key("key"), body));
   }
 
   @Test

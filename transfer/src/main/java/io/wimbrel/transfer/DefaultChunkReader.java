@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Assembles plaintext from a {@link PieceDownload}, and rebuilds the data pieces that it lacks. */
 final class DefaultChunkReader implements ChunkReader {
@@ -21,10 +22,16 @@ final class DefaultChunkReader implements ChunkReader {
 
   @Override
   public CompletableFuture<byte[]> readChunk(
-      int shardId, int chunkIndex, ChunkRecord record, int offset, int length) {
+      int shardId,
+      int chunkIndex,
+      ChunkRecord record,
+      int offset,
+      int length,
+      byte[] output,
+      Supplier<CompletableFuture<?>> reconstructionMemory) {
     Objects.checkFromIndexSize(offset, length, record.getLength());
     if (length == 0) {
-      return CompletableFuture.completedFuture(new byte[0]);
+      return CompletableFuture.completedFuture(output);
     }
     ChunkCodec codec = context.createCodec(record);
     StoredChunk chunk =
@@ -32,17 +39,17 @@ final class DefaultChunkReader implements ChunkReader {
     ChunkRange range = new ChunkRange(offset, offset + length, codec.getFormat().payloadBytes());
     return Futures.runCancellable(owner ->
         new PieceDownload(context, TransferPolicy.CLIENT_READ, chunk, range, () -> {})
+            .requireMemory(reconstructionMemory)
             .startOperation(owner)
             .thenApplyAsync(
-                download -> decodeRange(chunk, range, download),
+                download -> decodeRange(chunk, range, download, output),
                 context.getDecodingExecutor(codec)));
   }
 
   @Override
   public long estimateReadMemoryBytes(int chunkLength) {
     // The sources, and as many rebuilt or hedged pieces.
-    return chunkLength
-        + context.estimateMemoryBytes(chunkLength, 2 * context.scheme().dataPieces());
+    return context.estimateMemoryBytes(chunkLength, 2 * context.scheme().dataPieces());
   }
 
   private long computeLiveMask(ChunkRecord record) {
@@ -60,7 +67,8 @@ final class DefaultChunkReader implements ChunkReader {
     return liveMask & ~record.getUnreadableMask();
   }
 
-  private byte[] decodeRange(StoredChunk chunk, ChunkRange range, PieceDownload.Result download) {
+  private byte[] decodeRange(
+      StoredChunk chunk, ChunkRange range, PieceDownload.Result download, byte[] plaintext) {
     if (!download.reports().isEmpty()) {
       context.reporter().reportPieces(chunk.shardId(), download.reports());
     }
@@ -83,7 +91,7 @@ final class DefaultChunkReader implements ChunkReader {
             TransferException.Code.CHECKSUM_MISMATCH, String.valueOf(e.getMessage()));
       }
     }
-    byte[] plaintext = new byte[range.end() - range.start()];
+
     int payloadOffset = chunk.codec().getFormat().getPayloadOffset();
     int position = 0;
     for (int index : PieceMasks.toIndexes(range.getPieceMask())) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,8 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long transportErrorMask;
   private long retriedMask;
   private boolean started;
+  private @Nullable Supplier<CompletableFuture<?>> reconstructionMemory;
+  private boolean awaitingMemory;
 
   /** With a null range, the download needs any data_pieces pieces. */
   PieceDownload(
@@ -89,6 +92,12 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
   }
 
+  /** Makes the download wait for memory before it fetches pieces outside its range. */
+  PieceDownload requireMemory(Supplier<CompletableFuture<?>> memory) {
+    reconstructionMemory = memory;
+    return this;
+  }
+
   @Override
   @Nullable Result advanceOperation(long nowNanos) {
     if (!started && range != null && prefersDirectRead(nowNanos)) {
@@ -109,6 +118,9 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       }
     }
     if (missingCount > 0 && !coversRange(expectedMask)) {
+      if (!acquireMemory()) {
+        return null;
+      }
       requestFastestPieces(missingCount, nowNanos);
     }
     return pendingRequests.isEmpty() ? createResult(false) : null;
@@ -127,6 +139,15 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       retriedMask |= pieceBit;
       candidateMask |= pieceBit & ~(wholeMask | badMask);
     }
+  }
+
+  private boolean acquireMemory() {
+    if (reconstructionMemory != null) {
+      awaitingMemory = true;
+      resumeAfter(reconstructionMemory.get(), () -> awaitingMemory = false);
+      reconstructionMemory = null;
+    }
+    return !awaitingMemory;
   }
 
   private boolean coversRange(long pieceMask) {

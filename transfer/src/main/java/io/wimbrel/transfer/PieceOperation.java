@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,16 @@ abstract class PieceOperation<R> {
             submitEvent(() -> failOperation(e));
           }
         });
+  }
+
+  /** Runs event once prerequisite succeeds, and fails the operation if it fails. */
+  final void resumeAfter(CompletableFuture<?> prerequisite, Runnable event) {
+    var _ =
+        prerequisite.whenComplete((_, _) ->
+            submitEvent(() -> {
+              Rpcs.await(prerequisite);
+              event.run();
+            }));
   }
 
   /** Cancels the pending requests that match filter, and ignores their responses. */

@@ -13,6 +13,7 @@ import io.wimbrel.transfer.PieceVerifier.Verdict;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,30 @@ class ChunkReaderTest {
             .isEqualTo(Arrays.copyOfRange(expected, start, end));
       }
     }
+  }
+
+  @Test
+  void waitsForMemoryOnlyBeforeReconstruction() {
+    var memory = new CompletableFuture<Void>();
+    assertThat(readFirstByte(memory).join()).containsExactly(plaintext[0]);
+
+    fixture.takeOffline(record, 0, 1);
+    fixture.hosts.requestedBytes.set(0);
+    CompletableFuture<byte[]> read = readFirstByte(memory);
+    assertThat(fixture.hosts.requestedBytes).hasValue(0);
+    memory.complete(null);
+    assertThat(read.join()).containsExactly(plaintext[0]);
+
+    var refusal = new IllegalStateException("no memory");
+    assertThatThrownBy(readFirstByte(CompletableFuture.failedFuture(refusal))::join)
+        .hasCause(refusal);
+  }
+
+  private CompletableFuture<byte[]> readFirstByte(CompletableFuture<?> memory) {
+    return fixture
+        .transfers
+        .getReader()
+        .readChunk(TransferFixture.SHARD_ID, 0, record, 0, 1, new byte[1], () -> memory);
   }
 
   @Test

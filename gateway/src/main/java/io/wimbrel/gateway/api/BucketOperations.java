@@ -9,7 +9,7 @@ final class BucketOperations {
   private BucketOperations() {}
 
   static void listBuckets(Exchange exchange) throws IOException {
-    Bucket bucket = exchange.bucket();
+    Bucket bucket = exchange.getBucket();
     XmlWriter document = XmlWriter.startDocument("ListAllMyBucketsResult");
     addOwner(document, "Owner", bucket);
     document.startElement("Buckets");

@@ -17,7 +17,7 @@ final class DeleteOperations {
   private DeleteOperations() {}
 
   static void deleteObject(Exchange exchange) {
-    exchange.bucket().deleteFiles(List.of(exchange.getKey()));
+    exchange.getBucket().deleteFiles(List.of(exchange.getKey()));
     exchange.response().setStatus(204);
   }
 
@@ -25,7 +25,7 @@ final class DeleteOperations {
     Batch batch =
         exchange.readDocument(
             store, "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
-    exchange.bucket().deleteFiles(batch.keys());
+    exchange.getBucket().deleteFiles(batch.keys());
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
     if (!batch.quiet()) {
       batch

@@ -8,16 +8,21 @@ import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.storage.Bucket;
 import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.Requester;
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An authorized request on the caller's own bucket. */
-record Exchange(S3Request request, SignedBody body, S3Response response, Bucket bucket) {
+record Exchange(S3Request request, SignedBody body, S3Response response, Requester requester) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
   /** Memory of the parsed tree per byte of a document. */
   private static final int DOCUMENT_EXPANSION = 8;
+
+  Bucket getBucket() {
+    return requester.bucket();
+  }
 
   String getKey() {
     return request.address().key();
@@ -40,7 +45,7 @@ record Exchange(S3Request request, SignedBody body, S3Response response, Bucket 
           "%s document must be at most %d bytes, but was %d"
               .formatted(rootName, MAX_DOCUMENT_BYTES, length));
     }
-    try (var _ = store.reserveBuffer(length * DOCUMENT_EXPANSION)) {
+    try (var _ = store.reserveBuffer(requester, length * DOCUMENT_EXPANSION)) {
       return converter.apply(XmlElement.parseDocument(body.readFully(algorithm), rootName));
     }
   }

@@ -63,7 +63,7 @@ final class ListOperations {
       return ListFilesResponse.getDefaultInstance();
     }
     return exchange
-        .bucket()
+        .getBucket()
         .listFiles(
             ListFilesRequest.newBuilder()
                 .setPrefix(listing.prefix())
@@ -80,7 +80,7 @@ final class ListOperations {
       boolean includeOwner)
       throws IOException {
     document
-        .addElement("Name", exchange.bucket().getName())
+        .addElement("Name", exchange.getBucket().getName())
         .addElement("MaxKeys", listing.maxEntries())
         .addElement("IsTruncated", page.getTruncated());
     for (FileInfo file : page.getFilesList()) {
@@ -92,7 +92,7 @@ final class ListOperations {
           .addElement("Size", file.getSize())
           .addElement("StorageClass", "STANDARD");
       if (includeOwner) {
-        BucketOperations.addOwner(document, "Owner", exchange.bucket());
+        BucketOperations.addOwner(document, "Owner", exchange.getBucket());
       }
       document.endElement();
     }

@@ -37,7 +37,7 @@ final class MultipartOperations {
     Map<String, String> attributes = ObjectAttributes.selectMetadata(exchange.request().headers());
     Map<String, String> checksumSettings = parseChecksumSettings(exchange.request());
     attributes.putAll(checksumSettings);
-    String uploadId = exchange.bucket().beginUpload(exchange.getKey(), attributes, true);
+    String uploadId = exchange.getBucket().beginUpload(exchange.getKey(), attributes, true);
     checksumSettings.forEach(exchange.response()::setHeader);
     exchange
         .response()
@@ -71,7 +71,7 @@ final class MultipartOperations {
   }
 
   static void abortUpload(Exchange exchange) {
-    exchange.bucket().abortUpload(exchange.getKey(), exchange.getUploadId());
+    exchange.getBucket().abortUpload(exchange.getKey(), exchange.getUploadId());
     exchange.response().setStatus(204);
   }
 
@@ -92,7 +92,7 @@ final class MultipartOperations {
   /** A retry after a lost response succeeds for as long as its object is the current version. */
   private static FileInfo commitParts(
       Exchange exchange, List<PartInfo> declaredParts, WriteCondition condition) {
-    Bucket bucket = exchange.bucket();
+    Bucket bucket = exchange.getBucket();
     try {
       UploadInfo upload = bucket.getUpload(exchange.getKey(), exchange.getUploadId());
       List<PartInfo> parts = PartAssembly.selectParts(upload, declaredParts);
@@ -114,7 +114,7 @@ final class MultipartOperations {
   static void listParts(Exchange exchange) throws IOException {
     int maxParts = ListingParameters.parsePageSize(exchange.request(), "max-parts");
     int marker = exchange.request().getNonNegativeParameter("part-number-marker", 0);
-    UploadInfo upload = exchange.bucket().getUpload(exchange.getKey(), exchange.getUploadId());
+    UploadInfo upload = exchange.getBucket().getUpload(exchange.getKey(), exchange.getUploadId());
     List<PartInfo> remaining =
         upload.getPartsList().stream()
             .filter(part -> part.getPartNumber() > marker)
@@ -128,7 +128,7 @@ final class MultipartOperations {
                 "NextPartNumberMarker", page.isEmpty() ? marker : page.getLast().getPartNumber())
             .addElement("MaxParts", maxParts)
             .addElement("IsTruncated", !page.isEmpty() && page.size() < remaining.size());
-    addUploadElements(document, exchange.bucket(), upload);
+    addUploadElements(document, exchange.getBucket(), upload);
     for (PartInfo part : page) {
       document
           .startElement("Part")
@@ -150,7 +150,7 @@ final class MultipartOperations {
         listing.maxEntries() == 0
             ? ListUploadsResponse.getDefaultInstance()
             : exchange
-                .bucket()
+                .getBucket()
                 .listUploads(
                     ListUploadsRequest.newBuilder()
                         .setPrefix(listing.prefix())
@@ -160,7 +160,7 @@ final class MultipartOperations {
     XmlWriter document =
         listing
             .startDocument("ListMultipartUploadsResult")
-            .addElement("Bucket", exchange.bucket().getName())
+            .addElement("Bucket", exchange.getBucket().getName())
             .addElement("KeyMarker", listing.encodeKey(keyMarker))
             .addElement("UploadIdMarker", uploadIdMarker)
             .addElement("MaxUploads", listing.maxEntries())
@@ -185,7 +185,7 @@ final class MultipartOperations {
             .startElement("Upload")
             .addElement("Key", listing.encodeKey(key))
             .addTime("Initiated", upload.getInfo().getModifiedAtMs());
-        addUploadElements(document, exchange.bucket(), upload);
+        addUploadElements(document, exchange.getBucket(), upload);
         document.endElement();
       }
     }
@@ -205,7 +205,7 @@ final class MultipartOperations {
   /** Omits the echoed key when it would make the document unparseable, and so fail the upload. */
   private static XmlWriter startDocument(String rootName, Exchange exchange) {
     return XmlWriter.startDocument(rootName)
-        .addElement("Bucket", exchange.bucket().getName())
+        .addElement("Bucket", exchange.getBucket().getName())
         .addElement("Key", XmlWriter.isValidText(exchange.getKey()) ? exchange.getKey() : null);
   }
 }

@@ -45,7 +45,7 @@ final class ReadOperations {
   }
 
   void headObject(Exchange exchange) {
-    FileInfo file = exchange.bucket().getFile(exchange.getKey(), 0, 0).getInfo();
+    FileInfo file = exchange.getBucket().getFile(exchange.getKey(), 0, 0).getInfo();
     if (evaluatePreconditions(exchange, file)) {
       setObjectHeaders(exchange, file, selectRange(exchange.request(), file));
     }
@@ -53,7 +53,7 @@ final class ReadOperations {
 
   /** No object has tags, because writing them is refused. The AWS CLI asks before a large copy. */
   void getTagging(Exchange exchange) throws IOException {
-    exchange.bucket().getFile(exchange.getKey(), 0, 0);
+    exchange.getBucket().getFile(exchange.getKey(), 0, 0);
     exchange.response().sendXml(XmlWriter.startDocument("Tagging").startElement("TagSet"));
   }
 
@@ -63,7 +63,7 @@ final class ReadOperations {
             .map(RangeHeader::estimateRange)
             .orElse(UNBOUNDED_RANGE);
     GetFileResponse located =
-        store.locateObject(exchange.bucket(), exchange.getKey(), expectedRange);
+        store.locateObject(exchange.getBucket(), exchange.getKey(), expectedRange);
     FileInfo file = located.getInfo();
     if (!evaluatePreconditions(exchange, file)) {
       return;
@@ -71,7 +71,7 @@ final class ReadOperations {
     Optional<ByteRange> range = selectRange(exchange.request(), file);
     try (ReadPipeline pipeline =
         store.openRange(
-            exchange.bucket(), located, range.orElse(new ByteRange(0, file.getSize())))) {
+            exchange.requester(), located, range.orElse(new ByteRange(0, file.getSize())))) {
       // The first block precedes the headers, so that its failure is still an S3 error.
       ByteBuffer block = pipeline.hasNextBlock() ? pipeline.readBlock() : ByteBuffer.allocate(0);
       setObjectHeaders(exchange, file, range);
@@ -80,6 +80,7 @@ final class ReadOperations {
         block = pipeline.readBlock();
         sendBlock(exchange, block, !pipeline.hasNextBlock());
       }
+      pipeline.releaseBlock();
     }
   }
 

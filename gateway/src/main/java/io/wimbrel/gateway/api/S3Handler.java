@@ -4,23 +4,25 @@ import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.wimbrel.gateway.auth.Authenticator;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
+import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.GatewayException;
-import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.storage.Bucket;
 import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.Requester;
 import io.wimbrel.gateway.storage.ShardCaller;
 import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpException;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -33,25 +35,24 @@ import org.slf4j.LoggerFactory;
 public final class S3Handler extends Handler.Abstract {
   private static final Logger LOGGER = LoggerFactory.getLogger(S3Handler.class);
 
-  /** Not a valid bucket name, so it hides no object. */
-  private static final String READINESS_PATH = "/-/ready";
-
-  private static final int MAX_ACTIVE_REQUESTS = 4096;
-
   private final Authenticator authenticator;
   private final BucketAuthorizer authorizer;
   private final ShardCaller shards;
   private final ObjectStore store;
+  private final GatewayLimits limits;
   private final GatewayMetrics metrics;
   private final ReadOperations reads;
   private final WriteOperations writes;
   private final AtomicInteger activeRequestCount = new AtomicInteger();
+  private final Map<String, Integer> requestCountsByBucket = new ConcurrentHashMap<>();
 
   public S3Handler(
       SubscriberDirectory subscribers,
       ShardCaller shards,
       ObjectStore store,
+      GatewayLimits limits,
       MeterRegistry registry) {
+    this.limits = limits;
     this.shards = shards;
     this.store = store;
     authenticator = new Authenticator(subscribers);
@@ -63,32 +64,32 @@ public final class S3Handler extends Handler.Abstract {
 
   @Override
   public boolean handle(Request httpRequest, Response httpResponse, Callback callback) {
-    if (OpaqueTargetConnectionFactory.getTarget(httpRequest).equals(READINESS_PATH)) {
-      Content.Sink.write(httpResponse, true, "ready\n", callback);
-      return true;
-    }
+
     // The idle timeout applies to waits for the client. Waits for the cluster have their own.
     httpRequest.addIdleTimeoutListener(_ -> false);
     long startNanos = System.nanoTime();
     String requestId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    var response = new S3Response(httpResponse);
+    var connection = new ClientConnection(httpRequest, limits.stallTimeout());
+    var response = new S3Response(httpResponse, connection);
     response.setHeader("x-amz-request-id", requestId);
     String operationName = "unknown";
     GatewayException failure = null;
     try {
-      if (activeRequestCount.incrementAndGet() > MAX_ACTIVE_REQUESTS) {
+      if (activeRequestCount.incrementAndGet() > limits.maxRequests()) {
         throw S3Error.SLOW_DOWN.createException(
-            "gateway is at its limit of " + MAX_ACTIVE_REQUESTS + " concurrent requests");
+            "gateway is at its limit of " + limits.maxRequests() + " concurrent requests");
       }
       S3Request request = S3Request.parseRequest(httpRequest);
       Authenticator.Result caller =
-          authenticator.authenticateRequest(request, Content.Source.asInputStream(httpRequest));
+          authenticator.authenticateRequest(request, connection.openRequestBody());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
       var bucket = new Bucket(shards, caller.subscriber());
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
-      executeOperation(operation, new Exchange(request, caller.body(), response, bucket));
+      admitRequest(
+          operation,
+          new Exchange(request, caller.body(), response, new Requester(bucket, connection)));
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
     } finally {
@@ -104,6 +105,22 @@ public final class S3Handler extends Handler.Abstract {
       reportFailure(failure, requestId, response, callback);
     }
     return true;
+  }
+
+  private void admitRequest(Operation operation, Exchange exchange) throws IOException {
+    String bucketName = exchange.getBucket().getName();
+    try {
+      if (requestCountsByBucket.merge(bucketName, 1, Integer::sum)
+          > limits.maxRequestsPerBucket()) {
+        throw S3Error.SLOW_DOWN.createException(
+            "bucket %s is at its limit of %d concurrent requests on this gateway"
+                .formatted(bucketName, limits.maxRequestsPerBucket()));
+      }
+      executeOperation(operation, exchange);
+    } finally {
+      requestCountsByBucket.computeIfPresent(
+          bucketName, (_, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   private void executeOperation(Operation operation, Exchange exchange) throws IOException {

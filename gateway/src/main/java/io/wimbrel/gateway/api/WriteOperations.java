@@ -83,7 +83,7 @@ final class WriteOperations {
   }
 
   private void storeBody(Exchange exchange, WriteTarget target) throws IOException {
-    StoredPayload stored = store.writePayload(exchange.bucket(), exchange.body(), target);
+    StoredPayload stored = store.writePayload(exchange.requester(), exchange.body(), target);
     metrics.addUploadedBytes(stored.size());
     exchange.response().setHeader("ETag", S3Response.quoteEtag(stored.etag()));
     ObjectAttributes.setChecksumHeaders(exchange.response(), stored.checksums());
@@ -92,7 +92,7 @@ final class WriteOperations {
   private void storeCopy(Exchange exchange, CopySource source, WriteTarget target, String rootName)
       throws IOException {
     StoredPayload stored =
-        store.copyPayload(exchange.bucket(), source, target, exchange.response());
+        store.copyPayload(exchange.requester(), source, target, exchange.response());
     XmlWriter document =
         XmlWriter.startDocument(rootName)
             .addElement("ETag", S3Response.quoteEtag(stored.etag()))
@@ -113,9 +113,9 @@ final class WriteOperations {
       throw S3Error.INVALID_ARGUMENT.createException(
           "x-amz-copy-source must be BUCKET/KEY, but was " + pathAndQuery[0]);
     }
-    authorizer.checkAccess(exchange.bucket(), address.bucket());
+    authorizer.checkAccess(exchange.getBucket(), address.bucket());
     GetFileResponse source =
-        store.locateObject(exchange.bucket(), address.key(), new ByteRange(0, 1));
+        store.locateObject(exchange.getBucket(), address.key(), new ByteRange(0, 1));
     Preconditions.checkUnchanged(request, SOURCE_HEADER_PREFIX, source.getInfo());
     if (!Preconditions.isModified(request, SOURCE_HEADER_PREFIX, source.getInfo())) {
       throw S3Error.PRECONDITION_FAILED.createException(
@@ -140,7 +140,7 @@ final class WriteOperations {
 
   private static ObjectTarget createObjectTarget(Exchange exchange, Map<String, String> headers) {
     return new ObjectTarget(
-        exchange.bucket(),
+        exchange.getBucket(),
         exchange.getKey(),
         ObjectAttributes.selectMetadata(headers),
         Preconditions.parseWriteCondition(exchange.request()));
@@ -148,7 +148,7 @@ final class WriteOperations {
 
   private static PartTarget createPartTarget(Exchange exchange) {
     return new PartTarget(
-        exchange.bucket(),
+        exchange.getBucket(),
         exchange.getKey(),
         exchange.getUploadId(),
         MultipartOperations.parsePartNumber(exchange.request().getParameter("partNumber")));
@@ -157,6 +157,6 @@ final class WriteOperations {
   /** Throws NoSuchUpload before any of the part is stored. */
   private static @Nullable ChecksumAlgorithm fetchUploadAlgorithm(Exchange exchange) {
     return PartAssembly.findAlgorithm(
-        exchange.bucket().getUploadWithoutParts(exchange.getKey(), exchange.getUploadId()));
+        exchange.getBucket().getUploadWithoutParts(exchange.getKey(), exchange.getUploadId()));
   }
 }

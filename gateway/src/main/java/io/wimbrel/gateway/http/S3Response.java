@@ -15,16 +15,15 @@ public final class S3Response {
   private static final String XML_DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(10);
 
-  /** The JDK copies all of a heap buffer to native memory on every partial socket write. */
-  private static final int WRITE_BYTES = 256 << 10;
-
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
 
   private final Response response;
+  private final ClientConnection connection;
   private long lastKeepAliveNanos = System.nanoTime();
   private boolean documentStarted;
 
-  public S3Response(Response response) {
+  public S3Response(Response response, ClientConnection connection) {
+    this.connection = connection;
     this.response = response;
   }
 
@@ -41,11 +40,7 @@ public final class S3Response {
   }
 
   public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
-    do {
-      ByteBuffer slice = bytes.slice(bytes.position(), Math.min(bytes.remaining(), WRITE_BYTES));
-      bytes.position(bytes.position() + slice.remaining());
-      Content.Sink.write(response, last && !bytes.hasRemaining(), slice);
-    } while (bytes.hasRemaining());
+    connection.writeBytes(response, bytes, last);
   }
 
   /** Sends document and ends the response. */
@@ -73,8 +68,9 @@ public final class S3Response {
         Request.getContentBytesRead(request) < request.getLength()
             || request.getHeaders().contains("Transfer-Encoding");
     if (!response.isCommitted()) {
+      boolean closing = bodyUnread || response.getHeaders().contains("Connection", "close");
       response.reset();
-      if (bodyUnread) {
+      if (closing) {
         setHeader("Connection", "close");
       }
       setHeader("x-amz-request-id", requestId);

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts chunk reads and writes once their working memory is reserved. That memory is released when
@@ -17,6 +19,9 @@ import java.util.function.Supplier;
  */
 final class ChunkTransfers {
   private static final Duration EPOCH_CACHE_LIFETIME = Duration.ofSeconds(1);
+
+  /** A range is extended to whole frames, of at most 64 KiB, at both ends. */
+  private static final int MAX_FRAME_PADDING_BYTES = 128 << 10;
 
   private record CachedEpoch(long epoch, long requestedAtNanos) {}
 
@@ -43,30 +48,56 @@ final class ChunkTransfers {
     return Math.clamp((32 << 20) / chunkBytes, 2, 32);
   }
 
-  CompletableFuture<NewChunk> startWrite(Bucket bucket, byte[] plaintext) {
+  CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length) {
+    Bucket bucket = requester.bucket();
     return startTransfer(
-        writer.estimateWriteMemoryBytes(plaintext.length),
-        () ->
-            writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, plaintext.length));
+        requester,
+        writer.estimateWriteMemoryBytes(length),
+        () -> writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, length));
+  }
+
+  /**
+   * Returns the memory to reserve together with the output of a read. A short range fetches only
+   * its frames, and holds no working memory, because it may have to wait for that later.
+   */
+  static long estimateFrameBytes(FileChunk chunk, ByteRange range) {
+    return isShortRange(chunk, range) ? range.length() + MAX_FRAME_PADDING_BYTES : 0;
+  }
+
+  private static boolean isShortRange(FileChunk chunk, ByteRange range) {
+    return range.length() + MAX_FRAME_PADDING_BYTES <= chunk.getRecord().getLength() / 4;
   }
 
   /** The range is relative to the file, and lies within chunk. */
-  CompletableFuture<byte[]> startRead(Bucket bucket, FileChunk chunk, ByteRange range) {
-    int offset = Math.toIntExact(range.offset() - chunk.getFileOffset());
-    return startTransfer(
-        reader.estimateReadMemoryBytes(chunk.getRecord().getLength()),
-        () ->
+  CompletableFuture<byte[]> startRead(
+      Requester requester, FileChunk chunk, ByteRange range, byte[] output) {
+    long memoryBytes = reader.estimateReadMemoryBytes(chunk.getRecord().getLength());
+    Function<Supplier<CompletableFuture<?>>, CompletableFuture<byte[]>> starter =
+        reconstructionMemory ->
             reader.readChunk(
-                bucket.getShardId(),
+                requester.bucket().getShardId(),
                 chunk.getChunkIndex(),
                 chunk.getRecord(),
-                offset,
-                (int) range.length()));
+                Math.toIntExact(range.offset() - chunk.getFileOffset()),
+                (int) range.length(),
+                output,
+                reconstructionMemory);
+    if (!isShortRange(chunk, range)) {
+      return startTransfer(
+          requester,
+          memoryBytes,
+          () -> starter.apply(() -> CompletableFuture.completedFuture(null)));
+    }
+    var finished = new CompletableFuture<@Nullable Void>();
+    CompletableFuture<byte[]> read =
+        starter.apply(() -> workingMemory.reserveBytesUntil(requester, memoryBytes, finished));
+    var _ = read.whenComplete((_, _) -> finished.complete(null));
+    return read;
   }
 
   private <T> CompletableFuture<T> startTransfer(
-      long memoryBytes, Supplier<CompletableFuture<T>> starter) {
-    MemoryBudget.Reservation reservation = workingMemory.reserveBytes(memoryBytes);
+      Requester requester, long memoryBytes, Supplier<CompletableFuture<T>> starter) {
+    MemoryBudget.Reservation reservation = workingMemory.reserveBytes(requester, memoryBytes);
     try {
       CompletableFuture<T> transfer = starter.get();
       var _ = transfer.whenComplete((_, _) -> reservation.close());

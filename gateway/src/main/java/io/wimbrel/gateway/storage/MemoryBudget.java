@@ -1,82 +1,209 @@
 package io.wimbrel.gateway.storage;
 
 import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.protocol.rpc.Rpcs;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds buffer memory. Waiters are served in arrival order. A reservation larger than the budget
- * takes all of it, so any chunk size makes progress.
+ * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
+ * first, and its requests in arrival order. A reservation larger than the budget takes all of it,
+ * so any chunk size makes progress.
  */
 public final class MemoryBudget {
-  private static final int UNIT_BYTES = 1024;
-  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** A reservation of at most this fraction of the budget may overtake larger waiters. */
   private static final int SMALL_RESERVATION_DIVISOR = 256;
 
-  private final Semaphore freeUnits;
-  private final int capacityUnits;
+  /** A subscriber's clients may hold this multiple of the memory that stays free. */
+  private static final int SHARE_FACTOR = 3;
 
-  /** Reserved memory. Closing is idempotent and safe on any thread. */
+  /** Whose progress releases the memory. */
+  enum Holder {
+    /** Clients may stall, so each subscriber has a share, and waiters abort stalled transfers. */
+    CLIENT,
+    CLUSTER
+  }
+
+  /** Requested or reserved memory. Closing is idempotent and safe on any thread. */
   public final class Reservation implements AutoCloseable {
-    private final AtomicInteger heldUnits;
+    private final Requester requester;
+    private final long bytes;
+    private final CompletableFuture<@Nullable Void> granted = new CompletableFuture<>();
 
-    private Reservation(int units) {
-      heldUnits = new AtomicInteger(units);
+    private Reservation(Requester requester, long bytes) {
+      this.requester = requester;
+      this.bytes = Math.min(bytes, capacityBytes);
     }
 
     @Override
     public void close() {
-      freeUnits.release(heldUnits.getAndSet(0));
+      releaseMemory(this);
+      granted.cancel(false);
+      notifyWaiters();
     }
   }
 
-  public MemoryBudget(long capacityBytes) {
-    capacityUnits = Math.toIntExact(Math.ceilDiv(capacityBytes, UNIT_BYTES));
-    freeUnits = new Semaphore(capacityUnits, true);
+  private final long capacityBytes;
+  private final Holder holder;
+  private final Duration waitTimeout;
+  private final Set<Reservation> waiters = new LinkedHashSet<>();
+  private final Set<Reservation> reservations = new LinkedHashSet<>();
+  private final Map<String, Long> reservedBytesByBucket = new HashMap<>();
+  private long reservedBytes;
+
+  MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
+    this.capacityBytes = capacityBytes;
+    this.holder = holder;
+    this.waitTimeout = waitTimeout;
   }
 
   /**
    * Waits for memory, and throws SlowDown on timeout. To exclude deadlock, the caller must hold no
    * reservation of this budget that only its own progress releases.
    */
-  public Reservation reserveBytes(long bytes) {
-    Reservation reservation = tryReserveBytes(bytes, WAIT_TIMEOUT);
-    if (reservation == null) {
-      throw S3Error.SLOW_DOWN.createException(
-          "%d bytes of gateway_memory_mib did not become free within %d s"
-              .formatted(bytes, WAIT_TIMEOUT.toSeconds()));
-    }
+  Reservation reserveBytes(Requester requester, long bytes) {
+    Reservation reservation = requestMemory(requester, bytes);
+    Rpcs.await(reservation.granted);
     return reservation;
   }
 
-  /**
-   * Reserves memory for optional work, without waiting, if half of the budget then stays free. A
-   * few stalled downloads therefore cannot fill the budget with prefetched chunks.
-   */
-  @Nullable Reservation tryReserveSpareBytes(long bytes) {
-    boolean spare = getReservedBytes() + bytes <= (long) capacityUnits * UNIT_BYTES / 2;
-    return spare ? tryReserveBytes(bytes, Duration.ZERO) : null;
+  /** As {@link #reserveBytes}, without blocking. The memory is held until lifetime completes. */
+  CompletableFuture<?> reserveBytesUntil(
+      Requester requester, long bytes, CompletableFuture<?> lifetime) {
+    Reservation reservation = requestMemory(requester, bytes);
+    var _ = lifetime.whenComplete((_, _) -> reservation.close());
+    return reservation.granted;
   }
 
-  private @Nullable Reservation tryReserveBytes(long bytes, Duration timeout) {
-    int units = (int) Math.min(capacityUnits, Math.ceilDiv(bytes, UNIT_BYTES));
-    try {
-      boolean acquired =
-          (units <= capacityUnits / SMALL_RESERVATION_DIVISOR && freeUnits.tryAcquire(units))
-              || freeUnits.tryAcquire(units, timeout.toNanos(), TimeUnit.NANOSECONDS);
-      return acquired ? new Reservation(units) : null;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw S3Error.SERVICE_UNAVAILABLE.createException("interrupted while waiting for memory");
+  /** Reserves memory for optional work, if nothing waits and half of the budget then stays free. */
+  synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
+    if (!waiters.isEmpty() || reservedBytes + bytes > capacityBytes / 2) {
+      return null;
+    }
+    var reservation = new Reservation(requester, bytes);
+    grantMemory(reservation);
+    reservation.granted.complete(null);
+    return reservation;
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  private Reservation requestMemory(Requester requester, long bytes) {
+    var reservation = new Reservation(requester, bytes);
+    synchronized (this) {
+      if ((waiters.isEmpty() || bytes <= capacityBytes / SMALL_RESERVATION_DIVISOR)
+          && fitsBudget(reservation)
+          && fitsShare(reservation)) {
+        grantMemory(reservation);
+        reservation.granted.complete(null);
+        return reservation;
+      }
+      waiters.add(reservation);
+    }
+    notifyWaiters();
+    scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
+    return reservation;
+  }
+
+  private void scheduleCheck(Reservation waiter, long deadlineNanos) {
+    CompletableFuture.delayedExecutor(STALL_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(() -> checkWaiter(waiter, deadlineNanos));
+  }
+
+  private void checkWaiter(Reservation waiter, long deadlineNanos) {
+    if (waiter.granted.isDone()) {
+      return;
+    }
+    if (System.nanoTime() - deadlineNanos < 0) {
+      scheduleCheck(waiter, deadlineNanos);
+      for (Reservation reservation : listRevocableReservations(waiter)) {
+        if (reservation.requester.connection().abortIfStalled()) {
+          break;
+        }
+      }
+    } else if (waiter.granted.completeExceptionally(
+        S3Error.SLOW_DOWN.createException(
+            "%d bytes of gateway_memory_mib did not become available within %d s"
+                .formatted(waiter.bytes, waitTimeout.toSeconds())))) {
+      waiter.close();
     }
   }
 
-  public long getReservedBytes() {
-    return (long) (capacityUnits - freeUnits.availablePermits()) * UNIT_BYTES;
+  /** A subscriber cannot abort the transfers of one that holds less memory. */
+  private synchronized List<Reservation> listRevocableReservations(Reservation waiter) {
+    return holder == Holder.CLUSTER
+        ? List.of()
+        : reservations.stream()
+            .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
+            .toList();
+  }
+
+  /** Completes the futures outside the lock, because their callbacks send host requests. */
+  private void notifyWaiters() {
+    for (Reservation next = grantNextWaiter(); next != null; next = grantNextWaiter()) {
+      next.granted.complete(null);
+    }
+  }
+
+  private synchronized @Nullable Reservation grantNextWaiter() {
+    Reservation next = null;
+    for (Reservation waiter : waiters) {
+      if (fitsShare(waiter)
+          && (next == null || getSubscriberBytes(waiter) < getSubscriberBytes(next))) {
+        next = waiter;
+      }
+    }
+    if (next == null || !fitsBudget(next)) {
+      return null;
+    }
+    waiters.remove(next);
+    grantMemory(next);
+    return next;
+  }
+
+  private boolean fitsBudget(Reservation reservation) {
+    return reservedBytes + reservation.bytes <= capacityBytes;
+  }
+
+  private boolean fitsShare(Reservation reservation) {
+    long subscriberBytes = getSubscriberBytes(reservation);
+    return holder == Holder.CLUSTER
+        || subscriberBytes == 0
+        || subscriberBytes + reservation.bytes
+            <= SHARE_FACTOR * (capacityBytes - reservedBytes - reservation.bytes);
+  }
+
+  private long getSubscriberBytes(Reservation reservation) {
+    return reservedBytesByBucket.getOrDefault(reservation.requester.bucket().getName(), 0L);
+  }
+
+  private void grantMemory(Reservation reservation) {
+    reservations.add(reservation);
+    addReservedBytes(reservation, reservation.bytes);
+  }
+
+  private synchronized void releaseMemory(Reservation reservation) {
+    waiters.remove(reservation);
+    if (reservations.remove(reservation)) {
+      addReservedBytes(reservation, -reservation.bytes);
+    }
+  }
+
+  private void addReservedBytes(Reservation reservation, long bytes) {
+    reservedBytes += bytes;
+    String bucketName = reservation.requester.bucket().getName();
+    reservedBytesByBucket.merge(bucketName, bytes, Long::sum);
+    reservedBytesByBucket.remove(bucketName, 0L);
   }
 }

@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.transfer.ChunkReader;
 import io.wimbrel.transfer.ChunkWriter;
 import java.io.IOException;
+import java.time.Duration;
 
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
@@ -19,23 +20,32 @@ public final class ObjectStore {
 
   private static final long COPY_BUFFER_CHUNKS = 2;
 
-  private final MemoryBudget buffers;
+  private final MemoryBudget clientMemory;
+  private final PlaintextBuffers buffers;
+  private final Duration memoryTimeout;
   private final MemoryBudget workingMemory;
   private final ChunkTransfers transfers;
 
-  public ObjectStore(ChunkReader reader, ChunkWriter writer, int chunkBytes, long memoryBytes) {
-    buffers = new MemoryBudget(memoryBytes / 2);
-    workingMemory = new MemoryBudget(memoryBytes / 2);
+  public ObjectStore(
+      ChunkReader reader,
+      ChunkWriter writer,
+      int chunkBytes,
+      long memoryBytes,
+      Duration memoryTimeout) {
+    this.memoryTimeout = memoryTimeout;
+    clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    buffers = new PlaintextBuffers(clientMemory, chunkBytes);
+    workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
     transfers = new ChunkTransfers(reader, writer, workingMemory, chunkBytes);
   }
 
   public long getReservedBytes() {
-    return buffers.getReservedBytes() + workingMemory.getReservedBytes();
+    return clientMemory.getReservedBytes() + workingMemory.getReservedBytes();
   }
 
   /** Reserves memory for a request that transfers no chunks. */
-  public MemoryBudget.Reservation reserveBuffer(long bytes) {
-    return buffers.reserveBytes(bytes);
+  public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
+    return clientMemory.reserveBytes(requester, bytes);
   }
 
   /** Returns the current version of key with its first chunk records in expectedRange. */
@@ -46,42 +56,49 @@ public final class ObjectStore {
         ReadPipeline.estimatePageChunks(expectedRange.length(), transfers.getChunkBytes()));
   }
 
-  public ReadPipeline openRange(Bucket bucket, GetFileResponse file, ByteRange range) {
-    return new ReadPipeline(transfers, buffers, bucket, file, range);
+  public ReadPipeline openRange(Requester requester, GetFileResponse file, ByteRange range) {
+    return new ReadPipeline(transfers, buffers, requester, file, range);
   }
 
   /** Returns once payload is verified, stored and committed to target. */
-  public StoredPayload writePayload(Bucket bucket, Payload payload, WriteTarget target)
+  public StoredPayload writePayload(Requester requester, Payload payload, WriteTarget target)
       throws IOException {
-    return writeWithBudget(bucket, payload, target, buffers);
+    return storePayload(requester, payload, target, buffers);
   }
 
   /** Writes source as new chunks, and sends keep-alives on response meanwhile. */
   public StoredPayload copyPayload(
-      Bucket bucket, CopySource source, WriteTarget target, S3Response response)
+      Requester requester, CopySource source, WriteTarget target, S3Response response)
       throws IOException {
     // One reservation covers both directions. Copies that held read buffers while they waited for
     // write buffers could deadlock each other.
     long bytesPerDirection =
         Math.min(source.range().length(), COPY_BUFFER_CHUNKS * transfers.getChunkBytes());
-    try (var _ = buffers.reserveBytes(2 * bytesPerDirection);
+    try (var _ = clientMemory.reserveBytes(requester, 2 * bytesPerDirection);
         var pipeline =
             new ReadPipeline(
                 transfers,
-                new MemoryBudget(bytesPerDirection),
-                bucket,
+                createCopyBuffers(bytesPerDirection),
+                requester,
                 source.file(),
                 source.range())) {
-      return writeWithBudget(
-          bucket,
+      return storePayload(
+          requester,
           new CopyPayload(source, pipeline, response),
           target,
-          new MemoryBudget(bytesPerDirection));
+          createCopyBuffers(bytesPerDirection));
     }
   }
 
-  private StoredPayload writeWithBudget(
-      Bucket bucket, Payload payload, WriteTarget target, MemoryBudget budget) throws IOException {
+  private PlaintextBuffers createCopyBuffers(long bytes) {
+    return new PlaintextBuffers(
+        new MemoryBudget(bytes, MemoryBudget.Holder.CLUSTER, memoryTimeout),
+        (int) Math.min(bytes, transfers.getChunkBytes()));
+  }
+
+  private StoredPayload storePayload(
+      Requester requester, Payload payload, WriteTarget target, PlaintextBuffers writeBuffers)
+      throws IOException {
     long length = payload.getLength();
     if (length > MAX_PAYLOAD_BYTES) {
       throw S3Error.ENTITY_TOO_LARGE.createException(
@@ -90,7 +107,7 @@ public final class ObjectStore {
     }
     try {
       WritePipeline.Result result =
-          new WritePipeline(transfers, budget, bucket, payload, target::appendChunks)
+          new WritePipeline(transfers, writeBuffers, requester, payload, target::appendChunks)
               .storePayload();
       var stored =
           new StoredPayload(

@@ -21,11 +21,11 @@ public final class ReadPipeline implements AutoCloseable {
       FileChunk chunk,
       ByteRange range,
       CompletableFuture<byte[]> bytes,
-      MemoryBudget.Reservation reservation) {}
+      PlaintextBuffers.Buffer buffer) {}
 
   private final ChunkTransfers transfers;
-  private final MemoryBudget buffers;
-  private final Bucket bucket;
+  private final PlaintextBuffers buffers;
+  private final Requester requester;
   private final FileInfo file;
   private final long endOffset;
   private final Deque<FileChunk> page;
@@ -35,13 +35,13 @@ public final class ReadPipeline implements AutoCloseable {
 
   ReadPipeline(
       ChunkTransfers transfers,
-      MemoryBudget buffers,
-      Bucket bucket,
+      PlaintextBuffers buffers,
+      Requester requester,
       GetFileResponse firstPage,
       ByteRange range) {
     this.transfers = transfers;
     this.buffers = buffers;
-    this.bucket = bucket;
+    this.requester = requester;
     file = firstPage.getInfo();
     page = new ArrayDeque<>(firstPage.getChunksList());
     nextOffset = range.offset();
@@ -57,14 +57,22 @@ public final class ReadPipeline implements AutoCloseable {
     return nextOffset < endOffset || reads.size() > (headReturned ? 1 : 0);
   }
 
-  /** Returns the next bytes. Their memory stays reserved until the next call. */
+  /** Returns the next bytes. They are valid until the next call. */
   public ByteBuffer readBlock() {
-    if (headReturned) {
-      reads.removeFirst().reservation().close();
-    }
+    releaseBlock();
     startReads();
+    PendingRead read = reads.getFirst();
+    byte[] bytes = awaitRead(read);
     headReturned = true;
-    return ByteBuffer.wrap(awaitRead(reads.getFirst()));
+    return ByteBuffer.wrap(bytes, 0, (int) read.range().length());
+  }
+
+  /** Declares that nothing refers to the last block any more. A failed socket write still may. */
+  public void releaseBlock() {
+    if (headReturned) {
+      headReturned = false;
+      reads.removeFirst().buffer().recycleBuffer();
+    }
   }
 
   /** Waits for memory only while holding none; a prefetch takes only spare memory. */
@@ -72,18 +80,21 @@ public final class ReadPipeline implements AutoCloseable {
     while (nextOffset < endOffset && reads.size() < transfers.getPipelineDepth()) {
       FileChunk chunk = findNextChunk();
       var range = new ByteRange(nextOffset, Math.min(endOffset, getChunkEnd(chunk)) - nextOffset);
-      MemoryBudget.Reservation reservation =
+      int length = (int) range.length();
+      long frameBytes = ChunkTransfers.estimateFrameBytes(chunk, range);
+      PlaintextBuffers.Buffer buffer =
           reads.isEmpty()
-              ? buffers.reserveBytes(range.length())
-              : buffers.tryReserveSpareBytes(range.length());
-      if (reservation == null) {
+              ? buffers.acquireBuffer(requester, length, frameBytes)
+              : buffers.tryAcquireSpareBuffer(requester, length, frameBytes);
+      if (buffer == null) {
         return;
       }
       try {
         reads.add(
-            new PendingRead(chunk, range, transfers.startRead(bucket, chunk, range), reservation));
+            new PendingRead(
+                chunk, range, transfers.startRead(requester, chunk, range, buffer.bytes), buffer));
       } catch (RuntimeException e) {
-        reservation.close();
+        buffer.close();
         throw e;
       }
       nextOffset = range.getEnd();
@@ -104,7 +115,7 @@ public final class ReadPipeline implements AutoCloseable {
           throw e;
         }
         chunk = current;
-        bytes = transfers.startRead(bucket, chunk, read.range());
+        bytes = transfers.startRead(requester, chunk, read.range(), read.buffer().bytes);
       }
     }
   }
@@ -122,14 +133,14 @@ public final class ReadPipeline implements AutoCloseable {
   }
 
   private List<FileChunk> fetchChunks(long offset, int maxChunks) {
-    GetFileResponse response = bucket.findFile(file.getKey(), offset, maxChunks);
+    GetFileResponse response = requester.bucket().findFile(file.getKey(), offset, maxChunks);
     if (!response.hasInfo() || response.getInfo().getVersion() != file.getVersion()) {
       throw new VersionChangedException(file.getVersion());
     }
     if (response.getChunksCount() == 0 || !containsOffset(response.getChunks(0), offset)) {
       throw new IllegalStateException(
           "shard %d returned no chunk for offset %d of file version %d"
-              .formatted(bucket.getShardId(), offset, file.getVersion()));
+              .formatted(requester.bucket().getShardId(), offset, file.getVersion()));
     }
     return response.getChunksList();
   }
@@ -146,7 +157,7 @@ public final class ReadPipeline implements AutoCloseable {
   public void close() {
     for (PendingRead read : reads) {
       read.bytes().cancel(false);
-      read.reservation().close();
+      read.buffer().close();
     }
     reads.clear();
   }

@@ -13,9 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Splits one payload into chunks, and stores earlier chunks while later ones are received. */
+/** Splits one payload into chunks, and hashes and stores them while later ones are received. */
 final class WritePipeline {
   private static final int MAX_UNCOMMITTED_CHUNKS = 256;
+
+  /** Hashing this many bytes costs about as much as a thread handoff. */
+  private static final int MAX_INLINE_DIGEST_BYTES = 64 << 10;
 
   /** Stored chunks are neither repaired nor safe from collection until the shard records them. */
   private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(5);
@@ -24,25 +27,26 @@ final class WritePipeline {
   record Result(ContentDigest.Result digest, List<NewChunk> finalChunks) {}
 
   private final ChunkTransfers transfers;
-  private final MemoryBudget buffers;
-  private final Bucket bucket;
+  private final PlaintextBuffers buffers;
+  private final Requester requester;
   private final Payload payload;
   private final Consumer<List<NewChunk>> chunkAppender;
   private final ContentDigest digest;
   private final Deque<CompletableFuture<NewChunk>> writes = new ArrayDeque<>();
   private final List<NewChunk> uncommittedChunks = new ArrayList<>();
+  private CompletableFuture<?> digestUpdated = CompletableFuture.completedFuture(null);
   private long lastCommitNanos = System.nanoTime();
 
   /** The chunkAppender records the chunks of a long payload, in order, in a hidden file. */
   WritePipeline(
       ChunkTransfers transfers,
-      MemoryBudget buffers,
-      Bucket bucket,
+      PlaintextBuffers buffers,
+      Requester requester,
       Payload payload,
       Consumer<List<NewChunk>> chunkAppender) {
     this.transfers = transfers;
     this.buffers = buffers;
-    this.bucket = bucket;
+    this.requester = requester;
     this.payload = payload;
     this.chunkAppender = chunkAppender;
     digest = new ContentDigest(payload.getChecksumAlgorithm());
@@ -56,6 +60,7 @@ final class WritePipeline {
       collectWrites(transfers.getPipelineDepth() - 1);
       writes.add(startWrite((int) Math.min(remaining, transfers.getChunkBytes())));
     }
+    Rpcs.await(digestUpdated);
     ContentDigest.Result result = digest.finishDigest();
     payload.verifyPayload(result);
     collectWrites(0);
@@ -63,19 +68,24 @@ final class WritePipeline {
   }
 
   private CompletableFuture<NewChunk> startWrite(int length) throws IOException {
-    MemoryBudget.Reservation reservation = buffers.reserveBytes(length);
+    PlaintextBuffers.Buffer buffer = buffers.acquireBuffer(requester, length, 0);
     try {
-      byte[] plaintext = new byte[length];
       int offset = 0;
       while (offset < length) {
         commitChunksIfDue();
-        int count = payload.readBytes(plaintext, offset, length - offset);
-        digest.addBytes(plaintext, offset, count);
-        offset += count;
+        offset += payload.readBytes(buffer.bytes, offset, length - offset);
       }
-      return transfers.startWrite(bucket, plaintext).whenComplete((_, _) -> reservation.close());
+      Runnable update = () -> digest.addBytes(buffer.bytes, 0, length);
+      digestUpdated =
+          length > MAX_INLINE_DIGEST_BYTES
+              ? digestUpdated.thenRunAsync(update)
+              : digestUpdated.thenRun(update);
+      return transfers
+          .startWrite(requester, buffer.bytes, length)
+          .thenCombine(digestUpdated, (chunk, _) -> chunk)
+          .whenComplete((_, _) -> buffer.recycleBuffer());
     } catch (IOException | RuntimeException e) {
-      reservation.close();
+      buffer.close();
       throw e;
     }
   }

@@ -21,6 +21,7 @@ public record ClusterConfig(
     int maxPiecesPerProvider,
     int workerMemoryMib,
     int gatewayMemoryMib,
+    int gatewayDrainS,
     boolean maintenanceEnabled,
     int gcIntervalS,
     int trashRetentionS,
@@ -45,6 +46,7 @@ public record ClusterConfig(
         "max_pieces_per_provider", maxPiecesPerProvider, 1, ErasureScheme.MAX_TOTAL_PIECES);
     requireRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
     requireRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
+    requireRange("gateway_drain_s", gatewayDrainS, 0, 3600);
     requireRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
     requireRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
     requireRange("backup_retention_count", backupRetentionCount, 1, 10_000);

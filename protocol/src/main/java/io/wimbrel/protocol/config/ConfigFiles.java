@@ -24,6 +24,7 @@ public final class ConfigFiles {
         "max_pieces_per_provider": 5,
         "worker_memory_mib": 1024,
         "gateway_memory_mib": 512,
+        "gateway_drain_s": 10,
         "maintenance_enabled": true,
         "gc_interval_s": 3600,
         "trash_retention_s": 604800,

@@ -1,0 +1,47 @@
+package io.wimbrel.gateway;
+
+import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
+import java.time.Duration;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+
+/** Answers readiness probes, and moves traffic to other gateways before a shutdown. */
+final class ReadinessHandler extends Handler.Wrapper {
+  /** Not a valid bucket name, so it hides no object. */
+  private static final String READINESS_PATH = "/-/ready";
+
+  private static final Duration MAX_PROBE_INTERVAL = Duration.ofMinutes(1);
+
+  private volatile long lastProbeNanos = System.nanoTime() - MAX_PROBE_INTERVAL.toNanos();
+  private volatile boolean draining;
+
+  ReadinessHandler(Handler handler) {
+    super(handler);
+  }
+
+  /** Fails probes but serves requests for drainTime. Returns at once if nothing sends probes. */
+  void drainTraffic(Duration drainTime) throws InterruptedException {
+    draining = true;
+    if (System.nanoTime() - lastProbeNanos < MAX_PROBE_INTERVAL.toNanos()) {
+      Thread.sleep(drainTime);
+    }
+  }
+
+  @Override
+  public boolean handle(Request request, Response response, Callback callback) throws Exception {
+    boolean ready = !draining;
+    if (!ready) {
+      response.getHeaders().put("Connection", "close");
+    }
+    if (!OpaqueTargetConnectionFactory.getTarget(request).equals(READINESS_PATH)) {
+      return super.handle(request, response, callback);
+    }
+    lastProbeNanos = System.nanoTime();
+    response.setStatus(ready ? 200 : 503);
+    Content.Sink.write(response, true, ready ? "ready\n" : "shutting down\n", callback);
+    return true;
+  }
+}

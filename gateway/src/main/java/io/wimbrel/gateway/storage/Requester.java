@@ -1,0 +1,6 @@
+package io.wimbrel.gateway.storage;
+
+import io.wimbrel.gateway.http.ClientConnection;
+
+/** The subscriber that a request's memory is charged to, and the client that may be holding it. */
+public record Requester(Bucket bucket, ClientConnection connection) {}

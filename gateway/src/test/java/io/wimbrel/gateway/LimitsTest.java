@@ -1,0 +1,206 @@
+package io.wimbrel.gateway;
+
+import static io.wimbrel.gateway.GatewayFixture.BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.OTHER_BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.assertS3Error;
+import static io.wimbrel.gateway.GatewayFixture.createContent;
+import static io.wimbrel.gateway.GatewayFixture.getCredentials;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.gateway.api.GatewayLimits;
+import io.wimbrel.protocol.node.ResourceStack;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Requests here withhold their bodies, so a response proves that a refusal waits for nothing. */
+class LimitsTest {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Leaves eight chunks for clients, of which one subscriber may hold six. */
+  private static final int MEMORY_BYTES = 16 * CHUNK_BYTES;
+
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration LONG_TIMEOUT = Duration.ofHours(1);
+
+  @AutoClose private final ResourceStack resources = new ResourceStack();
+  private GatewayFixture gateway;
+
+  @Test
+  void refusesOversizedRequestsBeforeTheirBodies() throws IOException {
+    startGateway(GatewayLimits.DEFAULT);
+    String uploadId =
+        gateway
+            .client
+            .createMultipartUpload(request -> request.bucket(BUCKET).key("key"))
+            .uploadId();
+    String partTarget = "key?uploadId=" + uploadId + "&partNumber=";
+
+    assertRefused("KeyTooLongError", sendHeaders("PUT", BUCKET, "k".repeat(1025), 1));
+    assertRefused("EntityTooLarge", sendHeaders("PUT", BUCKET, "key", (5L << 30) + 1));
+    assertRefused("EntityTooLarge", sendHeaders("PUT", BUCKET, partTarget + 1, (5L << 30) + 1));
+    assertRefused("InvalidArgument", sendHeaders("PUT", BUCKET, partTarget + 10_001, 1));
+    assertRefused(
+        "MaxMessageLengthExceeded", sendHeaders("POST", BUCKET, "?delete", (8 << 20) + 1));
+    assertThat(sendHeaders("PUT", BUCKET, "k".repeat(17_000), 1).readResponse())
+        .startsWith("HTTP/1.1 414");
+    assertThat(gateway.store.getReservedBytes()).isZero();
+
+    assertThat(sendHeaders("PUT", BUCKET, partTarget + 10_000, 0).readResponse())
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void reservesOneChunkForLargestUpload() throws IOException {
+    startGateway(GatewayLimits.DEFAULT);
+
+    sendHeaders("PUT", BUCKET, "key", 5L << 30).sendBody(new byte[2 * MEMORY_BYTES + 1]);
+
+    awaitReservedChunks(1);
+  }
+
+  @Test
+  void refusesRequestsAboveConcurrencyLimits() throws IOException {
+    startGateway(new GatewayLimits(3, 2, LONG_TIMEOUT, LONG_TIMEOUT));
+    RawRequest first = stallUploads(BUCKET, 2).getFirst();
+    awaitReservedChunks(2);
+    assertRefused("SlowDown", sendHeaders("PUT", BUCKET, "key", 1));
+
+    stallUploads(OTHER_BUCKET, 1);
+    awaitReservedChunks(3);
+    assertRefused("SlowDown", sendHeaders("PUT", OTHER_BUCKET, "key", 1));
+
+    assertUploadSucceeds(first);
+    assertRoundTrip(BUCKET, 0);
+  }
+
+  @Test
+  void confinesStalledUploadsToTheirSubscribersShare() throws IOException {
+    startGateway(new GatewayLimits(100, 100, LONG_TIMEOUT, LONG_TIMEOUT));
+    stallUploads(BUCKET, 40);
+    awaitReservedChunks(6);
+
+    assertRoundTrip(OTHER_BUCKET, 5 * CHUNK_BYTES);
+  }
+
+  @Test
+  void returnsSlowDownAfterMemoryTimeout() throws IOException {
+    startGateway(new GatewayLimits(100, 100, SHORT_TIMEOUT, LONG_TIMEOUT));
+    stallUploads(BUCKET, 6);
+    awaitReservedChunks(6);
+
+    assertS3Error("SlowDown", () -> gateway.putObject("key", new byte[CHUNK_BYTES]));
+  }
+
+  @Test
+  void abortsStalledUploadOnlyWhenRequestWaits() throws Exception {
+    startGateway(new GatewayLimits(100, 100, LONG_TIMEOUT, SHORT_TIMEOUT));
+    List<RawRequest> uploads = stallUploads(BUCKET, 6);
+    awaitReservedChunks(6);
+    Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
+    assertUploadSucceeds(uploads.getFirst());
+    awaitReservedChunks(5);
+    stallUploads(BUCKET, 1);
+    awaitReservedChunks(6);
+
+    assertRoundTrip(BUCKET, CHUNK_BYTES);
+  }
+
+  @Test
+  void abortsStalledDownloadsThatExhaustMemory() throws IOException {
+    startGateway(new GatewayLimits(100, 100, LONG_TIMEOUT, SHORT_TIMEOUT));
+    gateway.putObject("large", new byte[32 * CHUNK_BYTES]);
+    for (int index = 0; index < 10; index++) {
+      assertThat(sendHeaders("GET", BUCKET, "large", 0).readHeaders()).startsWith("HTTP/1.1 200");
+    }
+
+    assertRoundTrip(BUCKET, CHUNK_BYTES);
+  }
+
+  @Test
+  void reservesReconstructionMemoryOnlyForDegradedRanges() throws IOException {
+    startGateway(GatewayLimits.DEFAULT);
+    gateway.putObject("key", "x".repeat(CHUNK_BYTES).getBytes(StandardCharsets.UTF_8));
+
+    assertConcurrentRangeReads(20);
+    gateway.chunks.degraded = true;
+    assertConcurrentRangeReads(4);
+  }
+
+  private void assertConcurrentRangeReads(int expectedCount) throws IOException {
+    gateway.chunks.startedReadCount.set(0);
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+    List<RawRequest> reads = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      reads.add(
+          resources.addResource(
+              new RawRequest(
+                  gateway.endpoint, "GET", BUCKET, "key", Map.of("Range", "bytes=5-7"))));
+    }
+    await()
+        .during(Duration.ofMillis(200))
+        .until(() -> gateway.chunks.startedReadCount.get() == expectedCount);
+    gateway.chunks.readBarrier.complete(null);
+    for (RawRequest read : reads) {
+      assertThat(read.readResponse()).startsWith("HTTP/1.1 206").endsWith("\r\nxxx");
+    }
+  }
+
+  private void startGateway(GatewayLimits limits) {
+    gateway = resources.addResource(new GatewayFixture(CHUNK_BYTES, MEMORY_BYTES, null, limits));
+  }
+
+  private RawRequest sendHeaders(String method, String bucket, String target, long length)
+      throws IOException {
+    return resources.addResource(
+        new RawRequest(
+            gateway.endpoint,
+            method,
+            bucket,
+            target,
+            Map.of("Content-Length", Long.toString(length))));
+  }
+
+  private List<RawRequest> stallUploads(String bucket, int count) throws IOException {
+    List<RawRequest> uploads = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      uploads.add(sendHeaders("PUT", bucket, "stalled", CHUNK_BYTES));
+    }
+    return uploads;
+  }
+
+  private void awaitReservedChunks(long chunkCount) {
+    await()
+        .untilAsserted(
+            () -> assertThat(gateway.store.getReservedBytes()).isEqualTo(chunkCount * CHUNK_BYTES));
+  }
+
+  private void assertRoundTrip(String bucket, int length) {
+    byte[] content = createContent(length);
+    try (S3Client client = gateway.createClientBuilder(getCredentials(bucket)).build()) {
+      client.putObject(
+          request -> request.bucket(bucket).key("key"), RequestBody.fromBytes(content));
+      assertThat(
+              client.getObjectAsBytes(request -> request.bucket(bucket).key("key")).asByteArray())
+          .isEqualTo(content);
+    }
+  }
+
+  private static void assertUploadSucceeds(RawRequest upload) throws IOException {
+    upload.sendBody(new byte[CHUNK_BYTES]);
+    assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
+  }
+
+  private static void assertRefused(String expectedCode, RawRequest request) throws IOException {
+    assertThat(request.readResponse()).contains("<Code>" + expectedCode + "</Code>");
+  }
+}
