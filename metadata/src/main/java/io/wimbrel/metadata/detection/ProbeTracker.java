@@ -44,10 +44,6 @@ final class ProbeTracker {
   /** The I/O that one tick requires. */
   record Actions(List<HostRecord> probes, List<Integer> suspectHostIds, List<HostChange> changes) {}
 
-  /** Experiment: if positive, a host is offline after this silence, without confirmation. */
-  private static final long FIXED_TIMEOUT_NANOS =
-      MILLISECONDS.toNanos(Long.getLong("wimbrel.fixedTimeoutMs", 0));
-
   private enum Phase {
     ANSWERING,
     UNANSWERED,
@@ -96,7 +92,7 @@ final class ProbeTracker {
     if (paused) {
       discardSilence(nowNanos);
     }
-    boolean sweep = assessSilence(hosts, nowNanos) && FIXED_TIMEOUT_NANOS == 0;
+    boolean sweep = assessSilence(hosts, nowNanos);
     boolean statisticsDue = nowNanos - lastStatisticsNanos >= STATISTICS_INTERVAL_NANOS;
     if (statisticsDue) {
       lastStatisticsNanos = nowNanos;
@@ -111,14 +107,6 @@ final class ProbeTracker {
       HostState state = getState(status.getHostId(), nowNanos);
       if (state.phase == Phase.ANSWERING) {
         addObservedChange(host, state, statisticsDue, actions.changes());
-      } else if (FIXED_TIMEOUT_NANOS > 0) {
-        if (status.getOnline()
-            && !isolated
-            && nowNanos - state.unansweredSinceNanos >= FIXED_TIMEOUT_NANOS) {
-          actions
-              .changes()
-              .add(HostChange.newBuilder().setHostId(status.getHostId()).setOnline(false).build());
-        }
       } else if (status.getOnline() && state.isSuspect(nowNanos)) {
         advanceSuspect(status.getHostId(), state, nowNanos, actions);
       }
@@ -182,7 +170,7 @@ final class ProbeTracker {
   void expediteProbes(List<Integer> hostIds) {
     for (int hostId : hostIds) {
       HostState state = states.get(hostId);
-      if (state != null && FIXED_TIMEOUT_NANOS == 0) {
+      if (state != null) {
         state.nextProbeNanos = state.probeSentNanos + MIN_SUSPICION_NANOS;
       }
     }
