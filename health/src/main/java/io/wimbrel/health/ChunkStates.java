@@ -3,6 +3,8 @@ package io.wimbrel.health;
 import static io.wimbrel.health.ShardHealth.NO_HEALTH;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One state byte per chunk: health in bits 0 to 5, then {@link #DRAINING} and {@link #EXCLUDED}. It
@@ -22,8 +24,15 @@ final class ChunkStates {
   /** The chunk is marked or forced unavailable. */
   static final int EXCLUDED = 0x80;
 
-  private static final int STATE_COUNT = 256;
+  static final int STATE_COUNT = 256;
   private static final int MIN_PAGES_PER_TASK = 16;
+
+  /** The pages from startPage inclusive to endPage exclusive. */
+  record PageRange(int startPage, int endPage) {
+    int getFirstChunkIndex() {
+      return startPage << PAGE_SHIFT;
+    }
+  }
 
   private final HealthOptions options;
   private final int[] minimaByState = new int[STATE_COUNT];
@@ -87,13 +96,18 @@ final class ChunkStates {
     return (long) pages.length << PAGE_SHIFT;
   }
 
-  int getPageCount() {
-    return pages.length;
-  }
-
   /** Returns the number of threads that a pass over all chunks should use. */
   int getTaskCount() {
     return Math.clamp(pages.length / MIN_PAGES_PER_TASK, 1, ParallelTasks.THREAD_COUNT);
+  }
+
+  /** Divides the pages into {@link #getTaskCount} ranges. */
+  List<PageRange> splitPages() {
+    int taskCount = getTaskCount();
+    return IntStream.range(0, taskCount)
+        .mapToObj(task ->
+            new PageRange(pages.length * task / taskCount, pages.length * (task + 1) / taskCount))
+        .toList();
   }
 
   void setState(int chunkIndex, int state) {
@@ -143,25 +157,23 @@ final class ChunkStates {
     }
   }
 
-  /** Changes count chunks that lie in one page. Call {@link #recountStates} after the last page. */
-  void applyChange(StateChange change, int[] chunkIndexes, int count) {
-    byte[] page = pages[chunkIndexes[0] >>> PAGE_SHIFT];
-    for (int i = 0; i < count; i++) {
-      int offset = chunkIndexes[i] & (PAGE_SIZE - 1);
-      page[offset] = (byte) change.computeState(page[offset]);
+  /** Returns the states of a page. A caller that changes them must also correct the counts. */
+  byte[] getPage(int pageIndex) {
+    return pages[pageIndex];
+  }
+
+  /** Corrects the counts after change was applied to countByOldState[s] chunks in each state s. */
+  void moveCounts(int[] countByOldState, StateChange change) {
+    for (int state = 0; state < STATE_COUNT; state++) {
+      countByState[state] -= countByOldState[state];
+      countByState[change.computeState(state)] += countByOldState[state];
     }
   }
 
-  void recountStates() {
-    // Four tables, because consecutive increments of one counter wait for each other.
-    int[] counts = new int[4 * STATE_COUNT];
-    for (byte[] page : pages) {
-      countPageStates(page, counts);
-    }
+  /** Replaces the counts with those of counters, which together have counted every page. */
+  void replaceCounts(List<StateCounter> counters) {
     Arrays.fill(countByState, 0);
-    for (int i = 0; i < counts.length; i++) {
-      countByState[i % STATE_COUNT] += counts[i];
-    }
+    counters.forEach(counter -> counter.addCounts(countByState));
   }
 
   long[] getHistogram(boolean onlyNeedingRepair) {
@@ -189,23 +201,16 @@ final class ChunkStates {
               .formatted(header[0], header[1], options.dataPieces(), options.totalPieces()));
     }
     pages = new byte[header[2]][];
+    var counter = new StateCounter();
     for (int i = 0; i < pages.length; i++) {
       byte[] page = reader.readBytes();
       for (int offset = 0; offset < page.length; offset++) {
         page[offset] = (byte) (page[offset] & ~EXCLUDED);
       }
       pages[i] = page;
+      counter.countPage(page);
     }
-    recountStates();
-  }
-
-  private static void countPageStates(byte[] page, int[] counts) {
-    for (int i = 0; i < PAGE_SIZE; i += 4) {
-      counts[page[i] & 0xFF]++;
-      counts[STATE_COUNT + (page[i + 1] & 0xFF)]++;
-      counts[2 * STATE_COUNT + (page[i + 2] & 0xFF)]++;
-      counts[3 * STATE_COUNT + (page[i + 3] & 0xFF)]++;
-    }
+    replaceCounts(List.of(counter));
   }
 
   private void ensurePageCount(int pageCount) {

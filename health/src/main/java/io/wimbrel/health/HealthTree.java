@@ -18,9 +18,6 @@ import java.util.function.IntConsumer;
 final class HealthTree {
   static final int MAX_FAN_OUT = 64;
 
-  private static final int PREFETCH_COUNT = 128;
-
-  private final int[] prefetchedValues = new int[PREFETCH_COUNT];
   private final NodeTable nodes;
   private final ChunkStates chunks;
   private final ExtentMap extents = new ExtentMap();
@@ -51,6 +48,15 @@ final class HealthTree {
   int getFileIndex(int chunkIndex) {
     chunks.checkPresent(chunkIndex);
     return NodeTable.getIndex(findFile(extents.findExtent(chunkIndex)));
+  }
+
+  int findExtent(int chunkIndex) {
+    return extents.findExtent(chunkIndex);
+  }
+
+  /** Returns the chunk index after the last one of extent. */
+  int getExtentEnd(int extent) {
+    return nodes.getFirst(extent) + nodes.getCount(extent);
   }
 
   int getTrueHealth(int node) {
@@ -176,14 +182,8 @@ final class HealthTree {
     }
   }
 
-  void applyChange(StateChange change, int[] chunkIndexes, int count) {
-    for (int start = 0; start < count; start += PREFETCH_COUNT) {
-      int end = Math.min(count, start + PREFETCH_COUNT);
-      prefetchChunks(chunkIndexes, start, end - start);
-      for (int i = start; i < end; i++) {
-        setChunkState(chunkIndexes[i], change.computeState(chunks.getState(chunkIndexes[i])));
-      }
-    }
+  ExtentChanges createExtentChanges(StateChange change) {
+    return new ExtentChanges(nodes, chunks, extents, change);
   }
 
   /** Returns a chunk that has the schedulable health of subtree, which must have one. */
@@ -233,27 +233,6 @@ final class HealthTree {
     recomputeMinima();
   }
 
-  /**
-   * Loads the states, extents and parents of some chunks into the cache. The loads within each loop
-   * are independent, so their misses overlap; in propagation each waits for the previous one.
-   */
-  private void prefetchChunks(int[] chunkIndexes, int start, int count) {
-    int[] values = prefetchedValues;
-    for (int i = 0; i < count; i++) {
-      values[i] =
-          chunks.getState(chunkIndexes[start + i]) + extents.prefetchPage(chunkIndexes[start + i]);
-    }
-    for (int i = 0; i < count; i++) {
-      values[i] = extents.findExtent(chunkIndexes[start + i]);
-    }
-    for (int i = 0; i < count; i++) {
-      values[i] = nodes.getParent(values[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      values[i] = nodes.getParent(values[i]);
-    }
-  }
-
   private int getCheckedNode(int kind, int index, boolean expectedToExist) {
     String name = kind == FILE ? "fileIndex" : "directoryIndex";
     HealthOptions.checkRange(name, index, 0, NodeTable.MAX_INDEX);
@@ -265,7 +244,7 @@ final class HealthTree {
     return node;
   }
 
-  private int findFile(int extent) {
+  int findFile(int extent) {
     int node = extent;
     while (NodeTable.getKind(node) != FILE) {
       node = nodes.getParent(node);
@@ -345,7 +324,7 @@ final class HealthTree {
   }
 
   /** Updates start and its ancestors after one child changed, until a node does not change. */
-  private void propagateChange(int start, int oldChildMinima, int newChildMinima) {
+  void propagateChange(int start, int oldChildMinima, int newChildMinima) {
     int oldMinima = oldChildMinima;
     int newMinima = newChildMinima;
     for (int node = start; node != NO_NODE; node = nodes.getParent(node)) {

@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Converts a batch of host states into changes of posting lists, and applies them to the tree. */
 final class HostEventBatch {
@@ -50,19 +52,51 @@ final class HostEventBatch {
   /** Returns true if it recomputed the whole tree, which notifies no listener. */
   boolean applyBatch(HostPieceIndex index, ChunkStates chunks, HealthTree tree) {
     long entryCount = listKeysByChange.values().stream().mapToLong(index::countRunEntries).sum();
-    if (entryCount * PROPAGATION_COST <= chunks.getCapacity()) {
-      listKeysByChange.forEach((change, listKeys) ->
-          index.scanLists(listKeys, (indexes, count) -> tree.applyChange(change, indexes, count)));
-      return false;
+    boolean recomputesTree = entryCount * PROPAGATION_COST > chunks.getCapacity();
+    listKeysByChange.forEach((change, listKeys) -> {
+      ListScan.Source source = index.prefetchLists(listKeys);
+      if (recomputesTree) {
+        changePages(source, change, chunks);
+      } else {
+        changeExtents(source, change, chunks, tree);
+      }
+    });
+    if (recomputesTree) {
+      tree.recomputeMinima();
     }
-    listKeysByChange.forEach((change, listKeys) ->
-        index.scanListsInParallel(
-            listKeys,
-            chunks.getPageCount(),
-            chunks.getTaskCount(),
-            (indexes, count) -> chunks.applyChange(change, indexes, count)));
-    chunks.recountStates();
-    tree.recomputeMinima();
-    return true;
+    return recomputesTree;
+  }
+
+  private static void changePages(ListScan.Source source, StateChange change, ChunkStates chunks) {
+    chunks.replaceCounts(
+        ParallelTasks.mapInputs(
+            chunks.splitPages(),
+            range -> {
+              var scan = new ListScan(source, range.getFirstChunkIndex());
+              var counter = new StateCounter();
+              for (int page = range.startPage(); page < range.endPage(); page++) {
+                scan.applyChange(change, page, chunks.getPage(page));
+                counter.countPage(chunks.getPage(page));
+              }
+              return counter;
+            }));
+  }
+
+  private static void changeExtents(
+      ListScan.Source source, StateChange change, ChunkStates chunks, HealthTree tree) {
+    Function<ChunkStates.PageRange, ExtentChanges> task =
+        range -> {
+          ExtentChanges changes = tree.createExtentChanges(change);
+          new ListScan(source, range.getFirstChunkIndex())
+              .visitChunks(page -> page < range.endPage(), changes);
+          return changes;
+        };
+    List<ChunkStates.PageRange> ranges = chunks.splitPages();
+    // A small shard's event does not wait in the pool's queue.
+    List<ExtentChanges> results =
+        ranges.size() == 1
+            ? List.of(task.apply(ranges.getFirst()))
+            : ParallelTasks.mapInputs(ranges, task);
+    results.forEach(changes -> changes.propagateChanges(tree));
   }
 }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +28,6 @@ final class HostPieceIndex implements AutoCloseable {
   private static final int BULK_MAX_RUNS = 256;
   private static final int BULK_DELTA_FACTOR = 4;
   private static final String RUN_PREFIX = "health-run-";
-
-  /** Receives some of one list's chunks. */
-  interface ChunkVisitor {
-    /** The first count (at least 1) chunkIndexes are ascending and lie in one page. */
-    void visitChunks(int[] chunkIndexes, int count);
-  }
 
   private final Path directory;
   private final int deltaCapacity;
@@ -92,26 +85,19 @@ final class HostPieceIndex implements AutoCloseable {
     return count;
   }
 
-  /**
-   * Passes the chunks of the lists to visitor, and returns their count. All lists' chunks of one
-   * page come before any of the next.
-   */
-  long scanLists(LongList listKeys, ChunkVisitor visitor) {
-    return listKeys.isEmpty()
-        ? 0
-        : scanPages(listKeys, delta.selectLists(listKeys), 0, _ -> true, visitor);
+  /** Prepares complete scans of the lists. The result is valid until the next write. */
+  ListScan.Source prefetchLists(LongList listKeys) {
+    runs.forEach(run -> run.prefetchLists(listKeys));
+    return selectLists(listKeys);
   }
 
-  /** Scans the pages below pageCount as taskCount concurrent ranges, each in page order. */
-  void scanListsInParallel(LongList listKeys, int pageCount, int taskCount, ChunkVisitor visitor) {
-    IndexDelta selection = delta.selectLists(listKeys);
-    ParallelTasks.runTasks(
-        taskCount,
-        task -> {
-          int fromChunkIndex = (pageCount * task / taskCount) << ChunkStates.PAGE_SHIFT;
-          int endPage = pageCount * (task + 1) / taskCount;
-          scanPages(listKeys, selection, fromChunkIndex, page -> page < endPage, visitor);
-        });
+  /** Counts the chunks of the lists by reading them. */
+  long countChunks(LongList listKeys) {
+    return new ListScan(prefetchLists(listKeys), 0).visitChunks(_ -> true, (_, _) -> {});
+  }
+
+  IndexCheck openCheck() {
+    return new IndexCheck(runs, delta.selectAllLists());
   }
 
   /**
@@ -120,12 +106,10 @@ final class HostPieceIndex implements AutoCloseable {
   int[] listChunks(LongList listKeys, int fromChunkIndex, int maxCount) {
     var found = new IntArrayList();
     if (fromChunkIndex <= ChunkStates.MAX_CHUNK_INDEX) {
-      scanPages(
-          listKeys,
-          delta.selectLists(listKeys),
-          Math.max(0, fromChunkIndex),
-          _ -> found.size() < maxCount,
-          (chunkIndexes, count) -> found.addElements(found.size(), chunkIndexes, 0, count));
+      new ListScan(selectLists(listKeys), Math.max(0, fromChunkIndex))
+          .visitChunks(
+              _ -> found.size() < maxCount,
+              (chunkIndexes, count) -> found.addElements(found.size(), chunkIndexes, 0, count));
     }
     return found.intStream().sorted().limit(maxCount).toArray();
   }
@@ -135,18 +119,16 @@ final class HostPieceIndex implements AutoCloseable {
     var counts = new Int2IntOpenHashMap(chunkIndexes, new int[chunkIndexes.length]);
     var range = Arrays.stream(chunkIndexes).summaryStatistics();
     if (chunkIndexes.length > 0) {
-      scanPages(
-          listKeys,
-          delta.selectLists(listKeys),
-          range.getMin(),
-          page -> page <= range.getMax() >>> ChunkStates.PAGE_SHIFT,
-          (listed, count) -> {
-            for (int i = 0; i < count; i++) {
-              if (counts.containsKey(listed[i])) {
-                counts.addTo(listed[i], 1);
-              }
-            }
-          });
+      new ListScan(selectLists(listKeys), range.getMin())
+          .visitChunks(
+              page -> page <= range.getMax() >>> ChunkStates.PAGE_SHIFT,
+              (listed, count) -> {
+                for (int i = 0; i < count; i++) {
+                  if (counts.containsKey(listed[i])) {
+                    counts.addTo(listed[i], 1);
+                  }
+                }
+              });
     }
     return Arrays.stream(chunkIndexes).map(counts::get).toArray();
   }
@@ -194,9 +176,7 @@ final class HostPieceIndex implements AutoCloseable {
         compaction.cancelMerge();
         compaction = null;
       }
-      for (IndexRun run : runs) {
-        run.close();
-      }
+      IndexRun.closeRuns(runs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -212,45 +192,8 @@ final class HostPieceIndex implements AutoCloseable {
     }
   }
 
-  private long scanPages(
-      LongList listKeys,
-      IndexDelta selection,
-      int fromChunkIndex,
-      IntPredicate continuesAtPage,
-      ChunkVisitor visitor) {
-    List<List<PostingCursor>> lists =
-        listKeys
-            .longStream()
-            .mapToObj(listKey -> openCursors(listKey, selection, fromChunkIndex))
-            .filter(cursors -> !cursors.isEmpty())
-            .toList();
-    var collector = new PageCollector();
-    long chunkCount = 0;
-    int page = fromChunkIndex >>> ChunkStates.PAGE_SHIFT;
-    while (page != ListMerger.END_PAGE && continuesAtPage.test(page)) {
-      int nextPage = ListMerger.END_PAGE;
-      for (List<PostingCursor> cursors : lists) {
-        EntryBuffer chunks = collector.collectChunks(cursors, page);
-        if (chunks.count > 0) {
-          visitor.visitChunks(chunks.entries, chunks.count);
-          chunkCount += chunks.count;
-        }
-        nextPage = Math.min(nextPage, ListMerger.findNextPage(cursors));
-      }
-      page = nextPage;
-    }
-    return chunkCount;
-  }
-
-  /** Returns the non-empty cursors of a list, newest first. */
-  private List<PostingCursor> openCursors(long listKey, IndexDelta selection, int fromChunkIndex) {
-    var cursors = new ArrayList<PostingCursor>();
-    cursors.add(selection.openCursor(listKey, fromChunkIndex));
-    for (IndexRun run : runs.reversed()) {
-      cursors.add(new RunCursor(run, listKey, fromChunkIndex, readBytes::add));
-    }
-    cursors.removeIf(cursor -> cursor.peekChunkIndex() == PostingCursor.END);
-    return cursors;
+  private ListScan.Source selectLists(LongList listKeys) {
+    return new ListScan.Source(listKeys, runs, delta.selectLists(listKeys), readBytes::add);
   }
 
   /** Also creates the directory, so a state that never flushes needs no disk. */

@@ -1,6 +1,7 @@
 package io.wimbrel.health;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,26 +10,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Computes one what-if host loss, with counters for a single page of chunks at a time. */
+/** Computes one what-if host loss, by applying it to a copy of one page of chunks at a time. */
 final class ImpactCalculator {
   private final ChunkStates chunks;
   private final HealthTree tree;
-  private final long[] histogram;
-  private final byte[] lostCounts = new byte[ChunkStates.PAGE_SIZE];
-  private final Map<Integer, NodeHealth> worstFileByIndex = new HashMap<>();
-  private final TreeSet<NodeHealth> worstFiles =
-      new TreeSet<>(
-          Comparator.comparingInt(NodeHealth::health).thenComparingInt(NodeHealth::index));
-  private int pageStart;
+  private final int maxFiles;
 
-  ImpactCalculator(ChunkStates chunks, HealthTree tree) {
+  private record RangeImpact(StateCounter counter, WorstFiles files) {}
+
+  ImpactCalculator(ChunkStates chunks, HealthTree tree, int maxFiles) {
     this.chunks = chunks;
     this.tree = tree;
-    histogram = chunks.getHistogram(false);
+    this.maxFiles = maxFiles;
   }
 
-  HostImpact computeImpact(
-      HostPieceIndex index, HostTable hosts, Collection<Integer> hostIds, int maxFiles) {
+  HostImpact computeImpact(HostPieceIndex index, HostTable hosts, Collection<Integer> hostIds) {
     var liveKeys = new LongArrayList();
     var otherKeys = new LongArrayList();
     for (int hostId : Set.copyOf(hostIds)) {
@@ -36,55 +32,99 @@ final class ImpactCalculator {
         (kind.isLive(hosts.getState(hostId)) ? liveKeys : otherKeys).add(kind.getListKey(hostId));
       }
     }
-    long pieceCount = index.scanLists(otherKeys, (_, _) -> {});
-    pieceCount +=
-        index.scanLists(
-            liveKeys,
-            (chunkIndexes, count) -> {
-              if (chunkIndexes[0] - pageStart >= lostCounts.length) {
-                finishPage(maxFiles);
-                pageStart = chunkIndexes[0] & -lostCounts.length;
-              }
-              for (int i = 0; i < count; i++) {
-                lostCounts[chunkIndexes[i] - pageStart]++;
-              }
-            });
-    finishPage(maxFiles);
-    return new HostImpact(histogram, List.copyOf(worstFiles), pieceCount);
-  }
-
-  private void finishPage(int maxFiles) {
-    for (int offset = 0; offset < lostCounts.length; offset++) {
-      if (lostCounts[offset] == 0) {
-        continue;
-      }
-      int oldHealth = chunks.getChunkHealth(pageStart + offset);
-      int health = oldHealth - lostCounts[offset];
-      lostCounts[offset] = 0;
-      histogram[oldHealth]--;
-      histogram[health]++;
-      int fileIndex = tree.getFileIndex(pageStart + offset);
-      // The file's least healthy chunk may be one that loses nothing.
-      int fileHealth = Math.min(health, tree.getTrueHealth(tree.getFileNode(fileIndex)));
-      if (worstFiles.size() < maxFiles
-          || (maxFiles > 0 && fileHealth < worstFiles.last().health())) {
-        offerFile(new NodeHealth(false, fileIndex, fileHealth), maxFiles);
+    ListScan.Source source = index.prefetchLists(liveKeys);
+    int[] countByState = new int[ChunkStates.STATE_COUNT];
+    var files = new WorstFiles(maxFiles);
+    for (RangeImpact impact :
+        ParallelTasks.mapInputs(chunks.splitPages(), range -> computeRange(source, range))) {
+      impact.counter().addCounts(countByState);
+      impact.files().listFiles().forEach(files::offerFile);
+    }
+    long[] currentHistogram = chunks.getHistogram(false);
+    long[] histogram = new long[currentHistogram.length];
+    for (int state = 0; state < countByState.length; state++) {
+      if (ChunkStates.getHealth(state) < histogram.length) {
+        histogram[ChunkStates.getHealth(state)] += countByState[state];
       }
     }
+    long pieceCount = index.countChunks(otherKeys);
+    for (int health = 0; health < histogram.length; health++) {
+      pieceCount += health * (currentHistogram[health] - histogram[health]);
+    }
+    return new HostImpact(histogram, files.listFiles(), pieceCount);
   }
 
-  private void offerFile(NodeHealth file, int maxFiles) {
-    NodeHealth previous = worstFileByIndex.get(file.index());
-    if (previous != null) {
-      if (previous.health() <= file.health()) {
+  private RangeImpact computeRange(ListScan.Source source, ChunkStates.PageRange range) {
+    var impact = new RangeImpact(new StateCounter(), new WorstFiles(maxFiles));
+    var scan = new ListScan(source, range.getFirstChunkIndex());
+    byte[] states = new byte[ChunkStates.PAGE_SIZE];
+    for (int page = range.startPage(); page < range.endPage(); page++) {
+      System.arraycopy(chunks.getPage(page), 0, states, 0, states.length);
+      scan.applyChange(StateChange.LOSE_PIECE, page, states);
+      impact.counter().countPage(states);
+      offerAffectedFiles(page, states, impact.files());
+    }
+    return impact;
+  }
+
+  /** Offers the file of each extent in which states differs from the current page. */
+  private void offerAffectedFiles(int page, byte[] states, WorstFiles files) {
+    byte[] current = chunks.getPage(page);
+    int pageStart = page << ChunkStates.PAGE_SHIFT;
+    int offset = 0;
+    while (true) {
+      int equalCount =
+          Arrays.mismatch(current, offset, current.length, states, offset, states.length);
+      if (equalCount < 0) {
         return;
       }
-      worstFiles.remove(previous);
+      offset += equalCount;
+      int extent = tree.findExtent(pageStart + offset);
+      int file = tree.findFile(extent);
+      // The file's least healthy chunk may be one that loses nothing.
+      int health = tree.getTrueHealth(file);
+      for (int end = tree.getExtentEnd(extent) - pageStart; offset < end; offset++) {
+        health = Math.min(health, ChunkStates.getHealth(states[offset]));
+      }
+      if (files.acceptsHealth(health)) {
+        files.offerFile(new NodeHealth(false, NodeTable.getIndex(file), health));
+      }
     }
-    worstFiles.add(file);
-    worstFileByIndex.put(file.index(), file);
-    if (worstFiles.size() > maxFiles) {
-      worstFileByIndex.remove(worstFiles.removeLast().index());
+  }
+
+  /** The maxCount least healthy files, each with the lowest health that was offered for it. */
+  private static final class WorstFiles {
+    private final int maxCount;
+    private final Map<Integer, NodeHealth> fileByIndex = new HashMap<>();
+    private final TreeSet<NodeHealth> files =
+        new TreeSet<>(
+            Comparator.comparingInt(NodeHealth::health).thenComparingInt(NodeHealth::index));
+
+    WorstFiles(int maxCount) {
+      this.maxCount = maxCount;
+    }
+
+    boolean acceptsHealth(int health) {
+      return files.size() < maxCount || (maxCount > 0 && health < files.last().health());
+    }
+
+    void offerFile(NodeHealth file) {
+      NodeHealth previous = fileByIndex.get(file.index());
+      if (previous != null) {
+        if (previous.health() <= file.health()) {
+          return;
+        }
+        files.remove(previous);
+      }
+      files.add(file);
+      fileByIndex.put(file.index(), file);
+      if (files.size() > maxCount) {
+        fileByIndex.remove(files.removeLast().index());
+      }
+    }
+
+    List<NodeHealth> listFiles() {
+      return List.copyOf(files);
     }
   }
 }

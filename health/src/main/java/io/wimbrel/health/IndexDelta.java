@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The index entries not yet in a run: one array of records in arrival order, so an append never
@@ -42,7 +44,21 @@ final class IndexDelta {
     return selection;
   }
 
-  /** Opens a cursor on the result of {@link #selectLists}. */
+  /** Returns a sorted copy of all entries. */
+  IndexDelta selectAllLists() {
+    var selection = new IndexDelta();
+    selection.records = records.clone();
+    selection.recordCount = recordCount;
+    selection.sortRecords();
+    return selection;
+  }
+
+  /** Returns the list key of every entry. */
+  LongStream streamListKeys() {
+    return IntStream.range(0, recordCount).mapToLong(this::getListKey);
+  }
+
+  /** Opens a cursor on a sorted copy. */
   PostingCursor openCursor(long listKey, int fromChunkIndex) {
     long firstRecord = listKey << ENTRY_BITS | (long) fromChunkIndex << 1;
     return new DeltaCursor(

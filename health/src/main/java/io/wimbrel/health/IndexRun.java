@@ -1,10 +1,15 @@
 package io.wimbrel.health;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * An immutable file of posting blocks, sorted by list key and chunk index. Only its block directory
@@ -67,6 +72,29 @@ final class IndexRun implements AutoCloseable {
     }
   }
 
+  /** Opens the file of source again, and shares its block directory. */
+  IndexRun(IndexRun source) throws IOException {
+    path = source.path;
+    file = new RandomAccessFile(path.toFile(), "r");
+    listKeys = source.listKeys;
+    lastChunkIndexes = source.lastChunkIndexes;
+    offsets = source.offsets;
+    entryCounts = source.entryCounts;
+    entryCount = source.entryCount;
+    byteCount = source.byteCount;
+    directoryChecksum = source.directoryChecksum;
+  }
+
+  static void closeRuns(List<IndexRun> runs) {
+    try {
+      for (IndexRun run : runs) {
+        run.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   Path getPath() {
     return path;
   }
@@ -111,6 +139,24 @@ final class IndexRun implements AutoCloseable {
       count += entryCounts[i];
     }
     return count;
+  }
+
+  /** Returns the list key of every block. */
+  LongStream streamListKeys() {
+    return Arrays.stream(listKeys);
+  }
+
+  /** Starts to load the blocks of some lists into the page cache. */
+  void prefetchLists(LongList selectedKeys) {
+    var ranges = new LongArrayList();
+    for (long listKey : selectedKeys.toLongArray()) {
+      int firstBlock = findFirstBlock(listKey, 0);
+      if (getListKey(firstBlock) == listKey) {
+        ranges.add(offsets[firstBlock]);
+        ranges.add(offsets[findFirstBlock(listKey + 1, 0)] - offsets[firstBlock]);
+      }
+    }
+    ReadAhead.requestRanges(path, ranges);
   }
 
   /** Reads a block into buffer and verifies its checksum. */

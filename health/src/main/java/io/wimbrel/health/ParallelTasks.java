@@ -1,9 +1,11 @@
 package io.wimbrel.health;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -28,18 +30,29 @@ final class ParallelTasks {
   }
 
   /**
-   * Calls task with each index below taskCount. It returns, or throws a task's exception, only
-   * after all calls have ended. A task must not call this method.
+   * Returns the result of task for each input. It returns, or throws a task's exception, only after
+   * all calls have ended. A task must not call this method.
    */
-  static void runTasks(int taskCount, IntConsumer task) {
-    CompletableFuture<?>[] futures =
-        IntStream.range(0, taskCount)
-            .mapToObj(index -> CompletableFuture.runAsync(() -> task.accept(index), EXECUTOR))
-            .toArray(CompletableFuture<?>[]::new);
+  static <T, R> List<R> mapInputs(List<T> inputs, Function<T, R> task) {
+    List<CompletableFuture<R>> futures =
+        inputs.stream()
+            .map(input -> CompletableFuture.supplyAsync(() -> task.apply(input), EXECUTOR))
+            .toList();
     try {
-      CompletableFuture.allOf(futures).join();
+      CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
+    return futures.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Calls task with each index below taskCount, like {@link #mapInputs}. */
+  static void runTasks(int taskCount, IntConsumer task) {
+    mapInputs(
+        IntStream.range(0, taskCount).boxed().toList(),
+        index -> {
+          task.accept(index);
+          return index;
+        });
   }
 }

@@ -1,5 +1,7 @@
 package io.wimbrel.health;
 
+import java.util.Locale;
+
 /** Classifies pieces by the host states in which they are live. A host has one list per kind. */
 enum PieceKind {
   REGULAR(0),
@@ -10,6 +12,11 @@ enum PieceKind {
 
   PieceKind(int code) {
     this.code = code;
+  }
+
+  static String describeList(long listKey) {
+    String kind = values()[(int) listKey & 3].name().toLowerCase(Locale.ROOT);
+    return "the %s pieces of host %d".formatted(kind, listKey >>> 2);
   }
 
   int getCode() {

@@ -14,6 +14,7 @@ final class PostingBlock {
   /** A buffer needs this many bytes after the block, because it is accessed in 64-bit words. */
   static final int PADDING_BYTES = Long.BYTES;
 
+  static final int PACKED_BITS = Long.SIZE - 7;
   static final int HEADER_BYTES = 10;
   static final int MAX_BYTES = HEADER_BYTES + MAX_ENTRIES * Integer.BYTES;
 
@@ -73,9 +74,12 @@ final class PostingBlock {
 
   /** Returns entry entryIndex + 1 minus entry entryIndex; undefined for the last entry. */
   static int getDifference(byte[] block, int entryIndex, int width, int shift) {
-    int bitOffset = entryIndex * width;
-    long word = (long) LONG_VIEW.get(block, HEADER_BYTES + (bitOffset >>> 3));
-    return ((int) (word >>> (bitOffset & 7)) & ((1 << width) - 1)) << shift;
+    return ((int) getPackedDifferences(block, entryIndex * width) & ((1 << width) - 1)) << shift;
+  }
+
+  /** Returns at least {@link #PACKED_BITS} bits of differences, starting at bitOffset. */
+  static long getPackedDifferences(byte[] block, int bitOffset) {
+    return (long) LONG_VIEW.get(block, HEADER_BYTES + (bitOffset >>> 3)) >>> (bitOffset & 7);
   }
 
   private static int computeChecksum(byte[] block, int length) {

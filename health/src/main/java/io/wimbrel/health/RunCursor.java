@@ -4,6 +4,8 @@ import java.util.function.IntConsumer;
 
 /** Decodes one list of a run, with one encoded block in memory. */
 final class RunCursor implements PostingCursor {
+  private static final int GROUP_SIZE = 4;
+
   private final IndexRun run;
   private final long listKey;
   private final IntConsumer readBytesListener;
@@ -20,9 +22,7 @@ final class RunCursor implements PostingCursor {
     nextBlockIndex = run.findFirstBlock(listKey, fromChunkIndex);
     loadNextBlock();
     while (peekChunkIndex() < fromChunkIndex) {
-      nextEntry +=
-          PostingBlock.getDifference(
-              block, entryIndex++, PostingBlock.getWidth(block), PostingBlock.getShift(block));
+      skipEntry();
     }
   }
 
@@ -39,6 +39,71 @@ final class RunCursor implements PostingCursor {
         loadNextBlock();
       }
     }
+  }
+
+  /**
+   * Consumes the entries that are at most lastEntry, all of one page, and applies change to the
+   * states of those that are not tombstones.
+   */
+  void applyChange(StateChange change, int lastEntry, byte[] states) {
+    while (entryIndex < entryCount && nextEntry <= lastEntry) {
+      boolean hasTombstones = PostingBlock.getShift(block) == 0 || (nextEntry & 1) != 0;
+      if (!hasTombstones && GROUP_SIZE * PostingBlock.getWidth(block) <= PostingBlock.PACKED_BITS) {
+        applyGroups(change, states);
+      }
+      while (entryIndex < entryCount && nextEntry <= lastEntry) {
+        if ((nextEntry & 1) == 0) {
+          int offset = (nextEntry >>> 1) & (ChunkStates.PAGE_SIZE - 1);
+          states[offset] = (byte) change.computeState(states[offset]);
+        }
+        skipEntry();
+      }
+      if (entryIndex == entryCount) {
+        loadNextBlock();
+      }
+    }
+  }
+
+  /**
+   * Applies groups of four entries, whose differences fit one word, until the block or page ends.
+   * The next word is loaded before the stores: where speculative store bypass is disabled, a load
+   * waits until the addresses of all earlier stores are known.
+   */
+  private void applyGroups(StateChange change, byte[] states) {
+    byte[] bytes = block;
+    int width = PostingBlock.getWidth(bytes);
+    int mask = (1 << width) - 1;
+    int initialOffset = (nextEntry >>> 1) & (ChunkStates.PAGE_SIZE - 1);
+    int first = initialOffset;
+    int index = entryIndex;
+    int lastGroupIndex = entryCount - GROUP_SIZE - 1;
+    long word = PostingBlock.getPackedDifferences(bytes, index * width);
+    while (index <= lastGroupIndex) {
+      int second = first + ((int) word & mask);
+      word >>>= width;
+      int third = second + ((int) word & mask);
+      word >>>= width;
+      int fourth = third + ((int) word & mask);
+      if (fourth >= states.length) {
+        break;
+      }
+      int next = fourth + ((int) (word >>> width) & mask);
+      index += GROUP_SIZE;
+      word = PostingBlock.getPackedDifferences(bytes, index * width);
+      states[first] = (byte) change.computeState(states[first]);
+      states[second] = (byte) change.computeState(states[second]);
+      states[third] = (byte) change.computeState(states[third]);
+      states[fourth] = (byte) change.computeState(states[fourth]);
+      first = next;
+    }
+    entryIndex = index;
+    nextEntry += (first - initialOffset) << 1;
+  }
+
+  private void skipEntry() {
+    nextEntry +=
+        PostingBlock.getDifference(
+            block, entryIndex++, PostingBlock.getWidth(block), PostingBlock.getShift(block));
   }
 
   private void decodeEntries(int lastEntry, EntryBuffer output) {

@@ -339,12 +339,12 @@ public final class ShardHealth implements AutoCloseable {
 
   /** Counts the pieces recorded on the host, live or not, by reading its lists. */
   public synchronized long countHostPieces(int hostId) {
-    return index.scanLists(HostTable.getListKeys(hostId), (_, _) -> {});
+    return index.countChunks(HostTable.getListKeys(hostId));
   }
 
   /** Computes the effect of losing the hosts, and changes nothing. */
   public synchronized HostImpact computeImpact(Collection<Integer> hostIds, int maxFiles) {
-    return new ImpactCalculator(chunks, tree).computeImpact(index, hosts, hostIds, maxFiles);
+    return new ImpactCalculator(chunks, tree, maxFiles).computeImpact(index, hosts, hostIds);
   }
 
   /** Copies all cached health, so that a recount can be compared with it without the lock. */
@@ -355,6 +355,11 @@ public final class ShardHealth implements AutoCloseable {
     }
     return new HealthCopy(
         chunkHealth, tree.copyTrueHealth(NodeTable.FILE), tree.copyTrueHealth(NodeTable.DIRECTORY));
+  }
+
+  /** Opens a snapshot of the index, to be compared with the chunk table without the lock. */
+  public synchronized IndexCheck openIndexCheck() {
+    return index.openCheck();
   }
 
   public synchronized IndexStatistics getIndexStatistics() {

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardHealthTest {
   private static final HealthOptions OPTIONS = new HealthOptions(10, 30, 25);
@@ -51,15 +53,20 @@ class ShardHealthTest {
     assertThat(health.popWorstChunks(1, 30)).containsExactly(new ChunkHealth(50_000, 11));
   }
 
-  @Test
-  void appliesOutageToShardLargeEnoughForSeveralThreads() {
+  /** Batches of 1 and 4 hosts are propagated; a batch of 12 recomputes the tree. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 12})
+  void appliesOutageToShardLargeEnoughForSeveralThreads(int batchSize) {
     int fileCount = 60_000;
     IntStream.range(1, 100).forEach(index -> health.addDirectory(index, index / 2));
     for (int file = 1; file <= fileCount; file++) {
       health.addFile(file, file % 100);
       health.addChunk(file * 256 - file % 3, file, createPieces(21 + file % 10));
     }
-    setHostsOnline(12, false);
+    HostImpact impact = health.computeImpact(IntStream.rangeClosed(1, 12).boxed().toList(), 5);
+    for (int hostCount = batchSize; hostCount <= 12; hostCount += batchSize) {
+      setHostsOnline(hostCount, false);
+    }
 
     long[] expectedHistogram =
         IntStream.rangeClosed(0, 30)
@@ -71,6 +78,13 @@ class ShardHealthTest {
     assertThat(IntStream.range(50, 100))
         .allMatch(index -> health.getDirectoryHealth(index) == 9 + index % 10);
     assertThat(health.getSchedulableMinimum()).isEqualTo(10);
+    assertThat(impact.histogram()).isEqualTo(expectedHistogram);
+    assertThat(impact.worstFiles()).hasSize(5).allMatch(file -> file.index() % 10 == 0);
+    for (int hostCount = batchSize; hostCount <= 12; hostCount += batchSize) {
+      setHostsOnline(hostCount, true);
+    }
+    assertThat(IntStream.range(50, 100))
+        .allMatch(index -> health.getDirectoryHealth(index) == 21 + index % 10);
   }
 
   @Test

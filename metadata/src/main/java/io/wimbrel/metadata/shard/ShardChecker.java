@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.HealthCopy;
+import io.wimbrel.health.IndexCheck;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
@@ -15,14 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The fsck of one replica. It holds the shard's lock only to copy cached health and open a store
- * snapshot at the same log index. The recount reads the tables and uses no code of the cache.
+ * The fsck of one replica. It holds the shard's lock only to copy cached health and open snapshots
+ * of the store and the host piece index at the same log index. The recount reads the tables and
+ * uses no code of the cache.
  */
 final class ShardChecker {
   private static final int MAX_SAMPLES = 20;
   private static final byte ABSENT = HealthCopy.ABSENT;
 
-  private record FrozenState(HealthCopy health, List<Long> histogram, StoreSnapshot snapshot) {}
+  private record FrozenState(
+      HealthCopy health, List<Long> histogram, IndexCheck indexCheck, StoreSnapshot snapshot) {}
 
   private final ShardRows rows;
   private final ShardCounters counters;
@@ -48,12 +51,15 @@ final class ShardChecker {
             new FrozenState(
                 health.copyHealth(),
                 Arrays.stream(health.getHistogram()).boxed().toList(),
+                health.openIndexCheck(),
                 stateMachine.getStore().openSnapshot()));
-    try (StoreSnapshot snapshot = state.snapshot()) {
+    try (StoreSnapshot snapshot = state.snapshot();
+        IndexCheck indexCheck = state.indexCheck()) {
       var checker =
           new ShardChecker(
               new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getConfig().totalPieces());
-      checker.recountChunks();
+      checker.recountChunks(indexCheck);
+      indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
       return checker.compareWithCache(state);
     }
@@ -65,7 +71,7 @@ final class ShardChecker {
     return health;
   }
 
-  private void recountChunks() {
+  private void recountChunks(IndexCheck indexCheck) {
     rows.forEachRow(
         ShardKeys.FILE_NAMES,
         NameRow.parser(),
@@ -89,6 +95,7 @@ final class ShardChecker {
             fileHealth[fileIndex] = health;
           }
           checkDistinctHosts(chunkIndex, record);
+          indexCheck.addRecord(chunkIndex, HealthInputs.toChunkPieces(record));
           return true;
         });
     for (int chunkIndex = 0; chunkIndex < owners.length; chunkIndex++) {

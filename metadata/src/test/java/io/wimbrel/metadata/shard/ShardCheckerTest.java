@@ -2,7 +2,9 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.HostState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,18 @@ class ShardCheckerTest extends ShardFixture {
   }
 
   @Test
+  void reportsPieceIndexedUnderWrongHost() {
+    shard.putChunk("a", 1, 2, 3, 4);
+    moveIndexedPiece(4, 5);
+
+    assertThat(shard.replica.checkShard().getMismatchSamplesList())
+        .containsExactly(
+            "index of the regular pieces of host 4: lists 0 chunks, recounted 1",
+            "index of the regular pieces of host 5: lists 1 chunks, recounted 0");
+    moveIndexedPiece(5, 4);
+  }
+
+  @Test
   void findsNoMismatchWhileCommandsApply() {
     var writer =
         CompletableFuture.runAsync(() -> {
@@ -35,6 +49,16 @@ class ShardCheckerTest extends ShardFixture {
       shard.assertConsistent();
     } while (!writer.isDone());
     writer.join();
+  }
+
+  private void moveIndexedPiece(int oldHostId, int newHostId) {
+    shard.replica.callLocked(health -> {
+      int totalPieces = health.getHistogram().length - 1;
+      return health.updateChunk(
+          0,
+          new ChunkPieces(Arrays.copyOf(new int[] {1, 2, 3, oldHostId}, totalPieces), 0, 0),
+          new ChunkPieces(Arrays.copyOf(new int[] {1, 2, 3, newHostId}, totalPieces), 0, 0));
+    });
   }
 
   private void setCachedHostState(boolean online) {

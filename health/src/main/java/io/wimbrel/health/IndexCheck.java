@@ -1,0 +1,100 @@
+package io.wimbrel.health;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Compares a snapshot of the host piece index with the chunk records, by each list's count and an
+ * order-independent 64-bit hash. It needs no lock, and its memory depends only on the host count.
+ */
+public final class IndexCheck implements AutoCloseable {
+  private static final class ListDigest {
+    long chunkCount;
+    long hashSum;
+
+    void addChunk(int chunkIndex) {
+      chunkCount++;
+      hashSum += HashCommon.murmurHash3(chunkIndex + 1L);
+    }
+  }
+
+  private final List<IndexRun> runs = new ArrayList<>();
+  private final IndexDelta delta;
+  private final Long2ObjectOpenHashMap<ListDigest> expectedByListKey =
+      new Long2ObjectOpenHashMap<>();
+
+  /** Reopens currentRuns, which then stay readable after a compaction deletes them. */
+  IndexCheck(List<IndexRun> currentRuns, IndexDelta sortedDelta) {
+    delta = sortedDelta;
+    try {
+      for (IndexRun run : currentRuns) {
+        runs.add(new IndexRun(run));
+      }
+    } catch (IOException e) {
+      close();
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds a record of the chunk table, as it was when this check was opened. */
+  public void addRecord(int chunkIndex, ChunkPieces pieces) {
+    for (int i = 0; i < pieces.hostIds().length; i++) {
+      if (pieces.hostIds()[i] != 0) {
+        getExpectedDigest(pieces.getListKey(i)).addChunk(chunkIndex);
+      }
+    }
+  }
+
+  /** Reads the whole index, and describes each list that is corrupt or differs from the records. */
+  public void reportMismatches(Consumer<String> listener) {
+    LongStream indexedKeys =
+        LongStream.concat(
+            delta.streamListKeys(), runs.stream().flatMapToLong(IndexRun::streamListKeys));
+    indexedKeys.forEach(this::getExpectedDigest);
+    for (long listKey : expectedByListKey.keySet().longStream().sorted().toArray()) {
+      ListDigest expected = getExpectedDigest(listKey);
+      String name = "index of " + PieceKind.describeList(listKey);
+      try {
+        ListDigest indexed = readDigest(listKey);
+        if (indexed.chunkCount != expected.chunkCount) {
+          listener.accept(
+              "%s: lists %d chunks, recounted %d"
+                  .formatted(name, indexed.chunkCount, expected.chunkCount));
+        } else if (indexed.hashSum != expected.hashSum) {
+          listener.accept(name + ": lists other chunks than the chunk table");
+        }
+      } catch (UncheckedIOException e) {
+        listener.accept(name + ": " + e.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    IndexRun.closeRuns(runs);
+  }
+
+  private ListDigest getExpectedDigest(long listKey) {
+    return expectedByListKey.computeIfAbsent(listKey, _ -> new ListDigest());
+  }
+
+  private ListDigest readDigest(long listKey) {
+    var digest = new ListDigest();
+    new ListScan(new ListScan.Source(LongList.of(listKey), runs, delta, _ -> {}), 0)
+        .visitChunks(
+            _ -> true,
+            (chunkIndexes, count) -> {
+              for (int i = 0; i < count; i++) {
+                digest.addChunk(chunkIndexes[i]);
+              }
+            });
+    return digest;
+  }
+}
