@@ -6,20 +6,28 @@ package io.wimbrel.codec;
  * seconds.
  */
 public final class CodecWarmup {
-  private static final int ITERATION_COUNT = 20_000;
+  private static final int ITERATION_COUNT = 10_000;
+
+  /** Has input groups and output groups of every size that the kernels distinguish. */
+  private static final ErasureScheme SCHEME = new ErasureScheme(10, 16);
+
+  /** The kernels and the cipher take different paths below 512 bytes. */
+  private static final int[] PIECE_LENGTHS = {140, 1030};
 
   private CodecWarmup() {}
 
   /** Runs the warm-up on the calling thread. */
   public static void runWarmup() {
-    ErasureScheme scheme = new ErasureScheme(2, 8);
-    ChunkCodec codec = new ChunkCodecFactory(scheme, new byte[32]).createCodec(0, new byte[0], 256);
-    byte[] plaintext = new byte[256];
+    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      byte[] piece = codec.encodePieces(plaintext)[0];
-      codec.getCipher().sealPiece(0, piece);
-      if (!codec.getCipher().openPiece(0, piece)) {
-        throw new IllegalStateException("a piece sealed during warm-up failed authentication");
+      for (int pieceBytes : PIECE_LENGTHS) {
+        byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
+        ChunkCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
+        byte[] piece = codec.encodePieces(plaintext)[0];
+        codec.getCipher().sealPiece(0, piece);
+        if (!codec.getCipher().openPiece(0, piece)) {
+          throw new IllegalStateException("a piece sealed during warm-up failed authentication");
+        }
       }
     }
   }

@@ -2,7 +2,7 @@ package io.wimbrel.codec;
 
 /** Arithmetic in GF(2^8) modulo x^8 + x^4 + x^3 + x^2 + 1. Addition is exclusive or. */
 final class GaloisField {
-  private static final int POLYNOMIAL = 0x11d;
+  static final int POLYNOMIAL = 0x11d;
   private static final int GROUP_ORDER = 255;
   private static final int[] POWERS = new int[GROUP_ORDER];
   private static final int[] LOGARITHMS = new int[256];

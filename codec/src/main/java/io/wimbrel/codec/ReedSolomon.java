@@ -15,7 +15,7 @@ public final class ReedSolomon {
   }
 
   public static ReedSolomon createVectorized(ErasureScheme scheme) {
-    return new ReedSolomon(scheme, new VectorKernel());
+    return new ReedSolomon(scheme, VectorKernels.PREFERRED);
   }
 
   /** Returns the reference implementation, for verification. */

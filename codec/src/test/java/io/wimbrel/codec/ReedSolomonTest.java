@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReedSolomonTest {
@@ -22,18 +26,23 @@ class ReedSolomonTest {
   }
 
   @Test
-  void vectorKernelMatchesScalarKernelOnUnalignedRanges() {
+  void vectorKernelsMatchScalarKernelOnUnalignedRanges() {
     for (int seed = 0; seed < 400; seed++) {
-      SplittableRandom random = new SplittableRandom(seed);
-      int start = random.nextInt(70);
-      int end = start + random.nextInt(seed % 50 == 49 ? 40_000 : 600);
-      byte[][] inputs = createRows(random, random.nextInt(1, 14), end + 5);
-      byte[][] expected = createRows(random, random.nextInt(14), end + 5);
-      byte[][] actual = Arrays.stream(expected).map(byte[]::clone).toArray(byte[][]::new);
-      byte[] matrix = createRows(random, 1, inputs.length * expected.length)[0];
-      new ScalarKernel().multiplyMatrix(matrix, inputs, expected, start, end);
-      new VectorKernel().multiplyMatrix(matrix, inputs, actual, start, end);
-      assertThat(Arrays.deepEquals(actual, expected)).as("seed %d", seed).isTrue();
+      assertMatchesScalarKernel(new ShuffleKernel(), seed);
+      assertMatchesScalarKernel(new HornerKernel(), seed);
+    }
+  }
+
+  @Test
+  void concurrentHornerCallsDoNotShareTables() {
+    int threadCount = 8 * Runtime.getRuntime().availableProcessors();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      IntStream.range(0, 1000)
+          .mapToObj(seed ->
+              CompletableFuture.runAsync(
+                  () -> assertMatchesScalarKernel(new HornerKernel(), seed), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 
@@ -72,6 +81,19 @@ class ReedSolomonTest {
     ReedSolomon code = ReedSolomon.createVectorized(new ErasureScheme(3, 5));
     assertThatThrownBy(() -> code.computePieces(new byte[5][8], 0b11, 0b100, 0, 8))
         .hasMessageContaining("sourceMask was 0x3");
+  }
+
+  private static void assertMatchesScalarKernel(CodingKernel kernel, int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int start = random.nextInt(70);
+    int end = start + random.nextInt(seed % 50 == 49 ? 40_000 : 1600);
+    byte[][] inputs = createRows(random, random.nextInt(1, 14), end + 5);
+    byte[][] expected = createRows(random, random.nextInt(14), end + 5);
+    byte[][] actual = Arrays.stream(expected).map(byte[]::clone).toArray(byte[][]::new);
+    byte[] matrix = createRows(random, 1, inputs.length * expected.length)[0];
+    new ScalarKernel().multiplyMatrix(matrix, inputs, expected, start, end);
+    kernel.multiplyMatrix(matrix, inputs, actual, start, end);
+    assertThat(Arrays.deepEquals(actual, expected)).as("%s, seed %d", kernel, seed).isTrue();
   }
 
   private static byte[][] createRows(SplittableRandom random, int rowCount, int length) {

@@ -12,19 +12,20 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Multiplies with one vector table lookup per nibble. The row loops are unrolled by hand, because
- * the JIT compiler keeps vectors in registers only when they are local variables.
+ * the JIT compiler keeps vectors in registers only when they are local variables. No method of ours
+ * takes or returns a vector: if it were not inlined, each call would allocate one.
  */
-final class VectorKernel implements CodingKernel {
+final class ShuffleKernel implements CodingKernel {
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
+  private static final ByteOrder ORDER = ByteOrder.nativeOrder();
   private static final int LANE_COUNT = SPECIES.length();
   private static final int STEP_BYTES = 2 * LANE_COUNT;
-
-  /** Bytes of each input that stay in cache while every row group reads them. */
-  private static final int BLOCK_BYTES = 16384;
+  private static final int CACHE_LINE_BYTES = 64;
 
   /**
    * For each coefficient, its products with the low and the high nibble. Each table repeats to fill
-   * a vector, and selectFrom wraps indexes, so the other bits of an index need no masking.
+   * a vector, and selectFrom wraps indexes, so the other bits of an index need no masking. That
+   * allows shifting int lanes; x86 has no shift of byte lanes.
    */
   private static final MemorySegment TABLES = createTables();
 
@@ -32,13 +33,15 @@ final class VectorKernel implements CodingKernel {
 
   @Override
   public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
-    if (end - start < STEP_BYTES || LANE_COUNT < 16) {
+    if (end - start < STEP_BYTES || LANE_COUNT < 16 || outputs.length == 0) {
       shortRowKernel.multiplyMatrix(matrix, inputs, outputs, start, end);
       return;
     }
     int wholeStepEnd = end - (end - start) % STEP_BYTES;
-    for (int block = start; block < wholeStepEnd; block += BLOCK_BYTES) {
-      multiplyBlock(matrix, inputs, outputs, block, Math.min(block + BLOCK_BYTES, wholeStepEnd));
+    for (int block = start; block < wholeStepEnd; block += RowPrefetcher.WINDOW_BYTES) {
+      int blockEnd = Math.min(block + RowPrefetcher.WINDOW_BYTES, wholeStepEnd);
+      RowPrefetcher.prefetchRange(inputs, outputs[0], block, blockEnd);
+      multiplyBlock(matrix, inputs, outputs, block, blockEnd);
     }
     if (wholeStepEnd < end) {
       multiplyBlock(matrix, inputs, outputs, end - STEP_BYTES, end);
@@ -74,11 +77,12 @@ final class VectorKernel implements CodingKernel {
       for (int column = 0; column < columnCount; column++) {
         ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
         ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
-        ByteVector firstHigh = shiftNibbles(first);
-        ByteVector secondHigh = shiftNibbles(second);
-        byte coefficient = matrix[row0 * columnCount + column];
-        ByteVector lowTable = loadTable(coefficient, 0);
-        ByteVector highTable = loadTable(coefficient, LANE_COUNT);
+        ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
+        ByteVector lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        ByteVector highTable =
+            ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum0 =
             firstSum0
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -87,9 +91,9 @@ final class VectorKernel implements CodingKernel {
             secondSum0
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
-        coefficient = matrix[row1 * columnCount + column];
-        lowTable = loadTable(coefficient, 0);
-        highTable = loadTable(coefficient, LANE_COUNT);
+        offset = (matrix[row1 * columnCount + column] & 0xffL) * STEP_BYTES;
+        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum1 =
             firstSum1
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -98,9 +102,9 @@ final class VectorKernel implements CodingKernel {
             secondSum1
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
-        coefficient = matrix[row2 * columnCount + column];
-        lowTable = loadTable(coefficient, 0);
-        highTable = loadTable(coefficient, LANE_COUNT);
+        offset = (matrix[row2 * columnCount + column] & 0xffL) * STEP_BYTES;
+        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum2 =
             firstSum2
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -109,9 +113,9 @@ final class VectorKernel implements CodingKernel {
             secondSum2
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
-        coefficient = matrix[row3 * columnCount + column];
-        lowTable = loadTable(coefficient, 0);
-        highTable = loadTable(coefficient, LANE_COUNT);
+        offset = (matrix[row3 * columnCount + column] & 0xffL) * STEP_BYTES;
+        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum3 =
             firstSum3
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -144,11 +148,12 @@ final class VectorKernel implements CodingKernel {
       for (int column = 0; column < columnCount; column++) {
         ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
         ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
-        ByteVector firstHigh = shiftNibbles(first);
-        ByteVector secondHigh = shiftNibbles(second);
-        byte coefficient = matrix[row0 * columnCount + column];
-        ByteVector lowTable = loadTable(coefficient, 0);
-        ByteVector highTable = loadTable(coefficient, LANE_COUNT);
+        ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
+        ByteVector lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        ByteVector highTable =
+            ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum0 =
             firstSum0
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -157,9 +162,9 @@ final class VectorKernel implements CodingKernel {
             secondSum0
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
-        coefficient = matrix[row1 * columnCount + column];
-        lowTable = loadTable(coefficient, 0);
-        highTable = loadTable(coefficient, LANE_COUNT);
+        offset = (matrix[row1 * columnCount + column] & 0xffL) * STEP_BYTES;
+        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
         firstSum1 =
             firstSum1
                 .lanewise(XOR, first.selectFrom(lowTable))
@@ -174,16 +179,6 @@ final class VectorKernel implements CodingKernel {
       firstSum1.intoArray(outputs[row1], position);
       secondSum1.intoArray(outputs[row1], position + LANE_COUNT);
     }
-  }
-
-  /** Moves each high nibble to the low position; x86 has no shift of byte lanes. */
-  private static ByteVector shiftNibbles(ByteVector bytes) {
-    return bytes.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-  }
-
-  private static ByteVector loadTable(byte coefficient, int offset) {
-    return ByteVector.fromMemorySegment(
-        SPECIES, TABLES, (coefficient & 0xffL) * STEP_BYTES + offset, ByteOrder.nativeOrder());
   }
 
   private static MemorySegment createTables() {
