@@ -1,7 +1,9 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.ScenarioStarted;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A chunk's committed record, its copies on hosts, and the health values derived from both. */
@@ -69,6 +71,10 @@ final class ChunkModel {
 
   IntStream listPieces() {
     return IntStream.range(0, locations.length).filter(piece -> locations[piece] != null);
+  }
+
+  long countHolders(Predicate<ShardHost> filter) {
+    return Stream.of(locations).filter(host -> host != null && filter.test(host)).count();
   }
 
   boolean isWaiting() {

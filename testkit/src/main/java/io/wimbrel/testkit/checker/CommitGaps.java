@@ -51,6 +51,9 @@ final class CommitGaps implements EventHandler {
   }
 
   private void endGap(long time) {
+    if (gapStart == Times.NEVER) {
+      return;
+    }
     for (Fault<ScenarioProcessFault> fault : outline.processFaults.values()) {
       if (fault.start < time && gapStart <= fault.start + WINDOW_NANOS) {
         maxGaps.merge(fault, time - Math.max(gapStart, fault.start), Math::max);

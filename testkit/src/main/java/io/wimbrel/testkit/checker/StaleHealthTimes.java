@@ -17,13 +17,18 @@ final class StaleHealthTimes implements EventHandler {
     final int livePieceCount;
     final int initialRecordedHealth;
     final long waitingCountAtOutage;
+
+    /** At the outage, too few hosts accepted pieces to bring the chunk to min_upload_pieces. */
+    final boolean blocked;
+
     long tieTime = Times.NEVER;
     long worstTime = Times.NEVER;
     long startTime = Times.NEVER;
     long safetyTime = Times.NEVER;
     long waitingCountAtSafety;
 
-    Target(ChunkModel chunk, long waitingCountAtOutage) {
+    Target(ChunkModel chunk, long waitingCountAtOutage, boolean blocked) {
+ this.blocked = blocked;
       this.chunk = chunk;
       this.waitingCountAtOutage = waitingCountAtOutage;
       livePieceCount = chunk.actualHealth;
@@ -61,7 +66,7 @@ final class StaleHealthTimes implements EventHandler {
       for (ShardModel shard : model.listShards()) {
         ChunkModel chunk = shard.chunksById.get(fault.getTargetChunkId());
         if (chunk != null && !isSafe(chunk)) {
-          targets.add(new Target(chunk, model.totals.countWaitingChunks()));
+          targets.add(new Target(chunk, model.totals.countWaitingChunks(), isBlocked(shard, chunk)));
         }
       }
     }
@@ -95,7 +100,7 @@ final class StaleHealthTimes implements EventHandler {
   }
 
   private String classifyTarget(Target target, int maxStartedCount) {
-    if (target.worstTime == Times.NEVER) {
+    if (target.worstTime == Times.NEVER || target.blocked) {
       return "inconclusive";
     }
     if (target.startTime - target.worstTime > MAX_START_NANOS
@@ -105,6 +110,11 @@ final class StaleHealthTimes implements EventHandler {
     }
     // Without a backlog, a prompt start shows nothing about the order.
     return 2 * target.waitingCountAtSafety > initialWaitingCount ? "met" : "inconclusive";
+  }
+
+  private boolean isBlocked(ShardModel shard, ChunkModel chunk) {
+    long targetCount = shard.hosts.values().stream().filter(ShardHost::acceptsPieces).count() - chunk.countHolders(ShardHost::acceptsPieces);
+    return chunk.actualHealth + targetCount < model.parameters.getMinUploadPieces();
   }
 
   private boolean isSafe(ChunkModel chunk) {

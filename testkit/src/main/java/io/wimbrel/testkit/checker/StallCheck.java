@@ -99,13 +99,6 @@ final class StallCheck implements EventHandler {
     int minimum = backlog.stream().mapToInt(chunk -> chunk.recordedHealth).min().orElse(0);
     return backlog.stream()
         .filter(chunk -> chunk.recordedHealth == minimum)
-        .allMatch(chunk -> countHolders(chunk, isTarget) >= targetCounts.get(chunk.shardId));
-  }
-
-  private static long countHolders(ChunkModel chunk, Predicate<ShardHost> filter) {
-    return chunk
-        .listPieces()
-        .filter(piece -> filter.test(requireNonNull(chunk.locations[piece])))
-        .count();
+        .allMatch(chunk -> chunk.countHolders(isTarget) >= targetCounts.get(chunk.shardId));
   }
 }

@@ -1,34 +1,32 @@
 package io.wimbrel.testkit.history;
 
-import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
-/** Streams the events of a history.jsonl file in constant memory. */
+/** Streams the events of a history.jsonl file in constant memory, parsing blocks in parallel. */
 public final class HistoryReader {
-  private final JsonParser parser;
-  private final Path historyFile;
-  private final Predicate<String> processFilter;
-  private boolean headerRead;
-  private boolean trailerRead;
-  private long eventCount;
+  private static final int BLOCK_BYTES = 256 << 10;
 
-  private HistoryReader(JsonParser parser, Path historyFile, Predicate<String> processFilter) {
-    this.processFilter = processFilter;
-    this.parser = parser;
+  private final Path historyFile;
+  private byte[] incompleteLine = new byte[0];
+  private long lineCount;
+  private long eventCount;
+  private boolean trailerRead;
+
+  private HistoryReader(Path historyFile) {
     this.historyFile = historyFile;
   }
 
   /**
-   * Passes every event to consumer, in file order. Sequence gaps are left to the consumer.
+   * Passes every event to consumer, in file order and on the calling thread. Sequence gaps are left to the consumer.
    *
    * @throws IllegalArgumentException if the file is missing, malformed or truncated
    */
@@ -42,80 +40,78 @@ public final class HistoryReader {
     if (!Files.isRegularFile(historyFile)) {
       throw new IllegalArgumentException("History file " + historyFile + " does not exist");
     }
-    try (var parser = new JsonFactory().createParser(ObjectReadContext.empty(), historyFile)) {
-      var reader = new HistoryReader(parser, historyFile, processFilter);
-      for (HistoryEvent event = reader.readEvent(); event != null; event = reader.readEvent()) {
+    var reader = new HistoryReader(historyFile);
+    try (InputStream input = Files.newInputStream(historyFile)) {
+      Stream.generate(() -> reader.readBlock(input))
+          .takeWhile(block -> block.length > 0)
+          .gather(
+              Gatherers.mapConcurrent(
+                  2 * Runtime.getRuntime().availableProcessors(),
+                  block -> HistoryLine.parseLines(block, processFilter)))
+          .forEachOrdered(lines -> lines.forEach(line -> reader.acceptLine(line, consumer)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (!reader.trailerRead) {
+      throw reader.createError("the history is truncated: event_count is missing");
+    }
+  }
+
+  /** Returns the next whole lines, or no bytes at the end of the file. */
+  private byte[] readBlock(InputStream input) {
+    try {
+      while (true) {
+        int start = incompleteLine.length;
+        byte[] bytes = Arrays.copyOf(incompleteLine, 2 * start + BLOCK_BYTES);
+        int length = start + input.readNBytes(bytes, start, bytes.length - start);
+        int end = length;
+        while (length == bytes.length && end > 0 && bytes[end - 1] != '\n') {
+          end--;
+        }
+        incompleteLine = Arrays.copyOfRange(bytes, end, length);
+        if (end > 0 || length == 0) {
+          return Arrays.copyOf(bytes, end);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void acceptLine(HistoryLine line, Consumer<HistoryEvent> consumer) {
+    lineCount++;
+    if (line instanceof HistoryLine.Malformed(String reason)) {
+      throw createError(reason);
+    }
+    if (trailerRead) {
+      throw createError("event_count must be on the last line");
+    }
+    if ((lineCount == 1) != (line instanceof HistoryLine.Header)) {
+      throw createError("format_version must be on the first line");
+    }
+    switch (line) {
+      case HistoryLine.Header(long version) ->
+          requireValue("format_version", HistoryWriter.FORMAT_VERSION, version);
+      case HistoryLine.Trailer(long count) -> {
+        requireValue("event_count", eventCount, count);
+        trailerRead = true;
+      }
+      case HistoryLine.Event(HistoryEvent event) -> {
+        eventCount++;
         consumer.accept(event);
       }
+      default -> eventCount++;
     }
   }
 
-  private @Nullable HistoryEvent readEvent() {
-    try {
-      while (parser.nextToken() == JsonToken.START_OBJECT) {
-        if (trailerRead) {
-          throw new IllegalArgumentException("event_count must be on the last line");
-        }
-        HistoryEvent event = readLine();
-        if (!headerRead) {
-          throw new IllegalArgumentException("format_version must be on the first line");
-        }
-        if (event != null) {
-          return event;
-        }
-      }
-      if (!trailerRead) {
-        throw new IllegalArgumentException("the history is truncated: event_count is missing");
-      }
-      return null;
-    } catch (JacksonException | IllegalArgumentException e) {
-      int lineNumber = parser.currentLocation().getLineNr();
-      throw new IllegalArgumentException(
-          "%s, line %d: %s".formatted(historyFile, lineNumber, e.getMessage()), e);
+  private void requireValue(String name, long expectedValue, long value) {
+    if (value != expectedValue) {
+      throw createError("%s must be %d, but was %d".formatted(name, expectedValue, value));
     }
   }
 
-  private @Nullable HistoryEvent readLine() {
-    long timeNanos = 0;
-    String process = "";
-    int incarnation = 0;
-    long sequence = 0;
-    Message message = null;
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      parser.nextToken();
-      switch (name) {
-        case "time_ns" -> timeNanos = parser.getLongValue();
-        case "process" -> process = parser.getString();
-        case "incarnation" -> incarnation = parser.getIntValue();
-        case "sequence" -> sequence = parser.getLongValue();
-        case "format_version" -> {
-          requireValue(name, HistoryWriter.FORMAT_VERSION);
-          headerRead = true;
-        }
-        case "event_count" -> {
-          requireValue(name, eventCount);
-          trailerRead = true;
-        }
-        default -> {
-          eventCount++;
-          if (processFilter.test(process)) {
-            message =
-                MessageJson.readMessage(parser, EventTypes.getPrototype(name).newBuilderForType());
-          } else {
-            parser.skipChildren();
-          }
-        }
-      }
-    }
-    return message == null
-        ? null
-        : new HistoryEvent(timeNanos, process, incarnation, sequence, message);
-  }
-
-  private void requireValue(String name, long expectedValue) {
-    if (parser.getLongValue() != expectedValue) {
-      throw new IllegalArgumentException(
-          "%s must be %d, but was %d".formatted(name, expectedValue, parser.getLongValue()));
-    }
+  private IllegalArgumentException createError(String reason) {
+    return new IllegalArgumentException(
+        "%s, line %d: %s".formatted(historyFile, lineCount, reason));
   }
 }

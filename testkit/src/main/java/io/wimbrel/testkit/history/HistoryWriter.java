@@ -1,5 +1,17 @@
 package io.wimbrel.testkit.history;
 
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import tools.jackson.core.JsonEncoding;
 import tools.jackson.core.JsonGenerator;
@@ -10,39 +22,82 @@ import tools.jackson.core.json.JsonFactory;
 public final class HistoryWriter implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
 
-  private final JsonGenerator generator;
+  private static final int BATCH_EVENT_COUNT = 512;
+  private static final int MAX_PENDING_BATCHES = 32;
+
+  private final OutputStream output;
+  private final Queue<CompletableFuture<byte[]>> pendingBatches = new ArrayDeque<>();
+  private List<HistoryEvent> batch = new ArrayList<>();
   private long eventCount;
 
   public HistoryWriter(Path historyFile) {
-    generator =
-        JsonFactory.builder()
-            .rootValueSeparator("\n")
-            .build()
-            .createGenerator(ObjectWriteContext.empty(), historyFile, JsonEncoding.UTF8);
-    generator.writeStartObject().writeNumberProperty("format_version", FORMAT_VERSION);
-    generator.writeEndObject();
+    try {
+      output = Files.newOutputStream(historyFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    writeProperty("format_version", FORMAT_VERSION);
   }
 
+  /** Appends event. Batches of events are formatted in parallel, and written in order. */
   public void writeEvent(HistoryEvent event) {
-    generator.writeStartObject();
-    generator.writeNumberProperty("time_ns", event.timeNanos());
-    generator.writeStringProperty("process", event.process());
-    generator.writeNumberProperty("incarnation", event.incarnation());
-    generator.writeNumberProperty("sequence", event.sequence());
-    generator.writeName(EventTypes.getTypeName(event.message()));
-    MessageJson.writeMessage(generator, event.message());
-    generator.writeEndObject();
     eventCount++;
+    batch.add(event);
+    if (batch.size() == BATCH_EVENT_COUNT) {
+      submitBatch(MAX_PENDING_BATCHES);
+    }
   }
 
   /** Marks the history as complete. {@link HistoryReader} rejects a history without a trailer. */
   public void writeTrailer() {
-    generator.writeStartObject().writeNumberProperty("event_count", eventCount);
-    generator.writeEndObject().writeRaw('\n');
+    submitBatch(0);
+    writeProperty("event_count", eventCount);
+  }
+
+  private void submitBatch(int maxPendingCount) {
+    List<HistoryEvent> events = batch;
+    batch = new ArrayList<>(BATCH_EVENT_COUNT);
+    pendingBatches.add(CompletableFuture.supplyAsync(() -> formatEvents(events)));
+    while (pendingBatches.size() > maxPendingCount) {
+      writeBytes(pendingBatches.remove().join());
+    }
+  }
+
+  private static byte[] formatEvents(List<HistoryEvent> events) {
+    var bytes = new ByteArrayOutputStream();
+    try (JsonGenerator generator = MessageJson.FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
+      for (HistoryEvent event : events) {
+        generator.writeStartObject();
+        generator.writeNumberProperty("time_ns", event.timeNanos());
+        generator.writeStringProperty("process", event.process());
+        generator.writeNumberProperty("incarnation", event.incarnation());
+        generator.writeNumberProperty("sequence", event.sequence());
+        generator.writeName(EventTypes.getTypeName(event.message()));
+        MessageJson.writeMessage(generator, event.message());
+        generator.writeEndObject().writeRaw('\n');
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  private void writeProperty(String name, long value) {
+    writeBytes(("{\"" + name + "\":" + value + "}\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void writeBytes(byte[] bytes) {
+    try {
+      output.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   public void close() {
-    generator.close();
+    try {
+      output.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

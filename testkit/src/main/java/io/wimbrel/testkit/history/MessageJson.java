@@ -9,12 +9,17 @@ import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Streams protobuf messages to and from JSON. Protobuf's JsonFormat cannot share a stream with the
  * enclosing line, and takes up to twice the CPU time; see journal/history-recording.md.
  */
 final class MessageJson {
+  /** The default buffer pool would be contended by the threads that parse one line at a time. */
+  static final JsonFactory FACTORY = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).rootValueSeparator("").build();
+
   private MessageJson() {}
 
   static void writeMessage(JsonGenerator generator, Message message) {

@@ -5,11 +5,13 @@ import io.wimbrel.protocol.node.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Draws a fault scenario that the cluster must survive. Metadata faults never overlap, because a
- * group tolerates one lost or rolled-back disk at a time. All other faults overlap freely.
+ * group tolerates one lost or rolled-back disk at a time. All other faults overlap freely. A long
+ * scenario consists of rounds; each begins with a permanent outage and replaces the hosts lost so far.
  */
 public final class ScenarioGenerator {
   private static final int MIN_DURATION_S = 30;
@@ -20,7 +22,9 @@ public final class ScenarioGenerator {
 
   private static final int MAX_FAULT_DURATION_S = 25;
 
-  /** The share of hosts that all events together may affect. */
+  private static final int ROUND_S = 240;
+
+  /** The share of hosts that the events of one round may affect. */
   private static final double MAX_AFFECTED_FRACTION = 0.35;
 
   private static final List<Role> ROLES =
@@ -31,10 +35,12 @@ public final class ScenarioGenerator {
   private int remainingHostCount;
   private int metadataRecoveredAtS;
 
+  /** Hosts of the current round that never return, or that audits may quarantine. */
+  private int lostHostCount;
+
   private ScenarioGenerator(long seed) {
     random = new SplittableRandom(seed);
     hostCount = random.nextInt(100, 301);
-    remainingHostCount = (int) (hostCount * MAX_AFFECTED_FRACTION);
   }
 
   /** Returns the content of a scenario file. */
@@ -54,7 +60,11 @@ public final class ScenarioGenerator {
         .putObject("cluster")
         .put("gateway", random.nextInt(1, 3))
         .put("host", random.nextInt(2, 5));
-    scenario.putObject("config").put("gc_interval_s", random.nextInt(5, 30));
+    ObjectNode config = scenario.putObject("config").put("gc_interval_s", random.nextInt(5, 30));
+    if (durationS > ROUND_S) {
+      // Backups, trash expiry and log compaction then happen during the run.
+      config.put("backup_interval_s", 60).put("backup_retention_count", 1).put("trash_retention_s", 120);
+    }
     var classes =
         scenario
             .putObject("hosts")
@@ -83,22 +93,27 @@ public final class ScenarioGenerator {
         .put("overwrites_per_s", random.nextInt(1, 8))
         .put("deletes_per_s", random.nextInt(1, 3))
         .put("key_zipf", 1.2);
-    var events = scenario.putArray("events");
-    events
-        .addObject()
-        .put("at_s", 1)
-        .put("action", FaultAction.HOSTS_OFFLINE.toString())
-        .put("count", takeHosts(hostCount * 8 / 100));
+    drawEvents(scenario.putArray("events"), durationS);
+    return scenario.put("duration_s", durationS);
+  }
+
+  private void drawEvents(ArrayNode events, int durationS) {
+    startRound(events, 1);
+    int nextRoundS = ROUND_S;
     for (int timeS = 2;
         timeS < durationS - RECOVERY_S;
         timeS += random.nextInt(2 * MEAN_EVENT_INTERVAL_S)) {
+      if (timeS >= nextRoundS) {
+        startRound(events, timeS);
+        nextRoundS += ROUND_S;
+      }
       boolean processEvent = remainingHostCount == 0 || random.nextInt(5) < 3;
       FaultAction action =
           drawElement(
               Arrays.stream(FaultAction.values())
                   .filter(candidate -> candidate.isProcessAction() == processEvent)
                   .toList());
-      ObjectNode event = events.addObject().put("at_s", timeS).put("action", action.toString());
+      ObjectNode event = addEvent(events, timeS, action);
       int faultDurationS = random.nextInt(1, Math.min(MAX_FAULT_DURATION_S, durationS - timeS - 5));
       if (!action.isInstantaneous()) {
         event.put("duration_s", faultDurationS);
@@ -109,7 +124,19 @@ public final class ScenarioGenerator {
         drawHostEvent(event, action);
       }
     }
-    return scenario.put("duration_s", durationS);
+  }
+
+  private void startRound(ArrayNode events, int timeS) {
+    if (lostHostCount > 0) {
+      addEvent(events, timeS, FaultAction.HOSTS_JOIN).put("count", lostHostCount);
+    }
+    remainingHostCount = (int) (hostCount * MAX_AFFECTED_FRACTION);
+    lostHostCount = takeHosts(hostCount * 8 / 100);
+    addEvent(events, timeS, FaultAction.HOSTS_OFFLINE).put("count", lostHostCount);
+  }
+
+  private static ObjectNode addEvent(ArrayNode events, int timeS, FaultAction action) {
+    return events.addObject().put("at_s", timeS).put("action", action.toString());
   }
 
   private void drawHostEvent(ObjectNode event, FaultAction action) {
@@ -123,7 +150,10 @@ public final class ScenarioGenerator {
       case HOSTS_SLOW ->
           event.put("latency_ms", random.nextInt(100, 6000)).put("bandwidth_mbit", 0.01);
       case HOSTS_FLAP -> event.put("period_s", random.nextInt(1, 10));
-      case HOSTS_CORRUPT, HOSTS_DROP_PIECES -> event.put("fraction", random.nextInt(1, 11) / 10.0);
+      case HOSTS_CORRUPT, HOSTS_DROP_PIECES -> {
+        event.put("fraction", random.nextInt(1, 11) / 10.0);
+        lostHostCount += event.path("count").asInt();
+      }
       default -> {}
     }
   }

@@ -152,6 +152,16 @@ final class ProgressTest {
   }
 
   @Test
+  void reportsBlockedWorstChunkAsInconclusive() {
+    history.addChunk(1, 25);
+    history.startHostFault("hosts_full", 26, TestHistory.HOST_COUNT);
+    history.startHostFault("hosts_offline", 1, 14);
+    history.commitOnline(1, 14, false);
+    history.advanceTime(20);
+    assertEquals("inconclusive", history.assertViolations().staleHealth().getFirst().result());
+  }
+
+  @Test
   void measuresChunkThatTiesForWorst() {
     TestHistory.listRange(1, 2).forEach(chunkId -> history.addChunk(chunkId, 24));
     TestHistory.listRange(3, 9).forEach(chunkId -> history.addChunk(chunkId, 25));
