@@ -120,7 +120,6 @@ final class ChunkModel {
 
   void setLocation(int piece, ShardHost location) {
     locations[piece] = location;
-    location.chunks.add(this);
     unreadableMask &= ~(1L << piece);
     verifiedMask &= ~(1L << piece);
     updateValidity(piece);

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The checker's own view of shards, chunks and hosts at the time of the current event. */
@@ -91,14 +92,27 @@ final class ClusterModel {
   /** Recounts each committed chunk of changedHosts once. */
   void recountChunks(List<ShardHost> changedHosts) {
     updateNumber++;
-    for (ShardHost host : changedHosts) {
-      for (ChunkModel chunk : host.chunks) {
-        if (chunk.committed && chunk.updateNumber != updateNumber) {
-          chunk.updateNumber = updateNumber;
-          updateChunk(chunk, () -> {});
-        }
-      }
+    changedHosts.stream()
+        .collect(Collectors.groupingBy(host -> host.shard.id))
+        .forEach((shardId, hosts) ->
+            getShard(shardId).chunksByHost.visitChunks(hosts, this::recountOnce));
+  }
+
+  private void recountOnce(ChunkModel chunk) {
+    if (chunk.committed && chunk.updateNumber != updateNumber) {
+      chunk.updateNumber = updateNumber;
+      updateChunk(chunk, () -> {});
     }
+  }
+
+  /** Changes the number of active grants of chunk, on which no health depends. */
+  void countGrant(ChunkModel chunk, int delta) {
+    WaitingIndex waitingIndex = getShard(chunk.shardId).waitingIndex;
+    totals.countChunk(chunk, -1);
+    waitingIndex.removeChunk(chunk);
+    chunk.activeGrantCount += delta;
+    waitingIndex.addChunk(chunk, time);
+    totals.countChunk(chunk, 1);
   }
 
   /** Returns whether enough valid pieces exist on hosts that answer now or later. */

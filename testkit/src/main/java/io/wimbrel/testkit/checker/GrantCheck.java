@@ -264,7 +264,7 @@ final class GrantCheck implements EventHandler {
   private void countGrant(GrantState grant, int delta) {
     ChunkModel chunk = grant.chunk;
     if (chunk != null) {
-      model.updateChunk(chunk, () -> chunk.activeGrantCount += delta);
+      model.countGrant(chunk, delta);
     }
   }
 

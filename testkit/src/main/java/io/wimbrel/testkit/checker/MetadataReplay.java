@@ -95,7 +95,9 @@ final class MetadataReplay implements EventHandler {
     for (int piece = 0; piece < chunk.locations.length; piece++) {
       int hostId = hostIdByPiece.applyAsInt(piece);
       if (hostId != 0) {
-        chunk.setLocation(piece, shard.getHost(model.getHost(hostId)));
+        ShardHost host = shard.hosts.get(hostId);
+        chunk.setLocation(piece, host == null ? shard.getHost(model.getHost(hostId)) : host);
+        shard.chunksByHost.addPiece(hostId, chunk);
       }
     }
   }

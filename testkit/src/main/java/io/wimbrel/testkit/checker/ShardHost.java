@@ -1,19 +1,16 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.HostStatus;
-import java.util.ArrayList;
-import java.util.List;
 
 /** A host as the committed metadata of one shard describes it. */
 final class ShardHost {
+  final ShardModel shard;
   final HostModel host;
-
-  /** Every chunk of the shard that has or had a piece on the host. */
-  final List<ChunkModel> chunks = new ArrayList<>();
 
   HostStatus status = HostStatus.getDefaultInstance();
 
-  ShardHost(HostModel host) {
+  ShardHost(ShardModel shard, HostModel host) {
+    this.shard = shard;
     this.host = host;
   }
 

@@ -16,6 +16,7 @@ final class ShardModel {
   final Int2ObjectMap<ChunkModel> chunksByIndex = new Int2ObjectOpenHashMap<>();
 
   final Int2ObjectMap<ShardHost> hosts = new Int2ObjectOpenHashMap<>();
+  final ChunksByHost chunksByHost = new ChunksByHost();
   final WaitingIndex waitingIndex;
   private final int totalPieces;
 
@@ -38,7 +39,7 @@ final class ShardModel {
   ShardHost getHost(HostModel host) {
     ShardHost shardHost = hosts.get(host.id);
     if (shardHost == null) {
-      shardHost = new ShardHost(host);
+      shardHost = new ShardHost(this, host);
       hosts.put(host.id, shardHost);
       host.shardHosts.add(shardHost);
     }

@@ -28,7 +28,7 @@ final class StaleHealthTimes implements EventHandler {
     long waitingCountAtSafety;
 
     Target(ChunkModel chunk, long waitingCountAtOutage, boolean blocked) {
- this.blocked = blocked;
+      this.blocked = blocked;
       this.chunk = chunk;
       this.waitingCountAtOutage = waitingCountAtOutage;
       livePieceCount = chunk.actualHealth;
@@ -66,7 +66,8 @@ final class StaleHealthTimes implements EventHandler {
       for (ShardModel shard : model.listShards()) {
         ChunkModel chunk = shard.chunksById.get(fault.getTargetChunkId());
         if (chunk != null && !isSafe(chunk)) {
-          targets.add(new Target(chunk, model.totals.countWaitingChunks(), isBlocked(shard, chunk)));
+          targets.add(
+              new Target(chunk, model.totals.countWaitingChunks(), isBlocked(shard, chunk)));
         }
       }
     }
@@ -113,7 +114,9 @@ final class StaleHealthTimes implements EventHandler {
   }
 
   private boolean isBlocked(ShardModel shard, ChunkModel chunk) {
-    long targetCount = shard.hosts.values().stream().filter(ShardHost::acceptsPieces).count() - chunk.countHolders(ShardHost::acceptsPieces);
+    long targetCount =
+        shard.hosts.values().stream().filter(ShardHost::acceptsPieces).count()
+            - chunk.countHolders(ShardHost::acceptsPieces);
     return chunk.actualHealth + targetCount < model.parameters.getMinUploadPieces();
   }
 

@@ -1,7 +1,5 @@
 package io.wimbrel.testkit.checker;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wimbrel.protocol.v1.GrantsEndedEvent;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;

@@ -26,7 +26,8 @@ public final class HistoryReader {
   }
 
   /**
-   * Passes every event to consumer, in file order and on the calling thread. Sequence gaps are left to the consumer.
+   * Passes every event to consumer, in file order and on the calling thread. Sequence gaps are left
+   * to the consumer.
    *
    * @throws IllegalArgumentException if the file is missing, malformed or truncated
    */

@@ -1,22 +1,19 @@
 package io.wimbrel.testkit.history;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import tools.jackson.core.JsonEncoding;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** Writes history.jsonl: a header line, one line per event, and a trailer line. */
 public final class HistoryWriter implements AutoCloseable {
@@ -65,7 +62,8 @@ public final class HistoryWriter implements AutoCloseable {
 
   private static byte[] formatEvents(List<HistoryEvent> events) {
     var bytes = new ByteArrayOutputStream();
-    try (JsonGenerator generator = MessageJson.FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
+    try (JsonGenerator generator =
+        MessageJson.FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
       for (HistoryEvent event : events) {
         generator.writeStartObject();
         generator.writeNumberProperty("time_ns", event.timeNanos());

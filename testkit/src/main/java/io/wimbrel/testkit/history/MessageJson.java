@@ -18,7 +18,11 @@ import tools.jackson.core.util.JsonRecyclerPools;
  */
 final class MessageJson {
   /** The default buffer pool would be contended by the threads that parse one line at a time. */
-  static final JsonFactory FACTORY = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).rootValueSeparator("").build();
+  static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .recyclerPool(JsonRecyclerPools.threadLocalPool())
+          .rootValueSeparator("")
+          .build();
 
   private MessageJson() {}
 

@@ -11,7 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Draws a fault scenario that the cluster must survive. Metadata faults never overlap, because a
  * group tolerates one lost or rolled-back disk at a time. All other faults overlap freely. A long
- * scenario consists of rounds; each begins with a permanent outage and replaces the hosts lost so far.
+ * scenario consists of rounds; each begins with a permanent outage and replaces the hosts lost so
+ * far.
  */
 public final class ScenarioGenerator {
   private static final int MIN_DURATION_S = 30;
@@ -63,7 +64,10 @@ public final class ScenarioGenerator {
     ObjectNode config = scenario.putObject("config").put("gc_interval_s", random.nextInt(5, 30));
     if (durationS > ROUND_S) {
       // Backups, trash expiry and log compaction then happen during the run.
-      config.put("backup_interval_s", 60).put("backup_retention_count", 1).put("trash_retention_s", 120);
+      config
+          .put("backup_interval_s", 60)
+          .put("backup_retention_count", 1)
+          .put("trash_retention_s", 120);
     }
     var classes =
         scenario
