@@ -35,6 +35,7 @@ public final class RepairBenchmark {
   private final ClusterClient client;
   private final Consumer<String> log;
   private final int chunkBytes;
+private boolean verified = true;
 
   private RepairBenchmark(
       RepairBenchmarkOptions options, LocalCluster cluster, Consumer<String> log) {
@@ -64,39 +65,48 @@ public final class RepairBenchmark {
   private RepairBenchmarkResult runRounds() {
     NamespaceLoader loader = new NamespaceLoader(client, chunkBytes, EventSink.DISABLED, log);
     List<Subscriber> subscribers = loader.createSubscribers("repair", SUBSCRIBER_COUNT);
-    RebuiltPieceChecker checker = new RebuiltPieceChecker(client);
     List<RepairBenchmarkResult.Round> rounds = new ArrayList<>();
     for (int round = 1; round <= options.rounds(); round++) {
       log.accept(
           "Round %d of %d: loading %d chunks".formatted(round, options.rounds(), options.chunks()));
       client.setRepairPaused(true);
-      checker.addFiles(loader.loadFiles(subscribers, planFiles(round)));
+      rounds.add(runPasses(new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)))));
+    }
+    return RepairBenchmarkResult.summarizeRounds(options, rounds, verified && client.countMismatches() == 0);
+  }
+
+  /** Repeated passes lengthen a round without more disk space. */
+  private RepairBenchmarkResult.Round runPasses(RebuiltPieceChecker checker) {
+    double repairCount = (double) options.chunks() * options.passes();
+    Map<String, Double> cpuMsPerChunk = new TreeMap<>();
+    List<Double> passRates = new ArrayList<>();
+    double durationS = 0;
+    for (int pass = 1; pass <= options.passes(); pass++) {
+      if (pass > 1) {
+        client.setRepairPaused(true);
+        PieceRemover.removePieces(client, checker.listRebuiltPieces());
+      }
       long degradedCount = countDegradedChunks();
       if (degradedCount != options.chunks()) {
         throw new IllegalStateException(
             "expected %d degraded chunks before repair resumes, but found %d"
                 .formatted(options.chunks(), degradedCount));
       }
-      log.accept("Round %d of %d: repairing".formatted(round, options.rounds()));
-      rounds.add(measureRepair());
+      log.accept("Pass %d of %d: repairing".formatted(pass, options.passes()));
+      Map<String, Double> initialCpuSeconds = readCpuSeconds();
+      long startNanos = System.nanoTime();
+      client.setRepairPaused(false);
+      awaitRepair(startNanos);
+      double passDurationS = (System.nanoTime() - startNanos) / 1e9;
+      readCpuSeconds().forEach((role, seconds) -> cpuMsPerChunk.merge(role,
+          (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / repairCount, Double::sum));
+      durationS += passDurationS;
+      passRates.add(options.chunks() / passDurationS);
+      log.accept("Reading every chunk from its rebuilt pieces");
+      verified &= checker.verifyFiles();
     }
-    log.accept("Reading every chunk from its rebuilt pieces");
-    return RepairBenchmarkResult.summarizeRounds(
-        options, rounds, checker.verifyFiles() && client.countMismatches() == 0);
-  }
-
-  private RepairBenchmarkResult.Round measureRepair() {
-    Map<String, Double> initialCpuSeconds = readCpuSeconds();
-    long startNanos = System.nanoTime();
-    client.setRepairPaused(false);
-    awaitRepair(startNanos);
-    double durationS = (System.nanoTime() - startNanos) / 1e9;
-    Map<String, Double> cpuMsPerChunk = readCpuSeconds();
-    cpuMsPerChunk.replaceAll((role, seconds) ->
-        (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / options.chunks());
     double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
-    return new RepairBenchmarkResult.Round(
-        durationS, options.chunks() / durationS, totalCpuMs, cpuMsPerChunk);
+    return new RepairBenchmarkResult.Round(durationS, repairCount / durationS, totalCpuMs, cpuMsPerChunk, passRates);
   }
 
   /** A poll costs the measured processes CPU time, so polls are frequent only near the end. */

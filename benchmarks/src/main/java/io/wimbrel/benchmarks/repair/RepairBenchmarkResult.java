@@ -16,12 +16,8 @@ public record RepairBenchmarkResult(
     boolean verified,
     RepairBenchmarkOptions options,
     List<Round> rounds) {
-  /** One round, from resuming repair until the last commit. */
-  public record Round(
-      double durationS,
-      double chunksPerS,
-      double cpuMsPerChunk,
-      Map<String, Double> cpuMsPerChunkByRole) {}
+  /** The totals of a round's passes, each from resuming repair until the last commit. */
+public record Round(double durationS, double chunksPerS, double cpuMsPerChunk, Map<String, Double> cpuMsPerChunkByRole, List<Double> chunksPerSByPass) {}
 
   static RepairBenchmarkResult summarizeRounds(
       RepairBenchmarkOptions options, List<Round> rounds, boolean verified) {

@@ -51,12 +51,15 @@ public final class RepairBenchCommand implements Callable<Integer> {
       description = "Rounds, each on new chunks. The headline figures are from the last one.")
   private int rounds = 2;
 
+@Option(names = "--passes", paramLabel = "P", description = "Repairs of each chunk in a round; 0 selects about 3,000 repairs in all.")
+private int passes;
+
   @Override
   public Integer call() throws IOException {
     int lostCount = Objects.requireNonNullElse(lostPieces, Math.min(8, totalPieces - dataPieces));
     var options =
         new RepairBenchmarkOptions(
-            dataPieces, totalPieces, lostCount, pieceBytes, hosts, chunks, rounds);
+            dataPieces, totalPieces, lostCount, pieceBytes, hosts, chunks, rounds, passes);
     Path directory = Files.createTempDirectory("wimbrel-bench-repair");
     output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
     RepairBenchmarkResult result =
