@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
 final class DefaultChunkWriter implements ChunkWriter {
-  private record WriteOptions(TransferPolicy policy, int pieceCount, int requiredCount) {}
+  private record WriteOptions(TransferPolicy policy, int pieceCount, int requiredCount, long cachedMask) {}
 
   private final TransferContext context;
 
@@ -26,7 +26,9 @@ final class DefaultChunkWriter implements ChunkWriter {
         new WriteOptions(
             TransferPolicy.CLIENT_WRITE,
             context.scheme().totalPieces(),
-            context.config().minUploadPieces());
+            context.config().minUploadPieces(),
+// Reads use parity pieces only when a data piece is unavailable.
+ context.scheme().getDataPiecesMask());
     return startWrite(shardId, epoch, plaintext, length, options);
   }
 
@@ -39,7 +41,7 @@ final class DefaultChunkWriter implements ChunkWriter {
         epoch,
         plaintext,
         length,
-        new WriteOptions(TransferPolicy.BULK_LOAD, pieceCount, pieceCount));
+        new WriteOptions(TransferPolicy.BULK_LOAD, pieceCount, pieceCount, context.scheme().getAllPiecesMask()));
   }
 
   @Override
@@ -78,9 +80,7 @@ final class DefaultChunkWriter implements ChunkWriter {
             shardId,
             chunk.getChunkId(),
             chunk.getEpoch(),
-            pieces,
-            pieceMask,
-            options.requiredCount());
+            pieces, pieceMask, options.cachedMask(), options.requiredCount());
     Placement placement =
         context
             .hosts()

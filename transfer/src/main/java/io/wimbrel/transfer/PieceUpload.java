@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.StoredPiece;
@@ -19,7 +20,8 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
    * The pieces to store.
    *
    * @param sealedPieces by piece index, for the bits of pieceMask
-   * @param requiredCount below this many stored pieces, an overdue request is awaited until it
+   * @param cachedMask the pieces that hosts should keep in their page cache
+* @param requiredCount below this many stored pieces, an overdue request is awaited until it
    *     times out
    */
   @SuppressWarnings("ArrayRecordComponent")
@@ -28,7 +30,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       long chunkId,
       long epoch,
       byte[][] sealedPieces,
-      long pieceMask,
+      long pieceMask, long cachedMask,
       int requiredCount) {}
 
   /**
@@ -151,7 +153,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
                 key,
                 plan.epoch(),
                 piece,
-                policy.priority(),
+                policy.priority(), PieceMasks.containsIndex(plan.cachedMask(), index) ? HostClient.Caching.CACHED : HostClient.Caching.UNCACHED,
                 request.getTimeout()),
         bootId -> () -> confirmPiece(index, host, bootId));
     return !request.overdue;

@@ -117,9 +117,7 @@ final class RepairAttempt {
             request.shardId(),
             commit.getChunkId(),
             request.epoch(),
-            pieces,
-            targetMask,
-            requiredCount);
+            pieces, targetMask, /* cachedMask= */ 0, requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)

@@ -90,7 +90,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority,
+      Priority priority, Caching caching,
       Duration timeout) {
     storedPieces[key.pieceIndex()] = sealedPiece.clone();
     return CompletableFuture.completedFuture(1L);

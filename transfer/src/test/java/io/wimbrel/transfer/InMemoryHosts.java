@@ -90,7 +90,7 @@ final class InMemoryHosts implements HostClient {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority,
+      Priority priority, Caching caching,
       Duration timeout) {
     writeCount.incrementAndGet();
     return serveRequest(

@@ -1,5 +1,6 @@
 package io.wimbrel.host.server;
 
+import io.wimbrel.codec.PieceBuffers;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceRange;
@@ -50,15 +51,7 @@ public final class PieceService implements RequestHandler {
               store.getFreeBytes(host),
               Frame.NO_PAYLOAD);
       case READ -> readPiece(exchange);
-      case WRITE ->
-          store.writePiece(
-              new PieceWrite(
-                  host,
-                  request.key(),
-                  request.firstArgument(),
-                  ByteBuffer.wrap(exchange.getPayload()),
-                  request.background(),
-                  status -> exchange.sendResponse(status, bootId, 0, Frame.NO_PAYLOAD)));
+      case WRITE -> writePiece(exchange, () -> {});
       case LIST -> {
         List<InventoryEntry> entries = new ArrayList<>();
         long nextCursor =
@@ -81,7 +74,18 @@ public final class PieceService implements RequestHandler {
     }
   }
 
-  private void readPiece(Exchange exchange) {
+  /** Answers a WRITE request. Once the piece is stored, storedListener runs before the response. */
+public void writePiece(Exchange exchange, Runnable storedListener) {
+ Frame request = exchange.getRequest();
+ store.writePiece(new PieceWrite(host, request.key(), request.firstArgument(), ByteBuffer.wrap(exchange.getPayload()), request.background(), request.secondArgument() != 0,
+   status -> {
+     PieceBuffers.releaseBuffer(exchange.getPayload());
+     if (status == Frame.Type.OK) { storedListener.run(); }
+     exchange.sendResponse(status, bootId, 0, Frame.NO_PAYLOAD);
+   }));
+}
+
+private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
     try {
       PieceRange range =

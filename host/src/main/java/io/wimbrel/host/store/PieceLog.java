@@ -23,11 +23,12 @@ final class PieceLog implements AutoCloseable {
   private final int segmentBytes;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
   private final Set<Segment> unsyncedSegments = new HashSet<>();
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(512 << 10);
+  private final AppendBuffer buffer = new AppendBuffer();
+private final ByteBuffer encodedHeader = ByteBuffer.allocate(RecordHeader.BYTES);
+private final ByteBuffer padding = ByteBuffer.allocate(RecordHeader.ALIGNMENT);
   private Segment active;
 
-  /** Bytes written to the active segment beyond its synced length. */
-  private int unsyncedBytes;
+  
 
   private boolean rollbackNeeded;
 
@@ -76,37 +77,25 @@ final class PieceLog implements AutoCloseable {
     if (active.length >= segmentBytes) {
       rollSegment();
     }
-    rollbackNeeded = true;
+    buffer.resetBuffer(active);
+rollbackNeeded = true;
   }
 
   /** Returns the record's location, which is readable after {@link #commitBatch}. */
-  long appendRecord(RecordHeader header, ByteBuffer payload) throws IOException {
-    if (buffer.remaining() < RecordHeader.BYTES) {
-      writeBuffer();
-    }
-    long location = active.toLocation(active.length + unsyncedBytes + buffer.position());
-    header.encodeHeader(buffer, location);
-    while (payload.remaining() > buffer.remaining()) {
-      int count = buffer.remaining();
-      buffer.put(payload.slice(payload.position(), count));
-      payload.position(payload.position() + count);
-      writeBuffer();
-    }
-    buffer.put(payload);
-    while (buffer.position() % RecordHeader.ALIGNMENT != 0) {
-      buffer.put((byte) 0);
-    }
-    return location;
-  }
+  long appendRecord(RecordHeader header, ByteBuffer payload, boolean bypassCache) throws IOException {
+ long location = active.toLocation(buffer.getEndOffset());
+ header.encodeHeader(encodedHeader.clear(), location);
+ buffer.appendBytes(encodedHeader.flip(), bypassCache);
+ buffer.appendBytes(payload, bypassCache);
+ buffer.appendBytes(padding.clear().limit(Math.floorMod(-buffer.getEndOffset(), RecordHeader.ALIGNMENT)), bypassCache);
+ return location;
+}
 
-  void commitBatch() throws IOException {
-    writeBuffer();
-    if (unsyncedBytes > 0) {
-      active.channel.force(false);
-    }
-    active.length += unsyncedBytes;
-    unsyncedBytes = 0;
-    rollbackNeeded = false;
+void commitBatch() throws IOException {
+ buffer.writeBytes();
+ if (buffer.getEndOffset() > active.length) { active.channel.force(false); }
+ active.length = buffer.getEndOffset();
+ rollbackNeeded = false;
   }
 
   /** Seals the active segment. A sealed segment never has a torn record. */
@@ -147,25 +136,20 @@ final class PieceLog implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() { buffer.close();
     segments.values().forEach(Segment::release);
     segments.clear();
   }
 
   private void discardBatch() throws IOException {
     if (rollbackNeeded) {
-      buffer.clear();
-      unsyncedBytes = 0;
+      
       active.channel.truncate(active.length).force(false);
       rollbackNeeded = false;
     }
   }
 
-  private void writeBuffer() throws IOException {
-    active.writeFully(buffer.flip(), (long) active.length + unsyncedBytes);
-    unsyncedBytes += buffer.limit();
-    buffer.clear();
-  }
+  
 
   private Segment createSegment(int id) throws IOException {
     Path path = directory.resolve(String.format(Locale.ROOT, "%010d.log", id));

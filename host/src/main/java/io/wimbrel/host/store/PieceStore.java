@@ -1,5 +1,6 @@
 package io.wimbrel.host.store;
 
+import java.util.Comparator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
@@ -243,7 +244,9 @@ public final class PieceStore implements AutoCloseable {
     }
     if (!batch.isEmpty()) {
       fileSystemFreeBytes.addAndGet(-batchBytes);
-      writer.writeBatch(batch);
+      // Adjacent uncached records share a direct write.
+batch.sort(Comparator.comparing(PieceWrite::bypassesCache));
+writer.writeBatch(batch);
     }
     return batchBytes;
   }

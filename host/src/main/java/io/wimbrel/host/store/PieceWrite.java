@@ -14,5 +14,10 @@ public record PieceWrite(
     PieceKey key,
     long epoch,
     ByteBuffer payload,
-    boolean background,
-    Consumer<Frame.Type> callback) {}
+    boolean background, boolean uncached,
+    Consumer<Frame.Type> callback) {
+/** Below this size, a separate direct write takes longer than the page cache's work. */
+private static final int MIN_DIRECT_BYTES = 128 << 10;
+
+boolean bypassesCache() { return uncached && payload.remaining() >= MIN_DIRECT_BYTES; }
+}

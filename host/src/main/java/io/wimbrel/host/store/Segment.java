@@ -90,7 +90,9 @@ final class Segment {
     }
   }
 
-  void writeFully(ByteBuffer source, long offset) throws IOException {
+  void writeFully(ByteBuffer source, long offset) throws IOException { writeFully(channel, source, offset); }
+
+static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {
     long origin = offset - source.position();
     while (source.hasRemaining()) {
       channel.write(source, origin + source.position());

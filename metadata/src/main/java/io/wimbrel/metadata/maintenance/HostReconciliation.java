@@ -221,7 +221,7 @@ final class HostReconciliation {
                 piece.getKey(),
                 epoch,
                 sealedPiece,
-                HostClient.Priority.BACKGROUND,
+                HostClient.Priority.BACKGROUND, HostClient.Caching.UNCACHED,
                 PieceChecker.TIMEOUT));
     pass.context
         .events()

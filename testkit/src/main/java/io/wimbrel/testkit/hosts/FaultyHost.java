@@ -169,29 +169,13 @@ final class FaultyHost implements RequestHandler {
     } else if (request.type() == Frame.Type.READ && current.corruptsPiece(request.key())) {
       sendCorruptBytes(exchange);
     } else if (request.type() == Frame.Type.WRITE && current.corruptsPiece(request.key())) {
-      storeCorruptPiece(exchange);
+      service.writePiece(exchange, () -> PieceEvents.recordChange(events, HostPiecesChanged.Change.CORRUPTED, index, List.of(request.key())));
     } else {
       service.handleRequest(exchange);
     }
   }
 
-  private void storeCorruptPiece(Exchange exchange) {
-    Frame request = exchange.getRequest();
-    store.writePiece(
-        new PieceWrite(
-            index,
-            request.key(),
-            request.firstArgument(),
-            ByteBuffer.wrap(exchange.getPayload()),
-            request.background(),
-            status -> {
-              if (status == Frame.Type.OK) {
-                PieceEvents.recordChange(
-                    events, HostPiecesChanged.Change.CORRUPTED, index, List.of(request.key()));
-              }
-              exchange.sendResponse(status, service.getBootId(), 0, Frame.NO_PAYLOAD);
-            }));
-  }
+  
 
   private void sendCorruptBytes(Exchange exchange) {
     Frame request = exchange.getRequest();

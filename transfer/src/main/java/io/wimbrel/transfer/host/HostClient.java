@@ -16,7 +16,10 @@ public interface HostClient extends AutoCloseable {
     BACKGROUND
   }
 
-  /** A host's answer to a probe. */
+  /** Whether a host should keep a written piece in its page cache, for reads that may follow. */
+enum Caching { CACHED, UNCACHED }
+
+/** A host's answer to a probe. */
   record ProbeResult(long bootId, long freeBytes, boolean full) {}
 
   CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout);
@@ -34,7 +37,7 @@ public interface HostClient extends AutoCloseable {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority,
+      Priority priority, Caching caching,
       Duration timeout);
 
   /** Returns how long a request may currently wait to be sent together with later ones. */
