@@ -25,7 +25,7 @@ public final class CodecWarmup {
         ChunkCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
         byte[] piece = codec.encodePieces(plaintext)[0];
         codec.getCipher().sealPiece(0, piece);
-        if (!codec.getCipher().openPiece(0, piece)) {
+        if (codec.getCipher().openPiece(0, piece) == null) {
           throw new IllegalStateException("a piece sealed during warm-up failed authentication");
         }
       }

@@ -2,17 +2,25 @@ package io.wimbrel.codec;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The process's pool of large piece buffers, which a garbage collector would copy while their
- * transfers are in flight. It keeps one length, because all full pieces have the same. Releasing is
- * optional; see journal/repair-throughput.md.
+ * transfers are in flight. An allocation evicts as many bytes of other lengths, so the pool does
+ * not outgrow the peak use. Releasing is optional; see journal/repair-throughput.md.
  */
 public final class PieceBuffers {
   private static final int MIN_POOLED_BYTES = 32 * 1024;
-  private static final long MAX_POOL_BYTES = Runtime.getRuntime().maxMemory() / 6;
-  private static final Deque<byte[]> FREE_BUFFERS = new ArrayDeque<>();
+  private static final long MAX_POOL_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** Nonempty stacks by buffer length, least recently used first. */
+  private static final SequencedMap<Integer, Deque<byte[]>> FREE_BUFFERS =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  private static long pooledBytes;
 
   private PieceBuffers() {}
 
@@ -30,19 +38,31 @@ public final class PieceBuffers {
   }
 
   private static synchronized byte @Nullable [] takeFreeBuffer(int length) {
-    return holdsLength(length) ? FREE_BUFFERS.pop() : null;
+    if (FREE_BUFFERS.containsKey(length)) {
+      return removeBuffer(length);
+    }
+    shrinkPool(Math.max(0, pooledBytes - length));
+    return null;
   }
 
   private static synchronized void addFreeBuffer(byte[] buffer) {
-    if (!holdsLength(buffer.length)) {
-      FREE_BUFFERS.clear();
-    }
-    if ((FREE_BUFFERS.size() + 1L) * buffer.length <= MAX_POOL_BYTES) {
-      FREE_BUFFERS.push(buffer);
+    FREE_BUFFERS.computeIfAbsent(buffer.length, _ -> new ArrayDeque<>()).push(buffer);
+    pooledBytes += buffer.length;
+    shrinkPool(MAX_POOL_BYTES);
+  }
+
+  private static void shrinkPool(long maxBytes) {
+    while (pooledBytes > maxBytes) {
+      removeBuffer(FREE_BUFFERS.sequencedKeySet().getFirst());
     }
   }
 
-  private static boolean holdsLength(int length) {
-    return !FREE_BUFFERS.isEmpty() && FREE_BUFFERS.getFirst().length == length;
+  private static byte[] removeBuffer(int length) {
+    Deque<byte[]> buffers = Objects.requireNonNull(FREE_BUFFERS.get(length));
+    if (buffers.size() == 1) {
+      FREE_BUFFERS.remove(length);
+    }
+    pooledBytes -= length;
+    return buffers.pop();
   }
 }

@@ -10,6 +10,7 @@ import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Seals and opens the pieces of one chunk with AES-256-GCM. */
 public final class PieceCipher {
@@ -17,7 +18,7 @@ public final class PieceCipher {
   private static final ThreadLocal<Cipher> CIPHERS =
       ThreadLocal.withInitial(PieceCipher::createCipher);
 
-  /** The JDK allocates a whole second array when the output follows the input in one array. */
+  /** Within one array the JDK decrypts in two passes, or through a temporary array. */
   private static final ThreadLocal<byte[]> FRAME_BUFFERS =
       ThreadLocal.withInitial(() -> new byte[FRAME_CONTENT_BYTES]);
 
@@ -55,28 +56,38 @@ public final class PieceCipher {
   }
 
   /**
-   * Converts a sealed piece to an open piece, in place. Returns false, and leaves the buffer
-   * undefined, when the piece fails authentication.
+   * Returns the open piece, or null when sealedPiece fails authentication. It takes ownership of
+   * sealedPiece.
    */
-  public boolean openPiece(int pieceIndex, byte[] piece) {
-    if (piece.length != format.getSealedBytes()
-        || PieceFormat.getPlaintextLength(piece) != format.payloadBytes()) {
-      return false;
+  public byte @Nullable [] openPiece(int pieceIndex, byte[] sealedPiece) {
+    if (sealedPiece.length != format.getSealedBytes()
+        || PieceFormat.getPlaintextLength(sealedPiece) != format.payloadBytes()) {
+      return null;
     }
-    byte[] content = FRAME_BUFFERS.get();
-    // A frame's plaintext overlaps the next frame's ciphertext, so the last frame goes first.
-    for (int frame = format.getFrameCount() - 1; frame >= 0; frame--) {
-      if (!decryptFrame(pieceIndex, frame, piece, format.getFrameStart(frame), content)) {
-        return false;
+    int contentOffset = format.getContentOffset();
+    if (format.getFrameCount() == 1) {
+      // For a small piece a copy costs less than a second buffer.
+      byte[] content = FRAME_BUFFERS.get();
+      if (!decryptFrame(pieceIndex, 0, sealedPiece, format.getFrameStart(0), content, 0)) {
+        return null;
       }
-      System.arraycopy(
-          content,
-          0,
-          piece,
-          format.getContentOffset() + frame * FRAME_CONTENT_BYTES,
-          format.getFrameContentBytes(frame));
+      System.arraycopy(content, 0, sealedPiece, contentOffset, format.getFrameContentBytes(0));
+      return sealedPiece;
     }
-    return true;
+    byte[] piece = PieceBuffers.acquireBuffer(sealedPiece.length);
+    for (int frame = 0; frame < format.getFrameCount(); frame++) {
+      if (!decryptFrame(
+          pieceIndex,
+          frame,
+          sealedPiece,
+          format.getFrameStart(frame),
+          piece,
+          contentOffset + frame * FRAME_CONTENT_BYTES)) {
+        return null;
+      }
+    }
+    PieceBuffers.releaseBuffer(sealedPiece);
+    return piece;
   }
 
   /**
@@ -95,7 +106,7 @@ public final class PieceCipher {
     byte[] content = FRAME_BUFFERS.get();
     for (int frame = firstFrame; frame <= lastFrame; frame++) {
       if (!decryptFrame(
-          pieceIndex, frame, frames, format.getFrameStart(frame) - sealedStart, content)) {
+          pieceIndex, frame, frames, format.getFrameStart(frame) - sealedStart, content, 0)) {
         return false;
       }
       int framePayloadStart = frame * FRAME_CONTENT_BYTES - format.checksumTableBytes();
@@ -108,7 +119,7 @@ public final class PieceCipher {
   }
 
   private boolean decryptFrame(
-      int pieceIndex, int frame, byte[] source, int start, byte[] content) {
+      int pieceIndex, int frame, byte[] source, int start, byte[] content, int contentOffset) {
     try {
       initializeCipher(Cipher.DECRYPT_MODE, pieceIndex, frame, source, start)
           .doFinal(
@@ -116,7 +127,7 @@ public final class PieceCipher {
               start + NONCE_BYTES,
               format.getFrameContentBytes(frame) + TAG_BYTES,
               content,
-              0);
+              contentOffset);
       return true;
     } catch (AEADBadTagException e) {
       return false;

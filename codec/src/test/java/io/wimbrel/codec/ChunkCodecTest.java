@@ -48,7 +48,7 @@ class ChunkCodecTest {
       assertThat(Arrays.copyOf(frames, end - start))
           .isEqualTo(Arrays.copyOfRange(plaintext, start, end));
     }
-    assertThat(codec.getCipher().openPiece(0, piece)).isTrue();
+    piece = codec.getCipher().openPiece(0, piece);
     assertThat(Arrays.copyOfRange(piece, format.getPayloadOffset(), piece.length))
         .isEqualTo(Arrays.copyOf(plaintext, payloadBytes));
   }
@@ -64,7 +64,7 @@ class ChunkCodecTest {
       byte[] expected = createPlaintext(codec.getFormat().getSealedBytes());
       byte[] piece = expected.clone();
       codec.getCipher().sealPiece(0, piece);
-      assertThat(codec.getCipher().openPiece(0, piece)).isTrue();
+      piece = codec.getCipher().openPiece(0, piece);
       int offset = codec.getFormat().getContentOffset();
       assertThat(Arrays.mismatch(piece, offset, piece.length, expected, offset, piece.length))
           .isEqualTo(-1);
@@ -103,10 +103,10 @@ class ChunkCodecTest {
     for (int bit = 0; bit < piece.length * 8; bit++) {
       byte[] damaged = piece.clone();
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      assertThat(codec.getCipher().openPiece(0, damaged)).as("bit %d", bit).isFalse();
+      assertThat(codec.getCipher().openPiece(0, damaged)).as("bit %d", bit).isNull();
     }
     for (int length = 0; length < piece.length + 5; length++) {
-      assertThat(codec.getCipher().openPiece(0, Arrays.copyOf(piece, length)))
+      assertThat(codec.getCipher().openPiece(0, Arrays.copyOf(piece, length)) != null)
           .isEqualTo(length == piece.length);
     }
   }
@@ -115,13 +115,13 @@ class ChunkCodecTest {
   void rejectsOtherIndexChunkSaltOrLength() {
     ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
     byte[] piece = sealFirstPiece(codec, createPlaintext(100));
-    assertThat(codec.getCipher().openPiece(1, piece.clone())).isFalse();
+    assertThat(codec.getCipher().openPiece(1, piece.clone())).isNull();
     assertThat(
             List.of(
                 factory.createCodec(CHUNK_ID + 1, SALT, 100),
                 factory.createCodec(CHUNK_ID, new byte[3], 100),
                 factory.createCodec(CHUNK_ID, SALT, 99)))
-        .noneMatch(other -> other.getCipher().openPiece(0, piece.clone()));
+        .noneMatch(other -> other.getCipher().openPiece(0, piece.clone()) != null);
   }
 
   @Test

@@ -24,6 +24,6 @@ class PieceFuzzTest {
       received[data.consumeInt(0, received.length - 1)] ^= data.consumeByte();
     }
     boolean authentic = pieceIndex == 0 && Arrays.equals(received, sealed);
-    assertThat(codec.getCipher().openPiece(pieceIndex, received)).isEqualTo(authentic);
+    assertThat(codec.getCipher().openPiece(pieceIndex, received) != null).isEqualTo(authentic);
   }
 }

@@ -11,7 +11,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
 final class DefaultChunkWriter implements ChunkWriter {
-  private record WriteOptions(TransferPolicy policy, int pieceCount, int requiredCount, long cachedMask) {}
+  private record WriteOptions(
+      TransferPolicy policy, int pieceCount, int requiredCount, long cachedMask) {}
 
   private final TransferContext context;
 
@@ -27,8 +28,8 @@ final class DefaultChunkWriter implements ChunkWriter {
             TransferPolicy.CLIENT_WRITE,
             context.scheme().totalPieces(),
             context.config().minUploadPieces(),
-// Reads use parity pieces only when a data piece is unavailable.
- context.scheme().getDataPiecesMask());
+            // Reads use parity pieces only when a data piece is unavailable.
+            context.scheme().getDataPiecesMask());
     return startWrite(shardId, epoch, plaintext, length, options);
   }
 
@@ -41,7 +42,8 @@ final class DefaultChunkWriter implements ChunkWriter {
         epoch,
         plaintext,
         length,
-        new WriteOptions(TransferPolicy.BULK_LOAD, pieceCount, pieceCount, context.scheme().getAllPiecesMask()));
+        new WriteOptions(
+            TransferPolicy.BULK_LOAD, pieceCount, pieceCount, context.scheme().getAllPiecesMask()));
   }
 
   @Override
@@ -80,7 +82,10 @@ final class DefaultChunkWriter implements ChunkWriter {
             shardId,
             chunk.getChunkId(),
             chunk.getEpoch(),
-            pieces, pieceMask, options.cachedMask(), options.requiredCount());
+            pieces,
+            pieceMask,
+            options.cachedMask(),
+            options.requiredCount());
     Placement placement =
         context
             .hosts()

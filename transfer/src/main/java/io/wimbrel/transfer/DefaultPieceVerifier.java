@@ -34,7 +34,7 @@ final class DefaultPieceVerifier implements PieceVerifier {
         .handleAsync(
             (piece, failure) -> {
               if (failure == null) {
-                return codec.getCipher().openPiece(pieceIndex, piece)
+                return codec.getCipher().openPiece(pieceIndex, piece) != null
                     ? Verdict.VALID
                     : Verdict.CORRUPT;
               }

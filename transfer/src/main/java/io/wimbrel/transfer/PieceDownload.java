@@ -215,10 +215,10 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     trackResponse(
         request,
         sendRead(request, 0),
-        piece ->
-            chunk.codec().getCipher().openPiece(index, piece)
-                ? () -> acceptPiece(index, piece)
-                : () -> rejectPiece(index));
+        sealedPiece -> {
+          byte[] piece = chunk.codec().getCipher().openPiece(index, sealedPiece);
+          return piece != null ? () -> acceptPiece(index, piece) : () -> rejectPiece(index);
+        });
   }
 
   private void requestRange(int index, ChunkRange directRange, long nowNanos) {

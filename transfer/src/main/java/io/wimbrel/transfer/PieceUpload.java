@@ -1,9 +1,9 @@
 package io.wimbrel.transfer;
 
-import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +21,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
    *
    * @param sealedPieces by piece index, for the bits of pieceMask
    * @param cachedMask the pieces that hosts should keep in their page cache
-* @param requiredCount below this many stored pieces, an overdue request is awaited until it
+   * @param requiredCount below this many stored pieces, an overdue request is awaited until it
    *     times out
    */
   @SuppressWarnings("ArrayRecordComponent")
@@ -30,7 +30,8 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       long chunkId,
       long epoch,
       byte[][] sealedPieces,
-      long pieceMask, long cachedMask,
+      long pieceMask,
+      long cachedMask,
       int requiredCount) {}
 
   /**
@@ -153,7 +154,10 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
                 key,
                 plan.epoch(),
                 piece,
-                policy.priority(), PieceMasks.containsIndex(plan.cachedMask(), index) ? HostClient.Caching.CACHED : HostClient.Caching.UNCACHED,
+                policy.priority(),
+                PieceMasks.containsIndex(plan.cachedMask(), index)
+                    ? HostClient.Caching.CACHED
+                    : HostClient.Caching.UNCACHED,
                 request.getTimeout()),
         bootId -> () -> confirmPiece(index, host, bootId));
     return !request.overdue;

@@ -117,7 +117,10 @@ final class RepairAttempt {
             request.shardId(),
             commit.getChunkId(),
             request.epoch(),
-            pieces, targetMask, /* cachedMask= */ 0, requiredCount);
+            pieces,
+            targetMask,
+            /* cachedMask= */ 0,
+            requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)

@@ -90,7 +90,8 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority, Caching caching,
+      Priority priority,
+      Caching caching,
       Duration timeout) {
     storedPieces[key.pieceIndex()] = sealedPiece.clone();
     return CompletableFuture.completedFuture(1L);

@@ -170,7 +170,7 @@ class ChunkRepairerTest {
         new ChunkCodecFactory(TransferFixture.CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY)
             .createCodec(record.getChunkId(), record.getSalt().toByteArray(), record.getLength())
             .getCipher();
-    assertThat(cipher.openPiece(29, piece)).isTrue();
+    piece = cipher.openPiece(29, piece);
     piece[piece.length - 1] ^= 1;
     cipher.sealPiece(29, piece);
     fixture.takeOffline(record, 0, 20);

@@ -90,7 +90,8 @@ final class InMemoryHosts implements HostClient {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority, Caching caching,
+      Priority priority,
+      Caching caching,
       Duration timeout) {
     writeCount.incrementAndGet();
     return serveRequest(

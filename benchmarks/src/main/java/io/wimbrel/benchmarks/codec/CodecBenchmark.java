@@ -11,6 +11,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -99,14 +100,15 @@ public final class CodecBenchmark {
     ChunkCodec codec =
         new ChunkCodecFactory(SCHEME, new byte[32])
             .createCodec(1, new byte[ChunkCodecFactory.SALT_BYTES], plaintext.length);
-    byte[] piece = codec.encodePieces(plaintext)[0];
+    byte[][] pieces = codec.encodePieces(plaintext);
     measureCalls(
         "seal and open one piece",
         pieceBytes,
         _ -> {
-          codec.getCipher().sealPiece(0, piece);
-          verified &= codec.getCipher().openPiece(0, piece);
+          codec.getCipher().sealPiece(0, pieces[0]);
+          pieces[0] = Objects.requireNonNull(codec.getCipher().openPiece(0, pieces[0]));
         });
+    byte[] piece = pieces[0];
     verified &=
         Arrays.equals(piece, piece.length - pieceBytes, piece.length, plaintext, 0, pieceBytes);
     measureCalls(

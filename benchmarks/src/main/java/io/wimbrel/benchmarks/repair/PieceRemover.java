@@ -1,10 +1,11 @@
 package io.wimbrel.benchmarks.repair;
 
+import com.google.common.collect.Lists;
+import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
-import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.Waits;
 import io.wimbrel.transfer.host.InventoryClient;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import com.google.common.collect.Lists;
 
 /** Deletes pieces from their hosts and reports them as unreadable to their shards. */
 final class PieceRemover {
@@ -28,8 +28,8 @@ final class PieceRemover {
 
   static void removePieces(ClusterClient client, Map<Integer, List<PieceReport>> piecesByShard) {
     // An audit of a deleted piece that is still recorded as live would quarantine its host.
-reportPieces(client, piecesByShard);
-try (InventoryClient hosts = NettyHostClient.open(client.getContext())) {
+    reportPieces(client, piecesByShard);
+    try (InventoryClient hosts = NettyHostClient.open(client.getContext())) {
       piecesByShard.forEach((shardId, pieces) -> {
         for (List<PieceReport> batch : Lists.partition(pieces, BATCH_PIECES)) {
           deletePieces(client, hosts, shardId, batch);
@@ -37,27 +37,44 @@ try (InventoryClient hosts = NettyHostClient.open(client.getContext())) {
       });
     }
     Waits.sleepFor(COMPACTION_DELAY);
-// A recheck may have found a piece readable between its first report and its deletion.
-reportPieces(client, piecesByShard); }
+    // A recheck may have found a piece readable between its first report and its deletion.
+    reportPieces(client, piecesByShard);
+  }
 
-private static void reportPieces(ClusterClient client, Map<Integer, List<PieceReport>> piecesByShard) {
+  private static void reportPieces(
+      ClusterClient client, Map<Integer, List<PieceReport>> piecesByShard) {
     piecesByShard.forEach((shardId, pieces) -> {
       for (List<PieceReport> batch : Lists.partition(pieces, BATCH_PIECES)) {
-        client.callShard(shardId, ShardHealthServiceGrpc.getReportPiecesMethod(),
-           ReportPiecesRequest.newBuilder().setShardId(shardId).addAllReports(batch).build());
+        client.callShard(
+            shardId,
+            ShardHealthServiceGrpc.getReportPiecesMethod(),
+            ReportPiecesRequest.newBuilder().setShardId(shardId).addAllReports(batch).build());
       }
     });
   }
 
-  private static void deletePieces(ClusterClient client, InventoryClient hosts, int shardId, List<PieceReport> pieces) {
-    pieces.stream().collect(Collectors.groupingBy(PieceReport::getHostId)).forEach((hostId, hostPieces) -> {
-      HostRecord host = Objects.requireNonNull(client.getView().getSnapshot().findHost(hostId));
-      List<InventoryEntry> entries = hostPieces.stream().map(piece -> new InventoryEntry(piece.getChunkId(), piece.getPieceIndex(), 0, false)).toList();
-      hosts.trashPieces(host, shardId, entries, Long.MAX_VALUE, false, TIMEOUT).join();
-      int deletedCount = hosts.expirePieces(host, shardId, entries, Duration.ZERO, false, TIMEOUT).join().size();
-      if (deletedCount != entries.size()) {
-        throw new IllegalStateException("expected host %d to delete %d pieces, but it deleted %d".formatted(hostId, entries.size(), deletedCount));
-      }
-    });
+  private static void deletePieces(
+      ClusterClient client, InventoryClient hosts, int shardId, List<PieceReport> pieces) {
+    pieces.stream()
+        .collect(Collectors.groupingBy(PieceReport::getHostId))
+        .forEach((hostId, hostPieces) -> {
+          HostRecord host = Objects.requireNonNull(client.getView().getSnapshot().findHost(hostId));
+          List<InventoryEntry> entries =
+              hostPieces.stream()
+                  .map(piece ->
+                      new InventoryEntry(piece.getChunkId(), piece.getPieceIndex(), 0, false))
+                  .toList();
+          hosts.trashPieces(host, shardId, entries, Long.MAX_VALUE, false, TIMEOUT).join();
+          int deletedCount =
+              hosts
+                  .expirePieces(host, shardId, entries, Duration.ZERO, false, TIMEOUT)
+                  .join()
+                  .size();
+          if (deletedCount != entries.size()) {
+            throw new IllegalStateException(
+                "expected host %d to delete %d pieces, but it deleted %d"
+                    .formatted(hostId, entries.size(), deletedCount));
+          }
+        });
   }
 }

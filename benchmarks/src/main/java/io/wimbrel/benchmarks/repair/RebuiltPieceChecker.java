@@ -1,11 +1,11 @@
 package io.wimbrel.benchmarks.repair;
 
-import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.scenario.ContentHash;
 import io.wimbrel.testkit.scenario.StoredFile;
@@ -26,28 +26,35 @@ final class RebuiltPieceChecker {
   private final Map<StoredFile, List<FileChunk>> degradedChunks = new HashMap<>();
 
   /** Records the piece locations of files before their repair. */
-RebuiltPieceChecker(ClusterClient client, List<StoredFile> files) {
-this.client = client;
-files.forEach(file -> degradedChunks.put(file, listChunks(file)));
-}
+  RebuiltPieceChecker(ClusterClient client, List<StoredFile> files) {
+    this.client = client;
+    files.forEach(file -> degradedChunks.put(file, listChunks(file)));
+  }
 
-/** Returns the current locations of the pieces that the files lacked, by shard id. */
-Map<Integer, List<PieceReport>> listRebuiltPieces() {
-  Map<Integer, List<PieceReport>> piecesByShard = new HashMap<>();
-  degradedChunks.forEach((file, degraded) -> {
-    List<PieceReport> pieces = piecesByShard.computeIfAbsent(file.subscriber().getShardId(), _ -> new ArrayList<>());
-    List<FileChunk> repaired = listChunks(file);
-    for (int position = 0; position < repaired.size(); position++) {
-      ChunkRecord record = repaired.get(position).getRecord();
-      for (int index = 0; index < record.getHostIdsCount(); index++) {
-        if (degraded.get(position).getRecord().getHostIds(index) == 0) {
-          pieces.add(PieceReport.newBuilder().setChunkIndex(repaired.get(position).getChunkIndex()).setChunkId(record.getChunkId()).setPieceIndex(index).setHostId(record.getHostIds(index)).build());
+  /** Returns the current locations of the pieces that the files lacked, by shard id. */
+  Map<Integer, List<PieceReport>> listRebuiltPieces() {
+    Map<Integer, List<PieceReport>> piecesByShard = new HashMap<>();
+    degradedChunks.forEach((file, degraded) -> {
+      List<PieceReport> pieces =
+          piecesByShard.computeIfAbsent(file.subscriber().getShardId(), _ -> new ArrayList<>());
+      List<FileChunk> repaired = listChunks(file);
+      for (int position = 0; position < repaired.size(); position++) {
+        ChunkRecord record = repaired.get(position).getRecord();
+        for (int index = 0; index < record.getHostIdsCount(); index++) {
+          if (degraded.get(position).getRecord().getHostIds(index) == 0) {
+            pieces.add(
+                PieceReport.newBuilder()
+                    .setChunkIndex(repaired.get(position).getChunkIndex())
+                    .setChunkId(record.getChunkId())
+                    .setPieceIndex(index)
+                    .setHostId(record.getHostIds(index))
+                    .build());
+          }
         }
       }
-    }
-  });
-  return piecesByShard;
-}
+    });
+    return piecesByShard;
+  }
 
   boolean verifyFiles() {
     try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {

@@ -35,7 +35,7 @@ public final class RepairBenchmark {
   private final ClusterClient client;
   private final Consumer<String> log;
   private final int chunkBytes;
-private boolean verified = true;
+  private boolean verified = true;
 
   private RepairBenchmark(
       RepairBenchmarkOptions options, LocalCluster cluster, Consumer<String> log) {
@@ -56,13 +56,15 @@ private boolean verified = true;
             .withConfig("min_upload_pieces", options.totalPieces() - options.lostPieces())
             .withConfig("repair_threshold", options.totalPieces() - 1)
             .withConfig("piece_bytes", options.pieceBytes());
+    log.accept("Measuring the roofline");
+    RepairRoofline.Result roofline = RepairRoofline.measureRoofline(options, directory);
     log.accept("Starting a local cluster with " + options.hosts() + " hosts");
     try (LocalCluster cluster = LocalCluster.startTemporary(directory, clusterOptions)) {
-      return new RepairBenchmark(options, cluster, log).runRounds();
+      return new RepairBenchmark(options, cluster, log).runRounds(roofline);
     }
   }
 
-  private RepairBenchmarkResult runRounds() {
+  private RepairBenchmarkResult runRounds(RepairRoofline.Result roofline) {
     NamespaceLoader loader = new NamespaceLoader(client, chunkBytes, EventSink.DISABLED, log);
     List<Subscriber> subscribers = loader.createSubscribers("repair", SUBSCRIBER_COUNT);
     List<RepairBenchmarkResult.Round> rounds = new ArrayList<>();
@@ -70,9 +72,12 @@ private boolean verified = true;
       log.accept(
           "Round %d of %d: loading %d chunks".formatted(round, options.rounds(), options.chunks()));
       client.setRepairPaused(true);
-      rounds.add(runPasses(new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)))));
+      rounds.add(
+          runPasses(
+              new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)))));
     }
-    return RepairBenchmarkResult.summarizeRounds(options, rounds, verified && client.countMismatches() == 0);
+    return RepairBenchmarkResult.summarizeRounds(
+        options, rounds, roofline, verified && client.countMismatches() == 0);
   }
 
   /** Repeated passes lengthen a round without more disk space. */
@@ -98,15 +103,20 @@ private boolean verified = true;
       client.setRepairPaused(false);
       awaitRepair(startNanos);
       double passDurationS = (System.nanoTime() - startNanos) / 1e9;
-      readCpuSeconds().forEach((role, seconds) -> cpuMsPerChunk.merge(role,
-          (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / repairCount, Double::sum));
+      readCpuSeconds()
+          .forEach((role, seconds) ->
+              cpuMsPerChunk.merge(
+                  role,
+                  (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / repairCount,
+                  Double::sum));
       durationS += passDurationS;
       passRates.add(options.chunks() / passDurationS);
       log.accept("Reading every chunk from its rebuilt pieces");
       verified &= checker.verifyFiles();
     }
     double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
-    return new RepairBenchmarkResult.Round(durationS, repairCount / durationS, totalCpuMs, cpuMsPerChunk, passRates);
+    return new RepairBenchmarkResult.Round(
+        durationS, repairCount / durationS, totalCpuMs, cpuMsPerChunk, passRates);
   }
 
   /** A poll costs the measured processes CPU time, so polls are frequent only near the end. */

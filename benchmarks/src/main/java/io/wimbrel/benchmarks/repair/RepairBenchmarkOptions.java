@@ -6,7 +6,8 @@ import io.wimbrel.codec.ErasureScheme;
  * The workload of the repair benchmark.
  *
  * @param chunks chunks in each round; 0 selects about 6 GiB of pieces, and at most 150,000 chunks
- * @param passes repairs of each chunk; 0 selects about 3,000 repairs in a round, and at most 8 passes
+ * @param passes repairs of each chunk; 0 selects about 3,000 repairs in a round, and at most 8
+ *     passes
  */
 public record RepairBenchmarkOptions(
     int dataPieces,
@@ -15,11 +16,12 @@ public record RepairBenchmarkOptions(
     int pieceBytes,
     int hosts,
     int chunks,
-    int rounds, int passes) {
+    int rounds,
+    int passes) {
   private static final long DEFAULT_ROUND_BYTES = 6L << 30;
   private static final int MAX_DEFAULT_CHUNKS = 150_000;
-private static final int DEFAULT_ROUND_REPAIRS = 3000;
-private static final int MAX_DEFAULT_PASSES = 8;
+  private static final int DEFAULT_ROUND_REPAIRS = 3000;
+  private static final int MAX_DEFAULT_PASSES = 8;
 
   public RepairBenchmarkOptions {
     requireRange("--total-pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
@@ -28,10 +30,22 @@ private static final int MAX_DEFAULT_PASSES = 8;
     requireRange("--piece-bytes", pieceBytes, 64, 8 << 20);
     requireRange("--hosts", hosts, totalPieces, 5000);
     requireRange("--chunks", chunks, 0, 1_000_000);
-    requireRange("--rounds", rounds, 1, 100);requireRange("--passes", passes, 0, 1000);
+    requireRange("--rounds", rounds, 1, 100);
+    requireRange("--passes", passes, 0, 1000);
     if (chunks == 0) {
       chunks = Math.clamp(DEFAULT_ROUND_BYTES / totalPieces / pieceBytes, 1, MAX_DEFAULT_CHUNKS);
-    } if (passes == 0) { passes = Math.clamp(DEFAULT_ROUND_REPAIRS / chunks, 1, MAX_DEFAULT_PASSES); }
+    }
+    if (passes == 0) {
+      passes = Math.clamp(DEFAULT_ROUND_REPAIRS / chunks, 1, MAX_DEFAULT_PASSES);
+    }
+  }
+
+  double getRebuiltMibPerChunk() {
+    return (double) lostPieces * pieceBytes / (1 << 20);
+  }
+
+  double toCpuSPerRebuiltGib(double cpuMsPerChunk) {
+    return cpuMsPerChunk / 1000 * 1024 / getRebuiltMibPerChunk();
   }
 
   private static void requireRange(String option, int value, int minimum, int maximum) {

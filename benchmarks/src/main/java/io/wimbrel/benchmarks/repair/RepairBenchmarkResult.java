@@ -13,20 +13,32 @@ public record RepairBenchmarkResult(
     double rebuiltMibPerS,
     double chunksPerS,
     @JsonProperty("cpu_s_per_rebuilt_gib") double cpuSPerRebuiltGib,
+    double cpuRatioToRoofline,
+    RepairRoofline.Result roofline,
     boolean verified,
     RepairBenchmarkOptions options,
     List<Round> rounds) {
   /** The totals of a round's passes, each from resuming repair until the last commit. */
-public record Round(double durationS, double chunksPerS, double cpuMsPerChunk, Map<String, Double> cpuMsPerChunkByRole, List<Double> chunksPerSByPass) {}
+  public record Round(
+      double durationS,
+      double chunksPerS,
+      double cpuMsPerChunk,
+      Map<String, Double> cpuMsPerChunkByRole,
+      List<Double> chunksPerSByPass) {}
 
   static RepairBenchmarkResult summarizeRounds(
-      RepairBenchmarkOptions options, List<Round> rounds, boolean verified) {
+      RepairBenchmarkOptions options,
+      List<Round> rounds,
+      RepairRoofline.Result roofline,
+      boolean verified) {
     Round last = rounds.getLast();
-    double rebuiltMibPerChunk = (double) options.lostPieces() * options.pieceBytes() / (1 << 20);
+
     return new RepairBenchmarkResult(
-        last.chunksPerS() * rebuiltMibPerChunk,
+        last.chunksPerS() * options.getRebuiltMibPerChunk(),
         last.chunksPerS(),
-        last.cpuMsPerChunk() / 1000 * 1024 / rebuiltMibPerChunk,
+        options.toCpuSPerRebuiltGib(last.cpuMsPerChunk()),
+        last.cpuMsPerChunk() / roofline.cpuMsPerChunk(),
+        roofline,
         verified,
         options,
         rounds);

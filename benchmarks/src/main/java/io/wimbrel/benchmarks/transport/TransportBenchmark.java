@@ -98,7 +98,14 @@ public final class TransportBenchmark {
     CompletableFuture<Boolean> request =
         write
             ? client
-                .writePiece(host, key, 1, piece, HostClient.Priority.BACKGROUND, HostClient.Caching.CACHED, TIMEOUT)
+                .writePiece(
+                    host,
+                    key,
+                    1,
+                    piece,
+                    HostClient.Priority.BACKGROUND,
+                    HostClient.Caching.CACHED,
+                    TIMEOUT)
                 .thenApply(_ -> true)
             : client
                 .readPiece(host, key, 0, piece.length, HostClient.Priority.BACKGROUND, TIMEOUT)

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,11 @@ public final class RepairBenchCommand implements Callable<Integer> {
       description = "Rounds, each on new chunks. The headline figures are from the last one.")
   private int rounds = 2;
 
-@Option(names = "--passes", paramLabel = "P", description = "Repairs of each chunk in a round; 0 selects about 3,000 repairs in all.")
-private int passes;
+  @Option(
+      names = "--passes",
+      paramLabel = "P",
+      description = "Repairs of each chunk in a round; 0 selects about 3,000 repairs in all.")
+  private int passes;
 
   @Override
   public Integer call() throws IOException {
@@ -82,18 +86,25 @@ private int passes;
               round.durationS(),
               round.chunksPerS(),
               round.cpuMsPerChunk()));
-      round
-          .cpuMsPerChunkByRole()
-          .forEach(
-              (role, cpuMs) -> text.append(String.format(Locale.ROOT, ", %s %.3f", role, cpuMs)));
-      text.append('\n');
+      appendCpuTimes(text, round.cpuMsPerChunkByRole());
     }
+    text.append(
+        String.format(
+            Locale.ROOT, "Roofline, CPU ms per chunk: %.3f", result.roofline().cpuMsPerChunk()));
+    appendCpuTimes(text, result.roofline().cpuMsPerChunkByStage());
     return text
         + String.format(
             Locale.ROOT,
-            "Last round: %,.1f MiB/s rebuilt, %.2f CPU s per rebuilt GiB%nVerified: %s",
+            "Last round: %,.1f MiB/s rebuilt, %.2f CPU s per rebuilt GiB, %.2f times the roofline%nVerified: %s",
             result.rebuiltMibPerS(),
             result.cpuSPerRebuiltGib(),
+            result.cpuRatioToRoofline(),
             result.verified());
+  }
+
+  private static void appendCpuTimes(StringBuilder text, Map<String, Double> cpuMsByName) {
+    cpuMsByName.forEach(
+        (name, cpuMs) -> text.append(String.format(Locale.ROOT, ", %s %.3f", name, cpuMs)));
+    text.append('\n');
   }
 }

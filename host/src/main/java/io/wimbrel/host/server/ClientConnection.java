@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +36,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
   private final Channel channel;
   private final RequestHandler handler;
-  private final Semaphore memoryBytes;
+  private final RequestMemory memory;
   private final Duration stallTimeout;
   private final FrameCodec codec;
   private final Map<Long, Exchange> exchanges = new HashMap<>();
@@ -57,11 +56,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       Channel channel,
       HostRecord host,
       RequestHandler handler,
-      Semaphore memoryBytes,
+      RequestMemory memory,
       Duration stallTimeout) {
     this.channel = channel;
     this.handler = handler;
-    this.memoryBytes = memoryBytes;
+    this.memory = memory;
     this.stallTimeout = stallTimeout;
     codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
   }
@@ -92,7 +91,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     input.forEach(ByteBuf::release);
     input.clear();
-    memoryBytes.release(frameReservation);
+    memory.releaseBytes(frameReservation);
     frameReservation = 0;
     List.copyOf(exchanges.values()).forEach(Exchange::cancelRequest);
   }
@@ -104,13 +103,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
 
   @Override
   public FrameCodec.Admission admitFrame(Frame frame) {
-    if (frame.type() == Frame.Type.CANCEL) {
+    if (frame.type() == Frame.Type.CANCEL || frameReservation > 0) {
       return FrameCodec.Admission.ACCEPT;
     }
+    if (exchanges.size() >= MAX_OPEN_EXCHANGES || !channel.isWritable()) {
+      var _ = channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      return FrameCodec.Admission.DEFER;
+    }
     int reservation = getReservation(frame);
-    if (exchanges.size() >= MAX_OPEN_EXCHANGES
-        || !channel.isWritable()
-        || (reservation > 0 && !memoryBytes.tryAcquire(reservation))) {
+    if (reservation > 0 && !memory.reserveBytes(reservation, () -> resumeDecoding(reservation))) {
       return FrameCodec.Admission.DEFER;
     }
     frameReservation = reservation;
@@ -152,7 +153,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
     int reservation = getReservation(exchange.getRequest());
     if (open && reservation > 0) {
-      memoryBytes.release(reservation);
+      memory.releaseBytes(reservation);
     }
     if (!open || response == null || exchange.isCancelled()) {
       ReferenceCountUtil.release(region);
@@ -174,6 +175,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     return frame.payloadLength() == 0 ? 0 : frame.payloadLength() + EXCHANGE_OVERHEAD_BYTES;
   }
 
+  /** Continues with the deferred frame, whose memory is now reserved. Thread-safe. */
+  private void resumeDecoding(int reservation) {
+    try {
+      channel
+          .eventLoop()
+          .execute(() -> {
+            if (channel.isActive()) {
+              frameReservation = reservation;
+              decodeInput();
+            } else {
+              memory.releaseBytes(reservation);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropping a deferred request, because the server is closing");
+    }
+  }
+
   private void decodeInput() {
     receivedBytes = true;
     decoding = true;
@@ -181,8 +200,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       while (channel.isActive() && !input.isEmpty()) {
         codec.decodeBytes(input.element());
         if (codec.isDeferred()) {
-          var _ =
-              channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
           break;
         }
         input.remove().release();

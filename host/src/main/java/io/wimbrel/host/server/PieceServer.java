@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
@@ -18,7 +19,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class PieceServer implements AutoCloseable {
   private static final int READ_THREAD_COUNT = 4;
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
+  private static final int KEEPALIVE_SECONDS = 60;
   private static final AdaptiveRecvByteBufAllocator RECEIVE_BUFFERS =
       new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10);
 
@@ -54,7 +55,7 @@ public final class PieceServer implements AutoCloseable {
   }
 
   private final EventLoopGroup eventLoops;
-  private final Semaphore memoryBytes;
+  private final RequestMemory memory;
   private final Duration stallTimeout;
   private final AtomicLong readSequence = new AtomicLong();
   private final ExecutorService readThreads =
@@ -79,7 +80,7 @@ public final class PieceServer implements AutoCloseable {
    */
   public PieceServer(int eventLoopCount, int requestMemoryBytes, Duration stallTimeout) {
     this.stallTimeout = stallTimeout;
-    memoryBytes = new Semaphore(requestMemoryBytes);
+    memory = new RequestMemory(requestMemoryBytes);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory("piece-io"), EpollIoHandler.newFactory());
@@ -101,6 +102,11 @@ public final class PieceServer implements AutoCloseable {
             .group(hostLoops)
             .channel(EpollServerSocketChannel.class)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+            // These close the connections of clients that vanished without a FIN or RST segment.
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+            .childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS / 4)
+            .childOption(EpollChannelOption.TCP_USER_TIMEOUT, 2 * KEEPALIVE_SECONDS * 1000)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -114,8 +120,7 @@ public final class PieceServer implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            new ClientConnection(
-                                channel, host, handler, memoryBytes, stallTimeout));
+                            new ClientConnection(channel, host, handler, memory, stallTimeout));
                   }
                 })
             .bind(address)

@@ -1,7 +1,7 @@
 package io.wimbrel.host.server;
 
-import io.wimbrel.codec.PieceBuffers;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
@@ -75,17 +75,26 @@ public final class PieceService implements RequestHandler {
   }
 
   /** Answers a WRITE request. Once the piece is stored, storedListener runs before the response. */
-public void writePiece(Exchange exchange, Runnable storedListener) {
- Frame request = exchange.getRequest();
- store.writePiece(new PieceWrite(host, request.key(), request.firstArgument(), ByteBuffer.wrap(exchange.getPayload()), request.background(), request.secondArgument() != 0,
-   status -> {
-     PieceBuffers.releaseBuffer(exchange.getPayload());
-     if (status == Frame.Type.OK) { storedListener.run(); }
-     exchange.sendResponse(status, bootId, 0, Frame.NO_PAYLOAD);
-   }));
-}
+  public void writePiece(Exchange exchange, Runnable storedListener) {
+    Frame request = exchange.getRequest();
+    store.writePiece(
+        new PieceWrite(
+            host,
+            request.key(),
+            request.firstArgument(),
+            ByteBuffer.wrap(exchange.getPayload()),
+            request.background(),
+            request.secondArgument() != 0,
+            status -> {
+              PieceBuffers.releaseBuffer(exchange.getPayload());
+              if (status == Frame.Type.OK) {
+                storedListener.run();
+              }
+              exchange.sendResponse(status, bootId, 0, Frame.NO_PAYLOAD);
+            }));
+  }
 
-private void readPiece(Exchange exchange) {
+  private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
     try {
       PieceRange range =

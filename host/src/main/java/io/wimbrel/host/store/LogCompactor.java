@@ -99,7 +99,8 @@ final class LogCompactor {
       PieceTable.Entry entry = host.findEntry(header.key());
       if (entry != null && entry.location() == source.getLocation()) {
         copies.add(
-            new Copy(host, entry, header, log.appendRecord(header, source.readPayload(header), false)));
+            new Copy(
+                host, entry, header, log.appendRecord(header, source.readPayload(header), false)));
       }
     }
     log.commitBatch();

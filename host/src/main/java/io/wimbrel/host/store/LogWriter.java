@@ -51,7 +51,8 @@ final class LogWriter {
                 write.epoch(),
                 write.payload().remaining(),
                 RecordHeader.computeChecksum(write.payload().duplicate()));
-        locations[i] = log.appendRecord(headers[i], write.payload().duplicate(), write.bypassesCache());
+        locations[i] =
+            log.appendRecord(headers[i], write.payload().duplicate(), write.bypassesCache());
       }
       log.commitBatch();
       for (int i = 0; i < headers.length; i++) {

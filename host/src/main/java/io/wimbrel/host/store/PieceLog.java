@@ -24,11 +24,9 @@ final class PieceLog implements AutoCloseable {
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
   private final Set<Segment> unsyncedSegments = new HashSet<>();
   private final AppendBuffer buffer = new AppendBuffer();
-private final ByteBuffer encodedHeader = ByteBuffer.allocate(RecordHeader.BYTES);
-private final ByteBuffer padding = ByteBuffer.allocate(RecordHeader.ALIGNMENT);
+  private final ByteBuffer encodedHeader = ByteBuffer.allocate(RecordHeader.BYTES);
+  private final ByteBuffer padding = ByteBuffer.allocate(RecordHeader.ALIGNMENT);
   private Segment active;
-
-  
 
   private boolean rollbackNeeded;
 
@@ -78,24 +76,29 @@ private final ByteBuffer padding = ByteBuffer.allocate(RecordHeader.ALIGNMENT);
       rollSegment();
     }
     buffer.resetBuffer(active);
-rollbackNeeded = true;
+    rollbackNeeded = true;
   }
 
   /** Returns the record's location, which is readable after {@link #commitBatch}. */
-  long appendRecord(RecordHeader header, ByteBuffer payload, boolean bypassCache) throws IOException {
- long location = active.toLocation(buffer.getEndOffset());
- header.encodeHeader(encodedHeader.clear(), location);
- buffer.appendBytes(encodedHeader.flip(), bypassCache);
- buffer.appendBytes(payload, bypassCache);
- buffer.appendBytes(padding.clear().limit(Math.floorMod(-buffer.getEndOffset(), RecordHeader.ALIGNMENT)), bypassCache);
- return location;
-}
+  long appendRecord(RecordHeader header, ByteBuffer payload, boolean bypassCache)
+      throws IOException {
+    long location = active.toLocation(buffer.getEndOffset());
+    header.encodeHeader(encodedHeader.clear(), location);
+    buffer.appendBytes(encodedHeader.flip(), bypassCache);
+    buffer.appendBytes(payload, bypassCache);
+    buffer.appendBytes(
+        padding.clear().limit(Math.floorMod(-buffer.getEndOffset(), RecordHeader.ALIGNMENT)),
+        bypassCache);
+    return location;
+  }
 
-void commitBatch() throws IOException {
- buffer.writeBytes();
- if (buffer.getEndOffset() > active.length) { active.channel.force(false); }
- active.length = buffer.getEndOffset();
- rollbackNeeded = false;
+  void commitBatch() throws IOException {
+    buffer.writeBytes();
+    if (buffer.getEndOffset() > active.length) {
+      active.channel.force(false);
+    }
+    active.length = buffer.getEndOffset();
+    rollbackNeeded = false;
   }
 
   /** Seals the active segment. A sealed segment never has a torn record. */
@@ -136,20 +139,19 @@ void commitBatch() throws IOException {
   }
 
   @Override
-  public void close() { buffer.close();
+  public void close() {
+    buffer.close();
     segments.values().forEach(Segment::release);
     segments.clear();
   }
 
   private void discardBatch() throws IOException {
     if (rollbackNeeded) {
-      
+
       active.channel.truncate(active.length).force(false);
       rollbackNeeded = false;
     }
   }
-
-  
 
   private Segment createSegment(int id) throws IOException {
     Path path = directory.resolve(String.format(Locale.ROOT, "%010d.log", id));

@@ -1,13 +1,17 @@
 package io.wimbrel.host.store;
 
 import io.netty.channel.DefaultFileRegion;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Part of a stored piece. It keeps its segment open across compaction until it is released. */
 public final class PieceRange extends DefaultFileRegion {
-  private static final ThreadLocal<ByteBuffer> SCRATCH =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(256 << 10));
+  private static final FileChannel NULL_DEVICE = openNullDevice();
 
   private final Segment segment;
 
@@ -22,13 +26,26 @@ public final class PieceRange extends DefaultFileRegion {
     return bytes;
   }
 
-  /** Brings the range into the page cache, so that sendfile does not block an event loop. */
+  /**
+   * Brings the range into the page cache, so that sendfile does not block an event loop. A transfer
+   * to the null device copies nothing.
+   */
   public void loadPages() throws IOException {
-    ByteBuffer scratch = SCRATCH.get();
-    for (long offset = 0; offset < count(); offset += scratch.capacity()) {
-      segment.readFully(
-          scratch.clear().limit((int) Math.min(scratch.capacity(), count() - offset)),
-          position() + offset);
+    for (long offset = 0; offset < count(); ) {
+      long loadedBytes =
+          segment.channel.transferTo(position() + offset, count() - offset, NULL_DEVICE);
+      if (loadedBytes == 0) {
+        throw new EOFException(segment.path + " ends before offset " + (position() + count()));
+      }
+      offset += loadedBytes;
+    }
+  }
+
+  private static FileChannel openNullDevice() {
+    try {
+      return FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open /dev/null", e);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.wimbrel.host.store;
 
-import java.util.Comparator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -245,8 +245,8 @@ public final class PieceStore implements AutoCloseable {
     if (!batch.isEmpty()) {
       fileSystemFreeBytes.addAndGet(-batchBytes);
       // Adjacent uncached records share a direct write.
-batch.sort(Comparator.comparing(PieceWrite::bypassesCache));
-writer.writeBatch(batch);
+      batch.sort(Comparator.comparing(PieceWrite::bypassesCache));
+      writer.writeBatch(batch);
     }
     return batchBytes;
   }

@@ -14,10 +14,13 @@ public record PieceWrite(
     PieceKey key,
     long epoch,
     ByteBuffer payload,
-    boolean background, boolean uncached,
+    boolean background,
+    boolean uncached,
     Consumer<Frame.Type> callback) {
-/** Below this size, a separate direct write takes longer than the page cache's work. */
-private static final int MIN_DIRECT_BYTES = 128 << 10;
+  /** Below this size, a separate direct write takes longer than the page cache's work. */
+  private static final int MIN_DIRECT_BYTES = 128 << 10;
 
-boolean bypassesCache() { return uncached && payload.remaining() >= MIN_DIRECT_BYTES; }
+  boolean bypassesCache() {
+    return uncached && payload.remaining() >= MIN_DIRECT_BYTES;
+  }
 }

@@ -90,9 +90,11 @@ final class Segment {
     }
   }
 
-  void writeFully(ByteBuffer source, long offset) throws IOException { writeFully(channel, source, offset); }
+  void writeFully(ByteBuffer source, long offset) throws IOException {
+    writeFully(channel, source, offset);
+  }
 
-static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {
+  static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {
     long origin = offset - source.position();
     while (source.hasRemaining()) {
       channel.write(source, origin + source.position());

@@ -11,7 +11,10 @@ import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +56,30 @@ class PieceStoreTest {
         assertThat(fixture.readPiece(2)).isEqualTo(createPiece(2, 1));
       }
     }
+  }
+
+  @Test
+  void storesAnyMixOfCachedAndUncachedPieces() throws IOException {
+    fixture.close();
+    fixture = new StoreFixture(directory, 12 << 20);
+    var random = new Random(1);
+    // The first record ends on a block boundary, and the second exceeds the append buffer.
+    int[] lengths = {(256 << 10) - 56, (5 << 20) + 1, 1, 128 << 10, 4095, 700_001, 0};
+    List<byte[]> pieces = new ArrayList<>();
+    for (int batchSize = 1; batchSize <= 8; batchSize++) {
+      List<CompletableFuture<Frame.Type>> writes = new ArrayList<>();
+      for (int count = 0; count < batchSize; count++) {
+        int id = pieces.size();
+        byte[] piece = new byte[lengths[id % lengths.length]];
+        random.nextBytes(piece);
+        pieces.add(piece);
+        writes.add(fixture.writePiece(id, 1, piece, id % 3 != 2));
+      }
+      assertThat(writes).allMatch(write -> write.join() == Frame.Type.OK);
+      assertStored(pieces);
+    }
+    reopenStore();
+    assertStored(pieces);
   }
 
   @Test
@@ -134,6 +161,14 @@ class PieceStoreTest {
   void refusesADirectoryThatIsInUse() {
     assertThatThrownBy(() -> PieceStore.open(directory, EventSink.DISABLED))
         .hasMessageContaining("in use");
+  }
+
+  private void assertStored(List<byte[]> pieces) throws IOException {
+    for (int id = 0; id < pieces.size(); id++) {
+      assertThat(Arrays.mismatch(fixture.readPiece(id), pieces.get(id)))
+          .as("piece %d", id)
+          .isEqualTo(-1);
+    }
   }
 
   private void reopenStore() {

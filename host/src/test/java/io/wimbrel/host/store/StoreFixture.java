@@ -47,14 +47,20 @@ final class StoreFixture implements AutoCloseable {
   }
 
   CompletableFuture<Frame.Type> writePiece(long chunkId, long epoch) {
+    return writePiece(chunkId, epoch, createPiece(chunkId, epoch), false);
+  }
+
+  CompletableFuture<Frame.Type> writePiece(
+      long chunkId, long epoch, byte[] piece, boolean uncached) {
     var status = new CompletableFuture<Frame.Type>();
     store.writePiece(
         new PieceWrite(
             host,
             new PieceKey(0, chunkId, 1),
             epoch,
-            ByteBuffer.wrap(createPiece(chunkId, epoch)),
+            ByteBuffer.wrap(piece),
             false,
+            uncached,
             status::complete));
     return status;
   }

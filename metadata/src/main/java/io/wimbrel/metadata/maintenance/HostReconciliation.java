@@ -221,7 +221,8 @@ final class HostReconciliation {
                 piece.getKey(),
                 epoch,
                 sealedPiece,
-                HostClient.Priority.BACKGROUND, HostClient.Caching.UNCACHED,
+                HostClient.Priority.BACKGROUND,
+                HostClient.Caching.UNCACHED,
                 PieceChecker.TIMEOUT));
     pass.context
         .events()

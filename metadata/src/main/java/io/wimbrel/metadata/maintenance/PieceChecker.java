@@ -102,7 +102,7 @@ final class PieceChecker {
 
   /** Returns whether sealedPiece is authentic, and overwrites it. */
   boolean openPiece(PieceLocation piece, byte[] sealedPiece) {
-    return createCodec(piece).getCipher().openPiece(piece.pieceIndex(), sealedPiece);
+    return createCodec(piece).getCipher().openPiece(piece.pieceIndex(), sealedPiece) != null;
   }
 
   private ChunkCodec createCodec(PieceLocation piece) {

@@ -96,8 +96,7 @@ public final class FrameCodec {
     ByteBuffer encoded = ByteBuffer.allocate(PREFIX_BYTES);
     header.encodeHeader(encoded);
     encoded.put(requireNonNull(authenticator).computeTag(header, encoded.array(), content));
-    return allocator
-        .ioBuffer(PREFIX_BYTES + content.length)
+    return SendBuffer.allocateBuffer(allocator, PREFIX_BYTES + content.length)
         .writeBytes(encoded.array())
         .writeBytes(content);
   }

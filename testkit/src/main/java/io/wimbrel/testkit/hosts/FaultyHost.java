@@ -11,7 +11,6 @@ import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceEvents;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
-import io.wimbrel.host.store.PieceWrite;
 import io.wimbrel.host.store.StateChange;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
@@ -23,7 +22,6 @@ import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.Shaping;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -169,13 +167,15 @@ final class FaultyHost implements RequestHandler {
     } else if (request.type() == Frame.Type.READ && current.corruptsPiece(request.key())) {
       sendCorruptBytes(exchange);
     } else if (request.type() == Frame.Type.WRITE && current.corruptsPiece(request.key())) {
-      service.writePiece(exchange, () -> PieceEvents.recordChange(events, HostPiecesChanged.Change.CORRUPTED, index, List.of(request.key())));
+      service.writePiece(
+          exchange,
+          () ->
+              PieceEvents.recordChange(
+                  events, HostPiecesChanged.Change.CORRUPTED, index, List.of(request.key())));
     } else {
       service.handleRequest(exchange);
     }
   }
-
-  
 
   private void sendCorruptBytes(Exchange exchange) {
     Frame request = exchange.getRequest();

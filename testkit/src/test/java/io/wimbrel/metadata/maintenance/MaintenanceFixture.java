@@ -202,7 +202,8 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
                     new PieceKey(0, chunkId, index),
                     chunk.getEpoch(),
                     pieces[index],
-                    HostClient.Priority.CLIENT, HostClient.Caching.CACHED,
+                    HostClient.Priority.CLIENT,
+                    HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->
                     StoredPiece.newBuilder()

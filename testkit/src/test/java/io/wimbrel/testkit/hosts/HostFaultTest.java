@@ -134,7 +134,8 @@ class HostFaultTest {
             new PieceKey(1, 501, 2),
             1,
             createPiece(1, 100),
-            HostClient.Priority.CLIENT, HostClient.Caching.CACHED,
+            HostClient.Priority.CLIENT,
+            HostClient.Caching.CACHED,
             TIMEOUT)
         .join();
     assertThat(backgroundWrite.cancel(false)).isTrue();

@@ -70,7 +70,13 @@ final class HostFixture implements AutoCloseable {
 
   CompletableFuture<Long> writePiece(HostRecord host, long chunkId, long epoch, byte[] piece) {
     return client.writePiece(
-        host, new PieceKey(1, chunkId, 2), epoch, piece, HostClient.Priority.BACKGROUND, TIMEOUT);
+        host,
+        new PieceKey(1, chunkId, 2),
+        epoch,
+        piece,
+        HostClient.Priority.BACKGROUND,
+        HostClient.Caching.UNCACHED,
+        TIMEOUT);
   }
 
   CompletableFuture<byte[]> readPiece(HostRecord host, long chunkId) {

@@ -17,9 +17,12 @@ public interface HostClient extends AutoCloseable {
   }
 
   /** Whether a host should keep a written piece in its page cache, for reads that may follow. */
-enum Caching { CACHED, UNCACHED }
+  enum Caching {
+    CACHED,
+    UNCACHED
+  }
 
-/** A host's answer to a probe. */
+  /** A host's answer to a probe. */
   record ProbeResult(long bootId, long freeBytes, boolean full) {}
 
   CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout);
@@ -37,7 +40,8 @@ enum Caching { CACHED, UNCACHED }
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority, Caching caching,
+      Priority priority,
+      Caching caching,
       Duration timeout);
 
   /** Returns how long a request may currently wait to be sent together with later ones. */

@@ -58,7 +58,8 @@ public final class NettyHostClient implements InventoryClient {
       PieceKey key,
       long epoch,
       byte[] sealedPiece,
-      Priority priority, Caching caching,
+      Priority priority,
+      Caching caching,
       Duration timeout) {
     var request =
         new Frame(
@@ -66,7 +67,9 @@ public final class NettyHostClient implements InventoryClient {
             priority == Priority.BACKGROUND,
             0,
             key,
-            epoch, caching == Caching.UNCACHED ? 1 : 0, sealedPiece.length);
+            epoch,
+            caching == Caching.UNCACHED ? 1 : 0,
+            sealedPiece.length);
     return startCall(
         host, request, sealedPiece, timeout, (response, _) -> response.firstArgument());
   }
