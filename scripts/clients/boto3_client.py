@@ -1,6 +1,6 @@
 """Transfers directory trees with boto3's default settings, for scripts/test-clients.
 
-Usage: upload PATH KEY | download PREFIX DIRECTORY | delete PREFIX
+Usage: upload DIRECTORY PREFIX | download PREFIX DIRECTORY | list PREFIX | delete PREFIX
 """
 
 import os
@@ -25,16 +25,20 @@ def list_keys(prefix):
     return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
 
 
+def print_keys(prefix):
+    print(*list_keys(prefix), sep="\n")
+
+
 def run_concurrently(function, arguments):
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
         list(executor.map(function, arguments))
 
 
-def upload_tree(source, key):
+def upload_tree(source, prefix):
     root = Path(source)
-    files = [path for path in [root, *root.rglob("*")] if path.is_file()]
+    files = [path for path in root.rglob("*") if path.is_file()]
     run_concurrently(
-        lambda path: CLIENT.upload_file(path, BUCKET, str(key / path.relative_to(root))), files
+        lambda path: CLIENT.upload_file(path, BUCKET, str(prefix / path.relative_to(root))), files
     )
 
 
@@ -56,5 +60,5 @@ def delete_tree(prefix):
 
 
 if __name__ == "__main__":
-    commands = {"upload": upload_tree, "download": download_tree, "delete": delete_tree}
+    commands = dict(upload=upload_tree, download=download_tree, list=print_keys, delete=delete_tree)
     commands[sys.argv[1]](*sys.argv[2:])

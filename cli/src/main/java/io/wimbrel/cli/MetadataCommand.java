@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +36,31 @@ final class MetadataCommand {
   record BackupResult(String file, long sizeBytes) {}
 
   @Command(name = "status", description = "List the replicas on every metadata node.")
-  void listReplicas(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
+  int listReplicas(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--wait-s",
+              paramLabel = "SECONDS",
+              description =
+                  "Wait until every replica is an active voter and has caught up; exit with status 1 on timeout.")
+          @Nullable Integer waitS)
+      throws InterruptedException {
+    if (waitS != null && waitS < 0) {
+      throw new IllegalArgumentException("--wait-s must be at least 0, but was " + waitS);
+    }
     try (var context = NodeContext.openClient(cluster.readConfig())) {
-      output.printResult(ReplicaListing.queryReplicas(context), MetadataCommand::formatReplicas);
+      long startNanos = System.nanoTime();
+      ReplicaListing first = ReplicaListing.queryReplicas(context);
+      ReplicaListing latest = first;
+      while (waitS != null
+          && !latest.hasCaughtUp(first)
+          && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(waitS)) {
+        Thread.sleep(100);
+        latest = ReplicaListing.queryReplicas(context);
+      }
+      output.printResult(latest, MetadataCommand::formatReplicas);
+      return waitS == null || latest.hasCaughtUp(first) ? 0 : 1;
     }
   }
 

@@ -33,8 +33,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Uses the AWS SDK with default settings on a real cluster. Each test has a new subscriber. */
 class AwsSdkIT {
-  /** scripts/test-clients raises the size to 1 GiB. */
-  private static final int LARGE_FILE_MIB = Integer.getInteger("wimbrel.largeFileMib", 96);
+  private static final int LARGE_FILE_MIB = 96;
 
   private static final int GATEWAY_MEMORY_MIB = 64;
 

@@ -5,16 +5,20 @@ import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.scenario.Distribution;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -25,7 +29,8 @@ public final class ClientBenchmark {
   private static final int WRITES_PER_KEY = 4;
   private static final int MAX_WARMUP_OBJECT_KIB = 16 << 10;
 
-  private final BucketClient bucket;
+  private final Supplier<BucketClient> clientFactory;
+  private final Deque<BucketClient> idleClients = new ConcurrentLinkedDeque<>();
   private final ClientBenchmarkOptions options;
   private final ContentPool pool;
   private final SplittableRandom random;
@@ -34,16 +39,19 @@ public final class ClientBenchmark {
   /** Unique, so that a run against a bucket in use overwrites nothing. */
   private final String keyPrefix = "wimbrel-bench-" + UUID.randomUUID() + "/";
 
-  private ClientBenchmark(BucketClient bucket, ClientBenchmarkOptions options) {
-    this.bucket = bucket;
+  private ClientBenchmark(Supplier<BucketClient> clientFactory, ClientBenchmarkOptions options) {
+    this.clientFactory = clientFactory;
     this.options = options;
     pool = new ContentPool(options.seed());
     random = new SplittableRandom(options.seed());
   }
 
+  /** Each request in flight has its own client. */
   public static ClientBenchmarkResult runBenchmark(
-      BucketClient bucket, ClientBenchmarkOptions options, Consumer<String> progress) {
-    var benchmark = new ClientBenchmark(bucket, options);
+      Supplier<BucketClient> clientFactory,
+      ClientBenchmarkOptions options,
+      Consumer<String> progress) {
+    var benchmark = new ClientBenchmark(clientFactory, options);
     progress.accept("Warming up");
     for (int sizeKib :
         List.of(Collections.min(options.sizesKib()), Collections.max(options.sizesKib()))) {
@@ -66,7 +74,7 @@ public final class ClientBenchmark {
     if (size > RANGE_BYTES) {
       phases.add(measureReads("range_get", keys, size, RANGE_BYTES));
     }
-    runConcurrently(keyCount, keyIndex -> bucket.deleteObject(keyPrefix + keyIndex));
+    runConcurrently(keyCount, (bucket, keyIndex) -> bucket.deleteObject(keyPrefix + keyIndex));
     return phases;
   }
 
@@ -78,7 +86,7 @@ public final class ClientBenchmark {
         "put",
         size,
         size,
-        index -> {
+        (bucket, index) -> {
           int keyIndex = index < keys.size() ? index : keyIndexes[index];
           long invokedAtNanos = System.nanoTime();
           bucket.putObject(keyPrefix + keyIndex, pool.createPublisher(contentStarts[index], size));
@@ -94,7 +102,7 @@ public final class ClientBenchmark {
         operation,
         size,
         length,
-        index -> {
+        (bucket, index) -> {
           String key = keyPrefix + keyIndexes[index];
           var verifier =
               new ReadVerifier(pool, keys.get(keyIndexes[index]), offsets[index], length);
@@ -114,15 +122,15 @@ public final class ClientBenchmark {
   }
 
   private ClientBenchmarkResult.Phase measurePhase(
-      String operation, long objectBytes, long requestBytes, IntConsumer request) {
+      String operation, long objectBytes, long requestBytes, ObjIntConsumer<BucketClient> request) {
     int requestCount = options.countRequests(requestBytes);
     var latencyNanos = new ConcurrentHistogram(TimeUnit.HOURS.toNanos(1), 3);
     long startNanos = System.nanoTime();
     runConcurrently(
         requestCount,
-        index -> {
+        (bucket, index) -> {
           long invokedAtNanos = System.nanoTime();
-          request.accept(index);
+          request.accept(bucket, index);
           latencyNanos.recordValue(System.nanoTime() - invokedAtNanos);
         });
     double requestsPerS = requestCount * 1e9 / (System.nanoTime() - startNanos);
@@ -137,11 +145,17 @@ public final class ClientBenchmark {
         latencyNanos.getMaxValue() / 1e6);
   }
 
-  private void runConcurrently(int requestCount, IntConsumer request) {
+  private void runRequest(ObjIntConsumer<BucketClient> request, int index) {
+    BucketClient client = Objects.requireNonNullElseGet(idleClients.pollFirst(), clientFactory);
+    request.accept(client, index);
+    idleClients.addFirst(client);
+  }
+
+  private void runConcurrently(int requestCount, ObjIntConsumer<BucketClient> request) {
     ExecutorService executor = Executors.newFixedThreadPool(options.concurrency());
     try {
       IntStream.range(0, requestCount)
-          .mapToObj(index -> CompletableFuture.runAsync(() -> request.accept(index), executor))
+          .mapToObj(index -> CompletableFuture.runAsync(() -> runRequest(request, index), executor))
           .toList()
           .forEach(Rpcs::await);
     } finally {

@@ -27,6 +27,8 @@ import picocli.CommandLine.Option;
 /** Runs {@link ClientBenchmark} on a temporary local cluster, or on any S3 endpoint. */
 @Command(name = "client", description = "Measure S3 PUT, GET and range GET with skewed keys.")
 public final class ClientBenchCommand implements Callable<Integer> {
+  private record Target(URI endpoint, Subscriber subscriber) {}
+
   @Mixin private OutputOption output = new OutputOption();
 
   @Option(
@@ -70,35 +72,47 @@ public final class ClientBenchCommand implements Callable<Integer> {
     var options =
         new ClientBenchmarkOptions(sizesKib, concurrency, phaseMib, maxRequests, keyZipf, seed);
     try (var resources = new ResourceStack()) {
-      BucketClient bucket =
-          endpoint == null ? startCluster(resources) : connectEndpoint(endpoint, resources);
+      Target target = endpoint == null ? startCluster(resources) : readTarget(endpoint);
       ClientBenchmarkResult result =
-          ClientBenchmark.runBenchmark(bucket, options, output::printProgress);
+          ClientBenchmark.runBenchmark(
+              () -> createClient(target, resources), options, output::printProgress);
       output.printResult(result, ClientBenchCommand::formatResult);
       return result.verified() ? 0 : 1;
     }
   }
 
-  private BucketClient startCluster(ResourceStack resources) throws IOException {
+  private Target startCluster(ResourceStack resources) throws IOException {
     output.printProgress("Starting a local cluster");
     Path directory = Files.createTempDirectory("wimbrel-bench-client");
     resources.addResource(() -> FileTrees.deleteTree(directory));
-    return resources
-        .addResource(LocalCluster.startTemporary(directory, new ClusterOptions()))
-        .getDefaultBucket();
+    BucketClient bucket =
+        resources
+            .addResource(LocalCluster.startTemporary(directory, new ClusterOptions()))
+            .getDefaultBucket();
+    return new Target(bucket.endpoint(), bucket.subscriber());
   }
 
-  private static BucketClient connectEndpoint(URI endpoint, ResourceStack resources) {
+  private static Target readTarget(URI endpoint) {
     Subscriber subscriber =
         Subscriber.newBuilder()
             .setName(getVariable("WIMBREL_BUCKET"))
             .setAccessKeyId(getVariable("AWS_ACCESS_KEY_ID"))
             .setSecretAccessKey(getVariable("AWS_SECRET_ACCESS_KEY"))
             .build();
+    return new Target(endpoint, subscriber);
+  }
+
+  /**
+   * Without its default thread pool, the client takes less CPU from a server on the same machine.
+   */
+  private static BucketClient createClient(Target target, ResourceStack resources) {
+    HttpClient httpClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(Runnable::run)
+            .build();
     return new BucketClient(
-        resources.addResource(HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()),
-        endpoint,
-        subscriber);
+        resources.addResource(httpClient), target.endpoint(), target.subscriber());
   }
 
   private static String getVariable(String name) {

@@ -1,18 +1,31 @@
 package io.wimbrel.gateway.api;
 
+import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
+import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.ObjectStore;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 
 /** Operations on the bucket itself, which exists exactly as long as its subscriber. */
 final class BucketOperations {
+  private static final String REGION = "us-east-1";
+
   private BucketOperations() {}
 
   static void listBuckets(Exchange exchange) throws IOException {
+    // Every valid page size holds the caller's only bucket.
+    S3Request.parseInteger(
+        "max-buckets", exchange.request().parameters().getOrDefault("max-buckets", "1"), 1, 10_000);
     Bucket bucket = exchange.getBucket();
     XmlWriter document = XmlWriter.startDocument("ListAllMyBucketsResult");
     addOwner(document, "Owner", bucket);
-    document.startElement("Buckets");
+    document
+        .addElement("Prefix", exchange.request().parameters().get("prefix"))
+        .startElement("Buckets");
     if (bucket.getName().startsWith(exchange.request().getParameter("prefix"))) {
       document
           .startElement("Bucket")
@@ -32,9 +45,32 @@ final class BucketOperations {
     exchange.response().sendXml(XmlWriter.startDocument("VersioningConfiguration"));
   }
 
-  /** Answers HeadBucket, and CreateBucket for the caller's own bucket, as us-east-1 does. */
-  static void confirmBucket(Exchange exchange) {
-    exchange.response().setHeader("x-amz-bucket-region", "us-east-1");
+  /** Succeeds for the caller's own bucket, as us-east-1 does, unless it is to be configured. */
+  static void createBucket(Exchange exchange, ObjectStore store) throws IOException {
+    S3Request request = exchange.request();
+    boolean hasBody =
+        request.findHeader("transfer-encoding") != null
+            || !request.headers().getOrDefault("content-length", "0").equals("0");
+    List<XmlElement> settings =
+        hasBody
+            ? exchange.readDocument(
+                store,
+                "CreateBucketConfiguration",
+                exchange.body().getChecksumAlgorithm(),
+                XmlElement::children)
+            : List.of();
+    for (XmlElement setting : settings) {
+      if (!setting.name().equals("LocationConstraint")
+          || !Set.of("", REGION).contains(setting.text())) {
+        throw S3Error.BUCKET_ALREADY_OWNED_BY_YOU.createException(
+            "bucket %s exists, and %s was not applied"
+                .formatted(exchange.getBucket().getName(), setting.name()));
+      }
+    }
+  }
+
+  static void headBucket(Exchange exchange) {
+    exchange.response().setHeader("x-amz-bucket-region", REGION);
   }
 
   static void addOwner(XmlWriter document, String elementName, Bucket bucket) {

@@ -2,11 +2,13 @@ package io.wimbrel.gateway.api;
 
 import io.wimbrel.gateway.http.ObjectAddress;
 import io.wimbrel.gateway.http.S3Error;
+import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** DeleteObject and DeleteObjects. Deleting a key that does not exist succeeds. */
 final class DeleteOperations {
@@ -36,6 +38,7 @@ final class DeleteOperations {
   }
 
   private static Batch parseBatch(XmlElement root) {
+    root.checkChildren(child -> Set.of("Object", "Quiet").contains(child.name()));
     List<XmlElement> objects = root.getChildren("Object");
     if (objects.isEmpty() || objects.size() > MAX_BATCH_KEYS) {
       throw S3Error.MALFORMED_XML.createException(
@@ -44,17 +47,13 @@ final class DeleteOperations {
     }
     return new Batch(
         objects.stream().map(DeleteOperations::parseKey).toList(),
-        Boolean.parseBoolean(root.findText("Quiet").orElse("").strip()));
+        S3Request.parseBoolean("Quiet", root.findText("Quiet").orElse("").strip()));
   }
 
   private static String parseKey(XmlElement object) {
-    for (XmlElement field : object.children()) {
-      if (!field.name().equals("Key")
-          && !(field.name().equals("VersionId") && field.text().equals("null"))) {
-        throw S3Error.NOT_IMPLEMENTED.createException(
-            "element " + field.name() + " is not supported in DeleteObjects");
-      }
-    }
+    object.checkChildren(field ->
+        field.name().equals("Key")
+            || (field.name().equals("VersionId") && field.text().equals("null")));
     String key = object.getText("Key");
     ObjectAddress.checkKeyLength(key);
     return key;

@@ -54,7 +54,7 @@ final class ListOperations {
         listing,
         page,
         document,
-        Boolean.parseBoolean(request.getParameter("fetch-owner")));
+        S3Request.parseBoolean("fetch-owner", request.getParameter("fetch-owner")));
   }
 
   private static ListFilesResponse fetchPage(

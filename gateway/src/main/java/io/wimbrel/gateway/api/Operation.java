@@ -88,6 +88,14 @@ enum Operation {
             .formatted(request.method(), scope, request.parameters().keySet()));
   }
 
+  boolean acceptsBody() {
+    return switch (this) {
+      case PUT_OBJECT, UPLOAD_PART, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECTS, CREATE_BUCKET ->
+          true;
+      default -> false;
+    };
+  }
+
   private static Scope getScope(S3Request request) {
     if (!request.address().key().isEmpty()) {
       return request.findHeader("x-amz-copy-source") == null ? Scope.OBJECT : Scope.COPY;

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,11 @@ final class PartAssembly {
   /** Returns the number, ETag and checksums that the client declares for each part. */
   static List<PartInfo> parseParts(XmlElement root) {
     List<PartInfo> parts = new ArrayList<>();
-    for (XmlElement element : root.getChildren("Part")) {
+    root.checkChildren(child -> child.name().equals("Part"));
+    for (XmlElement element : root.children()) {
+      element.checkChildren(field ->
+          Set.of("PartNumber", "ETag").contains(field.name())
+              || field.name().startsWith("Checksum"));
       int partNumber = MultipartOperations.parsePartNumber(element.getText("PartNumber"));
       if (!parts.isEmpty() && partNumber <= parts.getLast().getPartNumber()) {
         throw S3Error.INVALID_PART_ORDER.createException(
@@ -140,6 +145,10 @@ final class PartAssembly {
         ChecksumAlgorithm.findAlgorithms(request.headers());
     ChecksumAlgorithm uploadAlgorithm = findAlgorithm(upload);
     if (uploadAlgorithm == null && declaredAlgorithms.isEmpty()) {
+      if (request.findHeader(ChecksumAlgorithm.TYPE_HEADER) != null) {
+        throw S3Error.INVALID_REQUEST.createException(
+            "x-amz-checksum-type requires an upload that was created with a checksum algorithm");
+      }
       return Map.of();
     }
     if (uploadAlgorithm == null || !List.of(uploadAlgorithm).containsAll(declaredAlgorithms)) {

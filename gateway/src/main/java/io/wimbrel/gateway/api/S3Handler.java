@@ -124,11 +124,15 @@ public final class S3Handler extends Handler.Abstract {
   }
 
   private void executeOperation(Operation operation, Exchange exchange) throws IOException {
+    if (!operation.acceptsBody()) {
+      exchange.body().verifyEmpty();
+    }
     switch (operation) {
       case LIST_BUCKETS -> BucketOperations.listBuckets(exchange);
       case GET_BUCKET_LOCATION -> BucketOperations.getLocation(exchange);
       case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
-      case HEAD_BUCKET, CREATE_BUCKET -> BucketOperations.confirmBucket(exchange);
+      case HEAD_BUCKET -> BucketOperations.headBucket(exchange);
+      case CREATE_BUCKET -> BucketOperations.createBucket(exchange, store);
       case LIST_OBJECTS -> ListOperations.listObjects(exchange);
       case LIST_OBJECTS_V2 -> ListOperations.listObjectsV2(exchange);
       case GET_OBJECT -> reads.getObject(exchange);

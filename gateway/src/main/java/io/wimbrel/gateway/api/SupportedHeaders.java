@@ -14,32 +14,43 @@ final class SupportedHeaders {
       Set.of(
           "x-amz-date",
           "x-amz-content-sha256",
-          "x-amz-decoded-content-length",
-          "x-amz-trailer",
           "x-amz-sdk-checksum-algorithm",
-          "x-amz-checksum-mode",
-          ChecksumAlgorithm.ALGORITHM_HEADER,
-          ChecksumAlgorithm.TYPE_HEADER,
           "x-amz-user-agent",
           "x-amz-api-version",
           "x-amz-te");
 
+  private static final Set<String> RANGE_HEADERS = Set.of("range", "content-range");
+
   /** Values that describe what the gateway always does. */
   private static final Map<String, Set<String>> FIXED_VALUES =
       Map.of(
-          "x-amz-acl", Set.of("", "private", "bucket-owner-full-control"),
-          "x-amz-storage-class", Set.of("standard"),
-          "x-amz-tagging", Set.of(""),
-          "x-amz-tagging-directive", Set.of("copy", "replace"),
-          "x-amz-bucket-object-lock-enabled", Set.of("false"));
+          "x-amz-acl",
+          Set.of("", "private", "bucket-owner-full-control"),
+          "x-amz-storage-class",
+          Set.of("standard"),
+          "x-amz-tagging",
+          Set.of(""),
+          "x-amz-object-annotation-directive",
+          Set.of("copy", "exclude"),
+          "x-amz-checksum-mode",
+          Set.of("enabled"),
+          "x-amz-tagging-directive",
+          Set.of("copy", "replace"),
+          "x-amz-bucket-object-lock-enabled",
+          Set.of("false"));
 
   private SupportedHeaders() {}
 
   static void checkHeaders(Operation operation, S3Request request) {
+    String length = request.headers().getOrDefault("content-length", "0");
+    if (!operation.acceptsBody() && !length.equals("0")) {
+      throw S3Error.INVALID_REQUEST.createException(
+          "%s takes no body, but Content-Length was %s".formatted(operation, length));
+    }
     request
         .headers()
         .forEach((name, value) -> {
-          if ((name.startsWith("x-amz-") || name.startsWith("if-"))
+          if ((name.startsWith("x-amz-") || name.startsWith("if-") || RANGE_HEADERS.contains(name))
               && !isSupported(operation, name, value)) {
             // Other values are not echoed: they include encryption keys and session tokens.
             String header = FIXED_VALUES.containsKey(name) ? name + ": " + value : name;
@@ -52,10 +63,18 @@ final class SupportedHeaders {
   private static boolean isSupported(Operation operation, String name, String value) {
     boolean readsObject = operation == Operation.GET_OBJECT || operation == Operation.HEAD_OBJECT;
     boolean writesObject = operation == Operation.PUT_OBJECT || operation == Operation.COPY_OBJECT;
+    boolean createsUpload = operation == Operation.CREATE_MULTIPART_UPLOAD;
     return switch (name) {
       case "if-match", "if-none-match" ->
           readsObject || writesObject || operation == Operation.COMPLETE_MULTIPART_UPLOAD;
-      case "if-modified-since", "if-unmodified-since", "if-range" -> readsObject;
+      case "if-modified-since", "if-unmodified-since", "if-range", "range" -> readsObject;
+      case "x-amz-decoded-content-length", "x-amz-trailer" -> operation.acceptsBody();
+      case ChecksumAlgorithm.ALGORITHM_HEADER ->
+          operation.acceptsBody() || writesObject || createsUpload;
+      case ChecksumAlgorithm.TYPE_HEADER ->
+          createsUpload
+              || operation == Operation.COMPLETE_MULTIPART_UPLOAD
+              || (writesObject && value.equals(ChecksumAlgorithm.FULL_OBJECT));
       case "x-amz-copy-source",
           "x-amz-copy-source-if-match",
           "x-amz-copy-source-if-none-match",
@@ -68,7 +87,7 @@ final class SupportedHeaders {
       default ->
           COMMON_HEADERS.contains(name)
               || (name.startsWith(ObjectAttributes.USER_METADATA_PREFIX)
-                  && (writesObject || operation == Operation.CREATE_MULTIPART_UPLOAD))
+                  && (writesObject || createsUpload))
               || FIXED_VALUES.getOrDefault(name, Set.of()).contains(value.toLowerCase(Locale.ROOT))
               || !ChecksumAlgorithm.findAlgorithms(Map.of(name, value)).isEmpty();
     };

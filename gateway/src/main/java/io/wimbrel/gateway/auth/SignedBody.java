@@ -104,6 +104,13 @@ public final class SignedBody implements Payload {
     return count;
   }
 
+  /** Verifies that there is no body, and that every declared digest is that of no bytes. */
+  public void verifyEmpty() throws IOException {
+    ChecksumAlgorithm algorithm =
+        ChecksumAlgorithm.findAlgorithms(request.headers()).stream().findFirst().orElse(null);
+    verifyPayload(new ContentDigest(algorithm).finishDigest());
+  }
+
   /** Reads and verifies a body whose length the caller has bounded. */
   public byte[] readFully(@Nullable ChecksumAlgorithm algorithm) throws IOException {
     byte[] bytes = new byte[Math.toIntExact(getLength())];

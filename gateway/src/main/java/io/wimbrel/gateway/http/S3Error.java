@@ -8,6 +8,7 @@ public enum S3Error {
   ACCESS_DENIED("AccessDenied", 403),
   AUTHORIZATION_HEADER_MALFORMED("AuthorizationHeaderMalformed", 400),
   BAD_DIGEST("BadDigest", 400),
+  BUCKET_ALREADY_OWNED_BY_YOU("BucketAlreadyOwnedByYou", 409),
   ENTITY_TOO_LARGE("EntityTooLarge", 400),
   ENTITY_TOO_SMALL("EntityTooSmall", 400),
   INCOMPLETE_BODY("IncompleteBody", 400),

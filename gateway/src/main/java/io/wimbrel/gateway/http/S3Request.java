@@ -1,8 +1,10 @@
 package io.wimbrel.gateway.http;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,15 @@ public record S3Request(
       throw S3Error.INVALID_ARGUMENT.createException(
           name + " must be an integer, but was '" + value + "'");
     }
+  }
+
+  /** Parses the value of the parameter or element called name; the empty string is false. */
+  public static boolean parseBoolean(String name, String value) {
+    if (!Set.of("", "true", "false").contains(value.toLowerCase(Locale.ROOT))) {
+      throw S3Error.INVALID_ARGUMENT.createException(
+          name + " must be true or false, but was '" + value + "'");
+    }
+    return Boolean.parseBoolean(value);
   }
 
   public @Nullable String findHeader(String name) {

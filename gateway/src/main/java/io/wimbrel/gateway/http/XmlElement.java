@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
@@ -44,6 +45,16 @@ public record XmlElement(String name, String text, List<XmlElement> children) {
       }
     }
     return new XmlElement(name, text.toString(), List.copyOf(children));
+  }
+
+  /** Throws NotImplemented for a child that the operation would otherwise ignore. */
+  public void checkChildren(Predicate<XmlElement> supported) {
+    for (XmlElement child : children) {
+      if (!supported.test(child)) {
+        throw S3Error.NOT_IMPLEMENTED.createException(
+            "element " + child.name + " is not supported in " + name);
+      }
+    }
   }
 
   public List<XmlElement> getChildren(String childName) {

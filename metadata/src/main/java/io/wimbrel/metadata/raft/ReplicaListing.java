@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The replicas on all metadata nodes, for operators. */
 public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
@@ -50,11 +52,37 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     return unreachableNodes.isEmpty()
         && replicas.stream()
             .allMatch(row ->
-                row.phase().equals("active")
-                    && !row.role().equals("non-voter")
+                isActiveVoter(row)
                     && appliedIndexByGroup.computeIfAbsent(
                             row.groupIndex(), _ -> row.appliedIndex())
                         == row.appliedIndex());
+  }
+
+  /**
+   * Returns whether one node may stop: every group has a leader, and every replica is an active
+   * voter that has applied all that any peer had applied in the earlier listing.
+   */
+  public boolean hasCaughtUp(ReplicaListing earlier) {
+    Map<Integer, Long> appliedIndexByGroup =
+        earlier.replicas.stream()
+            .collect(Collectors.toMap(Row::groupIndex, Row::appliedIndex, Math::max));
+    Set<Integer> groupsWithLeader =
+        replicas.stream()
+            .filter(row -> row.role().equals("leader"))
+            .map(Row::groupIndex)
+            .collect(Collectors.toSet());
+    return unreachableNodes.isEmpty()
+        && replicas.stream()
+            .filter(row -> !row.phase().equals("retired"))
+            .allMatch(row ->
+                isActiveVoter(row)
+                    && groupsWithLeader.contains(row.groupIndex())
+                    && row.appliedIndex()
+                        >= appliedIndexByGroup.getOrDefault(row.groupIndex(), 0L));
+  }
+
+  private static boolean isActiveVoter(Row row) {
+    return row.phase().equals("active") && !row.role().equals("non-voter");
   }
 
   private static Row createRow(Endpoint node, ReplicaStatus status) {

@@ -1,0 +1,166 @@
+package io.wimbrel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.testkit.cluster.BucketClient;
+import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.cluster.NodeSpec;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the procedure of docs/operations.md while clients that never retry write and read. */
+class RollingRestartIT {
+  private static final int CLIENT_COUNT = Integer.getInteger("wimbrel.clientCount", 3);
+  private static final int KEYS_PER_CLIENT = 50;
+
+  @AutoClose
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @AutoClose private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final AtomicInteger iterationCount = new AtomicInteger();
+  private volatile boolean stopped;
+
+  @Test
+  void restartsEveryProcessWithoutFailedOperation(@TempDir Path directory) throws Exception {
+    var options =
+        new ClusterOptions()
+            .withHostCount(40)
+            .withProcessCount(Role.HOST, 4)
+            .withProcessCount(Role.GATEWAY, 2)
+            .withConfig("piece_bytes", 1024)
+            .withConfig("gateway_drain_s", 1)
+            .withShortLifetime();
+    try (var cluster = LocalCluster.startTemporary(directory, options)) {
+      List<Future<Map<String, byte[]>>> clients =
+          IntStream.range(0, CLIENT_COUNT)
+              .mapToObj(index -> executor.submit(() -> runClient(cluster, index)))
+              .toList();
+      try {
+        List<Callable<Object>> restarts =
+            Stream.of(Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.HOST, Role.GATEWAY)
+                .<Callable<Object>>map(role ->
+                    () -> {
+                      for (NodeSpec node : cluster.getProcesses().listNodes(role)) {
+                        awaitProgress(clients);
+                        restartNode(cluster, node);
+                      }
+                      return role;
+                    })
+                .toList();
+        for (Future<Object> restart : executor.invokeAll(restarts)) {
+          restart.get();
+        }
+        awaitProgress(clients);
+      } finally {
+        stopped = true;
+      }
+
+      for (Future<Map<String, byte[]>> client : clients) {
+        client
+            .get()
+            .forEach((key, expected) ->
+                assertThat(cluster.getDefaultBucket().getObject(key)).isEqualTo(expected));
+      }
+      assertThat(cluster.getProcesses().listCrashedNodes()).isEmpty();
+      assertThat(cluster.getClient().countMismatches()).isZero();
+    }
+  }
+
+  private static void restartNode(LocalCluster cluster, NodeSpec node) {
+    cluster.getProcesses().stopNodes(List.of(node));
+    cluster.getProcesses().startNodes(List.of(node));
+    if (node.role() == Role.METADATA) {
+      CommandResult status =
+          CommandResult.runCommand(
+              List.of(
+                  "metadata",
+                  "status",
+                  "--wait-s=60",
+                  "--config=" + cluster.getLayout().getConfigFile()));
+      assertThat(status.exitStatus()).as(status.output()).isZero();
+    } else if (node.role() == Role.HOST) {
+      cluster.getHosts().awaitOnline();
+    }
+  }
+
+  /** Throws the failure of any client. */
+  private void awaitProgress(List<? extends Future<?>> clients) throws Exception {
+    int expectedCount = iterationCount.get() + 2 * CLIENT_COUNT;
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            iterationCount.get() >= expectedCount || clients.stream().anyMatch(Future::isDone));
+    for (Future<?> client : clients) {
+      if (client.isDone()) {
+        client.get();
+      }
+    }
+  }
+
+  private Map<String, byte[]> runClient(LocalCluster cluster, int clientIndex) {
+    var random = new Random(clientIndex);
+    Map<String, byte[]> contentByKey = new HashMap<>();
+    while (!stopped) {
+      String key = clientIndex + "/" + random.nextInt(KEYS_PER_CLIENT);
+      byte[] expected = contentByKey.remove(key);
+      if (expected == null) {
+        assertThat(chooseGateway(cluster, random).readObject(key, _ -> {})).isFalse();
+      } else {
+        assertThat(chooseGateway(cluster, random).getObject(key)).isEqualTo(expected);
+      }
+      if (random.nextInt(5) == 0) {
+        chooseGateway(cluster, random).deleteObject(key);
+      } else {
+        byte[] content = new byte[1 + random.nextInt(40_000)];
+        random.nextBytes(content);
+        chooseGateway(cluster, random).putObject(key, content);
+        contentByKey.put(key, content);
+      }
+      iterationCount.incrementAndGet();
+    }
+    return contentByKey;
+  }
+
+  /** Routes as a load balancer does. */
+  private BucketClient chooseGateway(LocalCluster cluster, Random random) {
+    List<URI> gateways = new ArrayList<>(cluster.listGatewayUris());
+    Collections.shuffle(gateways, random);
+    return new BucketClient(
+        httpClient,
+        gateways.stream().filter(this::isReady).findFirst().orElseThrow(),
+        cluster.getDefaultBucket().subscriber());
+  }
+
+  private boolean isReady(URI gateway) {
+    return httpClient
+        .sendAsync(
+            HttpRequest.newBuilder(gateway.resolve("/-/ready")).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == 200)
+        .join();
+  }
+}
