@@ -3,10 +3,12 @@ package io.wimbrel.cli;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
+import io.wimbrel.metadata.placement.MembershipClient;
 import io.wimbrel.metadata.raft.GroupRecovery;
 import io.wimbrel.metadata.raft.GroupRecovery.Outcome;
 import io.wimbrel.metadata.raft.ReplicaListing;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.security.Credentials;
 import java.io.IOException;
@@ -29,7 +31,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "metadata",
-    description = "Inspect, back up, restore or recover the metadata groups.")
+    description =
+        "Add or retire metadata nodes; inspect, back up, restore or recover their groups.")
 final class MetadataCommand {
   private static final Duration ELECTION_WAIT = Duration.ofSeconds(10);
 
@@ -62,6 +65,57 @@ final class MetadataCommand {
       output.printResult(latest, MetadataCommand::formatReplicas);
       return waitS == null || latest.hasCaughtUp(first) ? 0 : 1;
     }
+  }
+
+  @Command(
+      name = "add",
+      description = "Add running metadata nodes, and wait until replicas have moved to them.")
+  void addNodes(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to add.")
+          List<Endpoint> nodes)
+      throws InterruptedException {
+    try (var context = NodeContext.openClient(cluster.readConfig())) {
+      changeMembers(context, output, nodes, List.of());
+    }
+  }
+
+  @Command(
+      name = "retire",
+      description =
+          "Move all replicas off metadata nodes, running or not, and wait until they can be stopped.")
+  void retireNodes(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to retire.")
+          List<Endpoint> nodes)
+      throws InterruptedException {
+    try (var context = NodeContext.openClient(cluster.readConfig())) {
+      List<Endpoint> members = context.metadata().getPlacementCache().refreshPlacement().nodes();
+      if (!members.containsAll(nodes)) {
+        throw new IllegalArgumentException(
+            "the nodes to retire must be among %s, but were %s".formatted(members, nodes));
+      }
+      changeMembers(context, output, List.of(), nodes);
+    }
+  }
+
+  private static void changeMembers(
+      NodeContext context,
+      OutputOption output,
+      List<Endpoint> addedNodes,
+      List<Endpoint> retiredNodes)
+      throws InterruptedException {
+    var membership = new MembershipClient(context);
+    membership.changeMembers(addedNodes, retiredNodes);
+    output.printProgress("The change is committed, and continues if this command is interrupted.");
+    List<Endpoint> members = membership.awaitBalance(output::printProgress).nodes();
+    output.printResult(
+        Map.of("metadata_nodes", members),
+        _ ->
+            "The metadata nodes are now %s. Update metadata_nodes; no restart is needed."
+                .formatted(members));
   }
 
   @Command(name = "backup", description = "Write an encrypted backup of all metadata now.")

@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.raft.ReplicaListing;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -37,13 +39,7 @@ class MetadataMembershipIT {
   @Test
   void retiresOneOfFourNodesDuringUploads(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    var options =
-        new ClusterOptions()
-            .withHostCount(30)
-            .withProcessCount(Role.METADATA, 4)
-            .withProcessCount(Role.SCHEDULER, 1)
-            .withProcessCount(Role.WORKER, 1);
-    try (var cluster = LocalCluster.startTemporary(directory, options)) {
+    try (var cluster = startCluster(directory)) {
       BucketClient bucket = cluster.getDefaultBucket();
       var uploads =
           CompletableFuture.runAsync(() -> uploadFiles(bucket), Thread::startVirtualThread);
@@ -89,11 +85,99 @@ class MetadataMembershipIT {
       }
       processes.killNodes(List.of(nodes.get(2)));
 
-      assertThat(savedFiles)
-          .isNotEmpty()
-          .allSatisfy((key, content) -> assertThat(bucket.getObject(key)).isEqualTo(content));
-      assertThat(cluster.getClient().countMismatches()).isZero();
+      assertSavedFilesIntact(cluster);
     }
+  }
+
+  @Test
+  void commandsMoveReplicasDespiteKillsDuringUploads(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    try (var cluster = startCluster(directory)) {
+      var uploads =
+          CompletableFuture.runAsync(
+              () -> uploadFiles(cluster.getDefaultBucket()), Thread::startVirtualThread);
+      ClusterProcesses processes = cluster.getProcesses();
+      List<NodeSpec> nodes = processes.listNodes(Role.METADATA);
+      NodeSpec first = nodes.getFirst();
+
+      // The cluster group's leader is retired, and killed before its replicas have moved.
+      var retirement = startCommand(cluster, "retire", first);
+      Waits.waitUntil(
+          "the cluster group is moving",
+          TIMEOUT,
+          () ->
+              !cluster
+                  .getClient()
+                  .getContext()
+                  .metadata()
+                  .getPlacement()
+                  .getGroupNodes(0)
+                  .contains(first.toEndpoint()));
+      processes.killNodes(List.of(first));
+      processes.startNodes(List.of(first));
+      assertThat(retirement.join().parseJson().get("metadata_nodes")).hasSize(3);
+      Path raftDirectory =
+          RaftRuntime.getRaftDirectory(cluster.getLayout().getDataDirectory(first.name()));
+      Waits.waitUntil(
+          "the retired node has deleted its replicas",
+          TIMEOUT,
+          () -> raftDirectory.toFile().list().length == 0);
+      startCommand(cluster, "retire", nodes.get(1)).join().assertFailure(2, "add a node first");
+
+      // It is added again, and killed while it receives its first replica.
+      var addition = startCommand(cluster, "add", first);
+      Waits.waitUntil(
+          "the added node opens a replica",
+          TIMEOUT,
+          () -> raftDirectory.toFile().list().length > 0);
+      processes.killNodes(List.of(first));
+      processes.startNodes(List.of(first));
+      assertThat(addition.join().parseJson().get("metadata_nodes")).hasSize(4);
+
+      processes.killNodes(List.of(nodes.get(1)));
+      assertThat(
+              startCommand(cluster, "retire", nodes.get(1))
+                  .join()
+                  .parseJson()
+                  .get("metadata_nodes"))
+          .hasSize(3);
+      processes.killNodes(List.of(nodes.get(2)));
+      finished.set(true);
+      uploads.join();
+      assertSavedFilesIntact(cluster);
+    }
+  }
+
+  private static LocalCluster startCluster(Path directory) {
+    return LocalCluster.startTemporary(
+        directory,
+        new ClusterOptions()
+            .withHostCount(30)
+            .withProcessCount(Role.METADATA, 4)
+            .withProcessCount(Role.SCHEDULER, 1)
+            .withProcessCount(Role.WORKER, 1));
+  }
+
+  private static CompletableFuture<CommandResult> startCommand(
+      LocalCluster cluster, String command, NodeSpec node) {
+    List<String> arguments =
+        List.of(
+            "metadata",
+            command,
+            node.toEndpoint().toString(),
+            "--json",
+            "--config=" + cluster.getLayout().getConfigFile());
+    return CompletableFuture.supplyAsync(
+            () -> CommandResult.runCommand(arguments), Thread::startVirtualThread)
+        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private void assertSavedFilesIntact(LocalCluster cluster) {
+    BucketClient bucket = cluster.getDefaultBucket();
+    assertThat(savedFiles)
+        .isNotEmpty()
+        .allSatisfy((key, content) -> assertThat(bucket.getObject(key)).isEqualTo(content));
+    assertThat(cluster.getClient().countMismatches()).isZero();
   }
 
   private void uploadFiles(BucketClient bucket) {

@@ -1,23 +1,29 @@
 package io.wimbrel.metadata;
 
-import io.grpc.BindableService;
+import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
+import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
 import io.wimbrel.metadata.maintenance.Maintenance;
+import io.wimbrel.metadata.placement.MembershipFile;
+import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.repair.ShardRepairService;
+import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardReplicas;
+import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterView;
-import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.LayoutCheck;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.io.IOException;
@@ -26,93 +32,135 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A metadata process: its Raft replicas and the services on top of them. */
 public final class MetadataNode implements Node {
-  private static final int CLUSTER_GROUP_INDEX = 0;
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
+  private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CONFIGURATION_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   private final NodeContext context;
-  private final ResourceStack resources = new ResourceStack();
+  private final ResourceStack resources;
   private final AlertRegistry alerts = new AlertRegistry();
-  private final List<BindableService> services = new ArrayList<>();
+  private final MutableHandlerRegistry services = new MutableHandlerRegistry();
+  private final MembershipFile membership;
+  private final ClusterView view;
+  private final NettyHostClient hostClient;
+  private final RaftRuntime raft;
+  private final LocalGroups groups;
+  private final ShardReplicas shards;
+  private final ShardRepairService repairService;
+  private final Maintenance maintenance; private final FailureDetector detector;
 
-  private MetadataNode(NodeContext context) {
+  private MetadataNode(NodeContext context, ResourceStack resources) {
     this.context = context;
+    this.resources = resources;
+    validateLayout(context);
+    membership = new MembershipFile(context);
+    view = resources.addResource(ClusterView.start(context.metadata()));
+    hostClient = NettyHostClient.open(context);
+    Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
+    raft = new RaftRuntime(context, alerts);
+    groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
+    shards = resources.addResource(new ShardReplicas(context, view));
+    detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
+repairService = new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
+    maintenance = resources.addResource(Maintenance.start(context, view, hostClient, alerts));
   }
 
   public static MetadataNode start(NodeContext context) {
-    var node = new MetadataNode(context);
+    var resources = new ResourceStack();
     try {
+      var node = new MetadataNode(context, resources);
       node.startServices();
       return node;
     } catch (RuntimeException e) {
-      node.close();
+      resources.close();
       throw e;
     }
   }
 
   private void startServices() {
-    validateConfiguration();
-    ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
-    var hostClient = NettyHostClient.open(context);
-    Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
-    // The state machines must outlive the Raft runtime, which calls them.
-    ResourceStack stateMachines = resources.addResource(new ResourceStack());
-    RaftRuntime raft = resources.addResource(new RaftRuntime(context, alerts));
-    services.addAll(raft.getServices());
-
-    var detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
-    if (raft.hostsGroup(CLUSTER_GROUP_INDEX)) {
-      Path directory =
-          RaftRuntime.getStateDirectory(context.dataDirectory(), ClusterStateMachine.GROUP_NAME);
-      var cluster =
-          stateMachines.addResource(
-              new ClusterStateMachine(directory, context.config().shardCount()));
-      var log = raft.startGroup(ClusterStateMachine.GROUP_NAME, CLUSTER_GROUP_INDEX, cluster);
-      detector.setLeadership(log::isLeader);
-      var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
-      services.add(
-          new ClusterRpcService(cluster, log, detector::reportSuspects, backups::requireNoBackups));
-      resources.addResource(BackupSchedule.start(context, view, alerts));
-    }
-    ShardReplicas shards =
-        stateMachines.addResource(
-            ShardReplicas.start(
-                context,
-                view,
-                shardId -> raft.hostsGroup(shardId + 1),
-                (shardId, stateMachine) ->
-                    raft.startGroup("shard-" + shardId, shardId + 1, stateMachine)));
-    services.addAll(shards.createServices());
-    services.add(
-        new ShardRepairService(
-            context.config(),
-            shards.getShards(),
-            view,
-            alerts,
-            transfers.getVerifier(),
-            hostClient));
-    var maintenance =
-        resources.addResource(
-            Maintenance.start(context, view, shards.getShards(), hostClient, alerts));
-    services.add(maintenance.createService());
-    services.add(
+    groups.openGroups(raft::hostsGroup);
+    raft.getServices().forEach(services::addService);
+    shards.createServices().forEach(services::addService);
+    services.addService(repairService);
+    services.addService(maintenance.createService());
+    services.addService(
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
     var server = context.transport().startServer(context.listenAddress(), services);
+    resources.addResource(
+        PeriodicTask.start(
+            "local-groups",
+            PLACEMENT_INTERVAL,
+            () -> {
+              groups.updateGroups();
+              membership.savePlacement();
+            }));
+    resources.addResource(
+        PeriodicTask.start(
+            "configured-nodes",
+            CONFIGURATION_RETRY_INTERVAL,
+            membership::submitConfigurationChange));
     resources.<AutoCloseable>addResource(server::shutdownNow);
+    if (!context.metadata().getPlacement().nodes().contains(context.listenAddress())) {
+      LOGGER.warn(
+          "This node is not a member; run 'wimbrel metadata add {}'", context.listenAddress());
+    }
   }
 
-  private void validateConfiguration() {
-    List<Endpoint> nodes = context.config().metadataNodes();
-    if (!nodes.contains(context.listenAddress())) {
-      throw new IllegalArgumentException(
-          "the address must be one of metadata_nodes "
-              + nodes
-              + ", but was "
-              + context.listenAddress());
+  private void openGroup(int groupIndex, LocalGroups.Resources group) {
+    String groupName = MetadataGroups.getGroupName(groupIndex);
+    Path directory = RaftRuntime.getStateDirectory(context.dataDirectory(), groupName);
+    if (groupIndex == MetadataGroups.CLUSTER_GROUP_INDEX) {
+      var stateMachine =
+          group
+              .storage()
+              .addResource(new ClusterStateMachine(directory, context.config().shardCount()));
+      startClusterServices(
+          new ClusterReplica(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine)),
+          group.services());
+      return;
     }
+    var stateMachine =
+        group
+            .storage()
+            .addResource(
+                new ShardStateMachine(
+                    MetadataGroups.getShardId(groupIndex),
+                    context.config(),
+                    directory,
+                    context.events()));
+    Shard shard =
+        shards.addShard(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine));
+    repairService.addShard(shard);
+    maintenance.addShard(shard);
+    group
+        .services()
+        .<AutoCloseable>addResource(() -> {
+          maintenance.removeShard(shard);
+          repairService.removeShard(shard);
+          shards.removeShard(shard);
+        });
+  }
+
+  private void startClusterServices(ClusterReplica replica, ResourceStack groupServices) {
+    detector.setLeadership(replica::isLeader);
+    var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
+    groupServices.addResource(BackupSchedule.start(context, view, alerts));
+    var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    var service =
+        new ClusterRpcService(
+                replica, balancer, detector::reportSuspects, backups::requireNoBackups)
+            .bindService();
+    services.addService(service);
+    groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
+  }
+
+  private static void validateLayout(NodeContext context) {
     Path layoutFile = context.dataDirectory().resolve("layout");
     String layout = LayoutCheck.describeLayout(context.config(), context.credentials());
     try {

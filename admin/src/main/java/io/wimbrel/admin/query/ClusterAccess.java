@@ -9,7 +9,6 @@ import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
@@ -48,9 +47,7 @@ public final class ClusterAccess {
         PollClusterRequest.newBuilder()
             .setKnownVersion(snapshot.getVersion())
             .setReturnImmediately(true);
-    snapshot =
-        snapshot.applyUpdate(
-            callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build()));
+    snapshot = snapshot.applyUpdate(Rpcs.await(context.metadata().pollCluster(request.build())));
     return snapshot;
   }
 
@@ -138,5 +135,10 @@ public final class ClusterAccess {
 
   static ShardRequest createShardRequest(int shardId) {
     return ShardRequest.newBuilder().setShardId(shardId).build();
+  }
+
+  /** Returns the members as of the last snapshot. */
+  List<Endpoint> listMetadataNodes() {
+    return context.metadata().getPlacement().nodes();
   }
 }

@@ -35,7 +35,7 @@ public final class StatusQuery {
     ClusterSnapshot snapshot = access.fetchSnapshot();
     List<Alert> alerts = new CopyOnWriteArrayList<>();
     var nodeCalls =
-        config.metadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
+        access.listMetadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
     var schedulerCall =
         access
             .startSchedulerCall(

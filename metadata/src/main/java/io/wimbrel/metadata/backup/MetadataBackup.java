@@ -55,6 +55,7 @@ public final class MetadataBackup {
 
   /** The caller holds the directory's lock. */
   static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
+    context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
     Path partialFile = directory.getPartialFile();
     Files.deleteIfExists(partialFile);

@@ -5,6 +5,8 @@ import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.cluster.v1.CreateSubscriber;
+import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -15,6 +17,8 @@ import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.LeaseRequest;
 import io.wimbrel.protocol.v1.LeaseResponse;
+import io.wimbrel.protocol.v1.MembershipChange;
+import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
@@ -31,6 +35,8 @@ import java.util.function.Supplier;
 public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
+  private final ClusterReplica replica;
+  private final PlacementBalancer balancer;
   private final ClusterStateMachine stateMachine;
   private final ReplicatedLog<StatusOr<Message>> log;
   private final Consumer<List<Integer>> suspectHandler;
@@ -39,13 +45,15 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   private long arbiterRaftTerm;
 
   public ClusterRpcService(
-      ClusterStateMachine stateMachine,
-      ReplicatedLog<StatusOr<Message>> log,
+      ClusterReplica replica,
+      PlacementBalancer balancer,
       Consumer<List<Integer>> suspectHandler,
       Runnable firstRegistrationCheck) {
     this.firstRegistrationCheck = firstRegistrationCheck;
-    this.stateMachine = stateMachine;
-    this.log = log;
+    this.replica = replica;
+    this.balancer = balancer;
+    stateMachine = replica.stateMachine();
+    log = replica.log();
     this.suspectHandler = suspectHandler;
   }
 
@@ -70,18 +78,19 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
             firstRegistrationCheck.run();
           }
           request.getHostsList().forEach(host -> Endpoint.parse(host.getAddress()));
-          return proposeCommand(
+          return replica.proposeCommand(
               ClusterCommand.newBuilder().setRegisterHosts(request), HostList.class);
         });
   }
 
   @Override
   public void updateHosts(UpdateHostsRequest request, StreamObserver<ClusterVersion> observer) {
-    respondAsLeader(
-        observer,
-        () ->
-            proposeCommand(
-                ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class));
+    respondAsLeader(observer, () -> replica.proposeCommand(ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class));
+  }
+
+  @Override
+  public void changeMembers(MembershipChange request, StreamObserver<PlacementRecord> observer) {
+    respondAsLeader(observer, () -> balancer.changeMembers(request));
   }
 
   @Override
@@ -99,8 +108,13 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     respondAsLeader(
         observer,
         () ->
-            proposeCommand(
-                ClusterCommand.newBuilder().setCreateSubscriber(request), Subscriber.class));
+            replica.proposeCommand(
+                ClusterCommand.newBuilder()
+                    .setCreateSubscriber(
+                        CreateSubscriber.newBuilder()
+                            .setSubscriber(request)
+                            .addAllShardChunkCounts(balancer.getShardChunkCounts())),
+                Subscriber.class));
   }
 
   @Override
@@ -108,7 +122,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     respondAsLeader(
         observer,
         () ->
-            proposeCommand(
+            replica.proposeCommand(
                 ClusterCommand.newBuilder().setRotateSubscriberKey(request), Subscriber.class));
   }
 
@@ -117,7 +131,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     respondAsLeader(
         observer,
         () ->
-            proposeCommand(
+            replica.proposeCommand(
                 ClusterCommand.newBuilder().setDeleteSubscriber(request), Subscriber.class));
   }
 
@@ -126,7 +140,8 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     respondAsLeader(
         observer,
         () ->
-            proposeCommand(ClusterCommand.newBuilder().setUpdateSettings(request), Settings.class));
+            replica.proposeCommand(
+                ClusterCommand.newBuilder().setUpdateSettings(request), Settings.class));
   }
 
   @Override
@@ -157,21 +172,10 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     CompletableFuture<SchedulerLease> confirmed =
         next.equals(current)
             ? log.awaitReadIndex().thenApply(_ -> stateMachine.getLease())
-            : proposeCommand(
+            : replica.proposeCommand(
                 ClusterCommand.newBuilder().setReplaceLease(next), SchedulerLease.class);
     return confirmed.thenApply(lease ->
         response.setLease(lease).setGranted(accepted && lease.getHolderId() == holderId).build());
-  }
-
-  private <T> CompletableFuture<T> proposeCommand(
-      ClusterCommand.Builder command, Class<T> resultType) {
-    return log.proposeCommand(command.build().toByteArray())
-        .thenApply(result -> {
-          if (!result.hasValue()) {
-            throw result.getStatus().asRuntimeException();
-          }
-          return resultType.cast(result.getValue());
-        });
   }
 
   private <T> void respondAsLeader(

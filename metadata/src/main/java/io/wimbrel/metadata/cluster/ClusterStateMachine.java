@@ -2,6 +2,7 @@ package io.wimbrel.metadata.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
@@ -9,6 +10,7 @@ import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
@@ -28,8 +30,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ClusterStateMachine
     implements ReplicatedStateMachine<StatusOr<Message>>, AutoCloseable {
-  public static final String GROUP_NAME = "cluster";
-  private static final int FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
 
   private final MetadataStore store;
   private final int shardCount;
@@ -83,9 +85,20 @@ public final class ClusterStateMachine
       case REGISTER_HOSTS ->
           HostCommands.registerHosts(tables, command.getRegisterHosts(), logIndex);
       case UPDATE_HOSTS -> HostCommands.updateHosts(tables, command.getUpdateHosts(), logIndex);
+      case CREATE_SUBSCRIBER_ROUND_ROBIN ->
+          SubscriberCommands.createSubscriber(
+              tables,
+              command.getCreateSubscriberRoundRobin(),
+              (tables.getNextSubscriberId() - 1) % shardCount,
+              logIndex);
       case CREATE_SUBSCRIBER ->
           SubscriberCommands.createSubscriber(
-              tables, command.getCreateSubscriber(), shardCount, logIndex);
+              tables,
+              command.getCreateSubscriber().getSubscriber(),
+              SubscriberCommands.chooseShard(
+                  tables, command.getCreateSubscriber().getShardChunkCountsList()),
+              logIndex);
+      case REPLACE_PLACEMENT -> replacePlacement(command.getReplacePlacement(), logIndex);
       case ROTATE_SUBSCRIBER_KEY ->
           SubscriberCommands.rotateKey(tables, command.getRotateSubscriberKey(), logIndex);
       case DELETE_SUBSCRIBER ->
@@ -113,6 +126,20 @@ public final class ClusterStateMachine
           sameHolder ? candidate : candidate.toBuilder().setTerm(logIndex).build(), logIndex);
     }
     return tables.getLease();
+  }
+
+  private PlacementRecord replacePlacement(PlacementRecord candidate, long logIndex) {
+    if (candidate.getVersion() != tables.getPlacement().getVersion()) {
+      throw Status.UNAVAILABLE
+          .withDescription("the placement has changed since version " + candidate.getVersion())
+          .asRuntimeException();
+    }
+    tables.putPlacement(candidate, logIndex);
+    return tables.getPlacement();
+  }
+
+  synchronized PlacementRecord getPlacement() {
+    return tables.getPlacement();
   }
 
   synchronized SchedulerLease getLease() {

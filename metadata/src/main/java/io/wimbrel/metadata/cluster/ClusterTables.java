@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.cluster;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -11,6 +13,7 @@ import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
@@ -32,6 +35,7 @@ final class ClusterTables {
   private static final byte SETTINGS_TABLE = 'c';
   private static final byte LEASE_TABLE = 'l';
   private static final byte ID_FLOOR_TABLE = 'i';
+  private static final byte PLACEMENT_TABLE = 'p';
 
   /** The ids that a restore skips: 28 days of new hosts at the worst churn. */
   private static final int RESTORE_ID_GAP = 100_000;
@@ -41,10 +45,12 @@ final class ClusterTables {
   private final Map<ByteString, HostRecord> hostsByIdentity = new HashMap<>();
   private final NavigableMap<Integer, Subscriber> subscribers = new TreeMap<>();
   private final Map<String, Subscriber> subscribersByName = new HashMap<>();
+  private final Multiset<Integer> subscriberShardIds = HashMultiset.create();
   private final ClusterVersion.Builder version = ClusterVersion.newBuilder();
   private Settings settings = Settings.getDefaultInstance();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private IdFloors idFloors = IdFloors.getDefaultInstance();
+  private PlacementRecord placement = PlacementRecord.getDefaultInstance();
   private long hostTableVersion;
   private long subscriberTableVersion;
 
@@ -62,6 +68,7 @@ final class ClusterTables {
         case SETTINGS_TABLE -> settings = Settings.parseFrom(value);
         case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
+        case PLACEMENT_TABLE -> placement = PlacementRecord.parseFrom(value);
         default -> throw new InvalidProtocolBufferException("unknown table");
       }
       return true;
@@ -81,6 +88,16 @@ final class ClusterTables {
 
   SchedulerLease getLease() {
     return lease;
+  }
+
+  PlacementRecord getPlacement() {
+    return placement;
+  }
+
+  void putPlacement(PlacementRecord newPlacement, long logIndex) {
+    placement = newPlacement.toBuilder().setVersion(logIndex).build();
+    writeRecord(PLACEMENT_TABLE, 0, placement);
+    version.setVersion(logIndex);
   }
 
   boolean hasHosts() {
@@ -113,6 +130,10 @@ final class ClusterTables {
     return Math.max(idFloors.getHostId(), hosts.isEmpty() ? 1 : hosts.lastKey() + 1);
   }
 
+  int countSubscribers(int shardId) {
+    return subscriberShardIds.count(shardId);
+  }
+
   int getNextSubscriberId() {
     return Math.max(
         idFloors.getSubscriberId(), subscribers.isEmpty() ? 1 : subscribers.lastKey() + 1);
@@ -142,6 +163,9 @@ final class ClusterTables {
             .putAllShardMinima(lease.getShardMinimaMap())
             .build(),
         logIndex);
+    // A backup may be restored to other nodes than those that wrote it.
+    placement = PlacementRecord.getDefaultInstance();
+    writeRecord(PLACEMENT_TABLE, 0, placement);
     version.setRestoreVersion(logIndex).setHostEventSequence(logIndex);
     commitChanges(logIndex);
   }
@@ -199,6 +223,9 @@ final class ClusterTables {
           .filter(subscriber -> subscriber.getVersion() > knownVersion)
           .forEach(update::addSubscribers);
     }
+    if (placement.getVersion() > knownVersion) {
+      update.setPlacement(placement);
+    }
     return update.build();
   }
 
@@ -209,7 +236,13 @@ final class ClusterTables {
   }
 
   private void indexSubscriber(Subscriber subscriber) {
-    subscribers.put(subscriber.getSubscriberId(), subscriber);
+    Subscriber previous = subscribers.put(subscriber.getSubscriberId(), subscriber);
+    if (previous != null && !previous.getDeleted()) {
+      subscriberShardIds.remove(previous.getShardId());
+    }
+    if (!subscriber.getDeleted()) {
+      subscriberShardIds.add(subscriber.getShardId());
+    }
     subscribersByName.put(subscriber.getName(), subscriber);
     subscriberTableVersion = Math.max(subscriberTableVersion, subscriber.getVersion());
   }

@@ -3,13 +3,16 @@ package io.wimbrel.metadata.cluster;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.v1.Subscriber;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Validates and applies the commands that change subscribers. */
 final class SubscriberCommands {
   private SubscriberCommands() {}
 
   static Subscriber createSubscriber(
-      ClusterTables tables, Subscriber request, int shardCount, long logIndex) {
+      ClusterTables tables, Subscriber request, int shardId, long logIndex) {
     if (!request.getName().matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
       throw createRejection(
           Status.INVALID_ARGUMENT,
@@ -26,11 +29,25 @@ final class SubscriberCommands {
     }
     int subscriberId = tables.getNextSubscriberId();
     return tables.putSubscriber(
-        request.toBuilder()
-            .setSubscriberId(subscriberId)
-            .setShardId((subscriberId - 1) % shardCount)
-            .clearDeleted(),
+        request.toBuilder().setSubscriberId(subscriberId).setShardId(shardId).clearDeleted(),
         logIndex);
+  }
+
+  /**
+   * Returns the shard with the lowest load. Besides its chunks, each subscriber counts as the mean
+   * subscriber's size, so that subscribers created together, which are still empty, are spread out.
+   */
+  static int chooseShard(ClusterTables tables, List<Long> shardChunkCounts) {
+    long chunkCount = shardChunkCounts.stream().mapToLong(Long::longValue).sum();
+    int subscriberCount =
+        IntStream.range(0, shardChunkCounts.size()).map(tables::countSubscribers).sum();
+    long meanChunkCount = Math.max(1, chunkCount / Math.max(1, subscriberCount));
+    return IntStream.range(0, shardChunkCounts.size())
+        .boxed()
+        .min(
+            Comparator.comparingLong(shardId ->
+                shardChunkCounts.get(shardId) + meanChunkCount * tables.countSubscribers(shardId)))
+        .orElseThrow();
   }
 
   static Subscriber rotateKey(ClusterTables tables, Subscriber request, long logIndex) {

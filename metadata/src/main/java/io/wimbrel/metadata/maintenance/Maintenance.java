@@ -20,7 +20,10 @@ import io.wimbrel.transfer.host.InventoryClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Runs the maintenance jobs of a metadata node, for whichever of its shards it leads. */
 public final class Maintenance implements AutoCloseable {
@@ -28,7 +31,9 @@ public final class Maintenance implements AutoCloseable {
   private static final Duration HOST_CHECK_DELAY = Duration.ofMillis(100);
 
   private final MaintenanceContext context;
-  private final List<ShardInventory> inventories;
+  private final List<ShardInventory> inventories = new CopyOnWriteArrayList<>();
+  private final Map<Integer, HostChecks> checks = new ConcurrentHashMap<>();
+  private final Map<Integer, PieceRechecks> rechecks = new ConcurrentHashMap<>();
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
   /** Hosts that failed an audit or are quarantined, as of suspectsVersion; for the check thread. */
@@ -36,19 +41,14 @@ public final class Maintenance implements AutoCloseable {
 
   private long suspectsVersion = -1;
 
-  private Maintenance(MaintenanceContext context, List<? extends Shard> shards) {
+  private Maintenance(MaintenanceContext context) {
     this.context = context;
-    inventories =
-        shards.stream().map(shard -> new ShardInventory(context, shard, System::nanoTime)).toList();
   }
 
   /** Starts the jobs. Close the result before the shards and the client. */
   public static Maintenance start(
-      NodeContext node,
-      ClusterView view,
-      List<? extends Shard> shards,
-      InventoryClient client,
-      AlertRegistry alerts) {
+      NodeContext node, ClusterView view, InventoryClient client, AlertRegistry alerts) {
+
     var codecs =
         new ChunkCodecFactory(node.config().toErasureScheme(), node.credentials().getMasterKey());
     var context =
@@ -60,11 +60,28 @@ public final class Maintenance implements AutoCloseable {
             alerts,
             node.events(),
             node.dataDirectory());
-    var maintenance = new Maintenance(context, shards);
+    var maintenance = new Maintenance(context);
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();
     }
     return maintenance;
+  }
+
+  /** Includes shard in the jobs, until {@link #removeShard}. */
+  public void addShard(Shard shard) {
+    var inventory = new ShardInventory(context, shard, System::nanoTime);
+    if (context.config().maintenanceEnabled()) {
+      shard.addListener(inventory);
+    }
+    inventories.add(inventory);
+    checks.put(shard.getShardId(), new HostChecks(context, inventory));
+    rechecks.put(shard.getShardId(), new PieceRechecks(context, shard, System.nanoTime()));
+  }
+
+  public void removeShard(Shard shard) {
+    inventories.removeIf(inventory -> inventory.getShard().equals(shard));
+    checks.remove(shard.getShardId());
+    rechecks.remove(shard.getShardId());
   }
 
   public BindableService createService() {
@@ -87,14 +104,9 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void startTasks() {
-    inventories.forEach(inventory -> inventory.getShard().addListener(inventory));
+
     var auditor = new Auditor(context, inventories, System.nanoTime());
-    List<HostChecks> checks =
-        inventories.stream().map(inventory -> new HostChecks(context, inventory)).toList();
-    List<PieceRechecks> rechecks =
-        inventories.stream()
-            .map(inventory -> new PieceRechecks(context, inventory.getShard(), System.nanoTime()))
-            .toList();
+
     tasks.add(
         PeriodicTask.start(
             "reconciliation",
@@ -110,12 +122,12 @@ public final class Maintenance implements AutoCloseable {
         PeriodicTask.start(
             "piece-rechecks",
             STEP_DELAY,
-            () -> rechecks.forEach(recheck -> recheck.runStep(System.nanoTime()))));
+            () -> rechecks.values().forEach(recheck -> recheck.runStep(System.nanoTime()))));
     tasks.add(
         PeriodicTask.start(
             "host-checks",
             HOST_CHECK_DELAY,
-            () -> checks.forEach(check -> check.runStep(updateSuspects()))));
+            () -> checks.values().forEach(check -> check.runStep(updateSuspects()))));
   }
 
   private List<HostRecord> updateSuspects() {

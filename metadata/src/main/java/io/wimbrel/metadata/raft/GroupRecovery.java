@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.RaftFence;
@@ -38,11 +39,13 @@ public final class GroupRecovery {
       int groupIndex, Outcome outcome, String replicaId, List<String> lostVoterIds) {}
 
   private final NodeContext context;
+  private final List<Endpoint> nodes;
   private final long electionDeadlineNanos;
 
   /** Groups have until electionWait from now to elect a leader by themselves. */
   public GroupRecovery(NodeContext context, Duration electionWait) {
     this.context = context;
+    nodes = context.metadata().getPlacementCache().refreshPlacement().nodes();
     electionDeadlineNanos = System.nanoTime() + electionWait.toNanos();
   }
 
@@ -96,8 +99,7 @@ public final class GroupRecovery {
 
   private GroupSurvey awaitLeader(int groupIndex, long deadlineNanos) {
     while (true) {
-      var survey =
-          GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex);
+      var survey = GroupSurvey.queryNodes(context.transport(), nodes, groupIndex);
       if (survey.findLeader().isPresent() || System.nanoTime() - deadlineNanos >= 0) {
         return survey;
       }

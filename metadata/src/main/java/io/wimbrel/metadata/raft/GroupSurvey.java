@@ -1,21 +1,15 @@
 package io.wimbrel.metadata.raft;
 
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.RpcTransport;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,9 +22,13 @@ import java.util.concurrent.CompletableFuture;
  * @param respondents the nodes that answered, with or without a replica
  * @param timedOutNodes the nodes that neither answered nor refused the connection
  * @param replicas the replicas by node, in the order in which the nodes were listed
+ * @param placementVersion the highest placement version among the respondents
  */
 record GroupSurvey(
-    Set<Endpoint> respondents, Set<Endpoint> timedOutNodes, Map<Endpoint, ReplicaStatus> replicas) {
+    Set<Endpoint> respondents,
+    Set<Endpoint> timedOutNodes,
+    Map<Endpoint, ReplicaStatus> replicas,
+    long placementVersion) {
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks the nodes in parallel. Reported log positions are synced. */
@@ -38,30 +36,7 @@ record GroupSurvey(
       RpcTransport transport, Collection<Endpoint> nodes, int groupIndex) {
     var request = RaftStatusRequest.newBuilder().setGroupIndex(groupIndex).setSyncLog(true).build();
 
-    var survey = new GroupSurvey(new HashSet<>(), new HashSet<>(), new LinkedHashMap<>());
-    requestStatuses(transport, nodes, request)
-        .forEach((node, call) -> {
-          try {
-            Rpcs.await(call)
-                .getReplicasList()
-                .forEach(replica -> survey.replicas.put(node, replica));
-            survey.respondents.add(node);
-          } catch (StatusRuntimeException e) {
-            if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
-              survey.timedOutNodes.add(node);
-            }
-          }
-        });
-    return survey;
-  }
-
-  static Map<Endpoint, CompletableFuture<RaftStatus>> requestStatuses(
-      RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
-    Map<Endpoint, CompletableFuture<RaftStatus>> calls = new LinkedHashMap<>();
-    for (Endpoint node : nodes) {
-      calls.put(node, callNode(transport, node, RaftServiceGrpc.getGetRaftStatusMethod(), request));
-    }
-    return calls;
+    return NodeStatuses.queryNodes(transport, nodes, request).selectGroup(groupIndex);
   }
 
   static <Q, R> CompletableFuture<R> callNode(

@@ -50,7 +50,10 @@ final class MembershipManager {
         && node.listResponsiveVoters().containsAll(placement)) {
       return;
     }
-    var survey = GroupSurvey.queryNodes(group.context().transport(), placement, group.index());
+    GroupSurvey survey = group.queryPlacedNodes(placement).orElse(null);
+    if (survey == null) {
+      return;
+    }
     List<String> targetIds = chooseVoters(voterIds, survey, placement);
     if (!Set.copyOf(targetIds).equals(Set.copyOf(voterIds))) {
       LOGGER.info("Changing the voters of {} from {} to {}", group.name(), voterIds, targetIds);

@@ -4,9 +4,10 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
 /**
  * One node's view of a group.
@@ -15,17 +16,19 @@ import java.util.stream.IntStream;
  */
 record RaftGroup(
     String name, int index, NodeContext context, RaftSettings settings, Executor executor) {
-  private static final int REPLICA_COUNT = 3;
-
-  /** Returns the nodes that should hold a group's replicas; the first is the preferred leader. */
-  static List<Endpoint> computePlacement(List<Endpoint> nodes, int groupIndex) {
-    return IntStream.range(0, Math.min(REPLICA_COUNT, nodes.size()))
-        .mapToObj(offset -> nodes.get((groupIndex + offset) % nodes.size()))
-        .toList();
+  /** Returns the nodes that should hold the replicas; the first is the preferred leader. */
+  List<Endpoint> getPlacement() {
+    return context.metadata().getPlacement().getGroupNodes(index);
   }
 
-  List<Endpoint> getPlacement() {
-    return computePlacement(context.config().metadataNodes(), index);
+  /** Asks placedNodes. The result is empty if this node or any of them knows another placement. */
+  Optional<GroupSurvey> queryPlacedNodes(List<Endpoint> placedNodes) {
+    var survey = GroupSurvey.queryNodes(context.transport(), placedNodes, index);
+    ReplicaPlacement placement = context.metadata().getPlacement();
+    return survey.placementVersion() <= placement.version()
+            && placement.getGroupNodes(index).equals(placedNodes)
+        ? Optional.of(survey)
+        : Optional.empty();
   }
 
   ReplicaPaths getPaths() {

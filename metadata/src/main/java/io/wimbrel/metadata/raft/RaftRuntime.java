@@ -7,6 +7,7 @@ import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import java.io.IOException;
@@ -15,20 +16,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** The Raft replicas of one metadata node. Group 0 is the cluster group; shard s is group s + 1. */
+/** The Raft replicas of one metadata node. Thread-safe. */
 public final class RaftRuntime implements AutoCloseable {
   private final NodeContext context;
   private final AlertRegistry alerts;
   private final RaftSettings settings;
   private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
-  private final List<ReplicaSupervisor<?>> supervisors = new CopyOnWriteArrayList<>();
+  private final Map<Integer, ReplicaSupervisor<?>> supervisors = new ConcurrentHashMap<>();
   // Never shut down, because callbacks arrive after close; its idle daemon threads expire.
   private final Executor executor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("raft-callback", true));
@@ -77,7 +78,8 @@ public final class RaftRuntime implements AutoCloseable {
 
   /** Asks every metadata node, and returns the one that a majority of the group follows. */
   public static Optional<Endpoint> findLeader(NodeContext context, int groupIndex) {
-    return GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), groupIndex)
+    return GroupSurvey.queryNodes(
+            context.transport(), context.metadata().getPlacement().nodes(), groupIndex)
         .findLeader()
         .map(leader -> ReplicaStatuses.getAddress(leader.getReplicaId()));
   }
@@ -99,18 +101,15 @@ public final class RaftRuntime implements AutoCloseable {
 
   /** Returns whether this node must start the group: it is placed here, or was and has its data. */
   public boolean hostsGroup(int groupIndex) {
-    return RaftGroup.computePlacement(context.config().metadataNodes(), groupIndex)
-            .contains(context.listenAddress())
+    return getPlacement().getGroupNodes(groupIndex).contains(context.listenAddress())
         || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).root());
   }
 
   /** Starts a replica in the background. stateMachine may be called before this method returns. */
   public <R> ReplicatedLog<R> startGroup(
       String groupName, int groupIndex, ReplicatedStateMachine<R> stateMachine) {
-    if (!hostsGroup(groupIndex) || replicas.containsKey(groupIndex)) {
-      throw new IllegalArgumentException(
-          "groupIndex %d is already started or not placed on %s"
-              .formatted(groupIndex, context.listenAddress()));
+    if (replicas.containsKey(groupIndex)) {
+      throw new IllegalArgumentException("groupIndex " + groupIndex + " is already started");
     }
     var group = new RaftGroup(groupName, groupIndex, context, settings, executor);
     if (stateMachine.getAppliedIndex() > 0 && !Files.exists(group.getPaths().record())) {
@@ -120,15 +119,34 @@ public final class RaftRuntime implements AutoCloseable {
     }
     var replica = new RaftReplica<R>(group);
     replicas.put(groupIndex, replica);
-    supervisors.add(new ReplicaSupervisor<>(replica, stateMachine, alerts));
+    supervisors.put(groupIndex, new ReplicaSupervisor<>(replica, stateMachine, alerts));
     return replica;
+  }
+
+  /** Returns whether the group has moved to other nodes, so that its replica here has stopped. */
+  public boolean isRetired(int groupIndex) {
+    RaftReplica<?> replica = replicas.get(groupIndex);
+    return replica != null && !replica.getFile().getRecord().getRetiredGroupName().isEmpty();
+  }
+
+  /** Deletes a retired replica's files, after which the group can be started anew. */
+  public void deleteRetiredGroup(int groupIndex, Runnable stateMachineCloser) {
+    Objects.requireNonNull(supervisors.get(groupIndex)).awaitStop();
+    stateMachineCloser.run();
+    deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex));
+    supervisors.remove(groupIndex);
+    replicas.remove(groupIndex);
+  }
+
+  ReplicaPlacement getPlacement() {
+    return context.metadata().getPlacement();
   }
 
   /** Stops every replica. Afterwards the state machines get no calls, and can be closed. */
   @Override
   public void close() {
-    supervisors.forEach(ReplicaSupervisor::requestStop);
-    supervisors.forEach(ReplicaSupervisor::awaitStop);
+    supervisors.values().forEach(ReplicaSupervisor::requestStop);
+    supervisors.values().forEach(ReplicaSupervisor::awaitStop);
     replicas.clear();
   }
 
@@ -143,7 +161,10 @@ public final class RaftRuntime implements AutoCloseable {
   }
 
   RaftStatus getStatus(RaftStatusRequest request) {
-    var status = RaftStatus.newBuilder().setNodeName(context.name());
+    var status =
+        RaftStatus.newBuilder()
+            .setNodeName(context.name())
+            .setPlacementVersion(getPlacement().version());
     if (!request.hasGroupIndex()) {
       new TreeMap<>(replicas)
           .values()

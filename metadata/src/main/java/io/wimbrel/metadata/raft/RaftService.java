@@ -4,10 +4,13 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.GroupRebuild;
+import io.wimbrel.protocol.v1.PlacementRecord;
+import io.wimbrel.protocol.v1.PlacementRequest;
 import io.wimbrel.protocol.v1.RaftMessage;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatus;
@@ -34,6 +37,16 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
   @Override
   public void getRaftStatus(RaftStatusRequest request, StreamObserver<RaftStatus> observer) {
     Rpcs.respond(observer, () -> CompletableFuture.completedFuture(runtime.getStatus(request)));
+  }
+
+  @Override
+  public void getPlacement(PlacementRequest request, StreamObserver<PlacementRecord> observer) {
+    ReplicaPlacement placement = runtime.getPlacement();
+    observer.onNext(
+        placement.version() > request.getKnownVersion()
+            ? placement.toRecord()
+            : PlacementRecord.getDefaultInstance());
+    observer.onCompleted();
   }
 
   @Override

@@ -1,9 +1,8 @@
 package io.wimbrel.metadata.raft;
 
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
-import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.util.ArrayList;
@@ -28,20 +27,17 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
       long appliedIndex) {}
 
   public static ReplicaListing queryReplicas(NodeContext context) {
-    var listing = new ReplicaListing(new ArrayList<>(), new ArrayList<>());
-    GroupSurvey.requestStatuses(
-            context.transport(),
-            context.config().metadataNodes(),
-            RaftStatusRequest.getDefaultInstance())
-        .forEach((node, call) -> {
-          try {
-            Rpcs.await(call)
-                .getReplicasList()
-                .forEach(status -> listing.replicas.add(createRow(node, status)));
-          } catch (StatusRuntimeException e) {
-            listing.unreachableNodes.add(node);
-          }
-        });
+    List<Endpoint> nodes = context.metadata().getPlacementCache().refreshPlacement().nodes();
+    Map<Endpoint, RaftStatus> statuses =
+        NodeStatuses.queryNodes(context.transport(), nodes, RaftStatusRequest.getDefaultInstance())
+            .statuses();
+    var listing =
+        new ReplicaListing(
+            new ArrayList<>(), nodes.stream().filter(node -> !statuses.containsKey(node)).toList());
+    statuses.forEach((node, status) ->
+        status
+            .getReplicasList()
+            .forEach(replica -> listing.replicas.add(createRow(node, replica))));
     listing.replicas.sort(Comparator.comparingInt(Row::groupIndex));
     return listing;
   }

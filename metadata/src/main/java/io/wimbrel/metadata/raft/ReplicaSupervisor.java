@@ -86,6 +86,8 @@ final class ReplicaSupervisor<R> {
           if (failure.permanent()) {
             return;
           }
+        } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
+          retireReplica();
         } else if (node == null) {
           startNode();
         } else if (file.getRecord().hasPendingRebuild()) {
@@ -130,7 +132,7 @@ final class ReplicaSupervisor<R> {
     replica.setFailed(false);
     // A sole voter has nobody to ask if it was rebuilt just now, or is the only metadata node.
     if (node.listVoterIds().equals(List.of(record.getReplicaId()))
-        && (record.hasPendingRebuild() || group.getPlacement().size() == 1)) {
+        && (record.hasPendingRebuild() || listKnownNodes().size() == 1)) {
       node.activateNode();
     }
   }
@@ -139,7 +141,7 @@ final class ReplicaSupervisor<R> {
   private boolean initializeReplica() throws IOException {
     boolean seeded = Files.exists(group.getPaths().seed());
     String replicaId = file.getRecord().getReplicaId();
-    List<Endpoint> nodes = context.config().metadataNodes();
+    List<Endpoint> nodes = listKnownNodes();
     Optional<List<String>> voterIds =
         nodes.equals(List.of(context.listenAddress()))
             ? Optional.of(List.of(replicaId))
@@ -172,8 +174,13 @@ final class ReplicaSupervisor<R> {
   /** Activates node once every voter has answered and has synced the maxima of the answers. */
   private void raiseFences(RaftNode<R> node) {
     GroupSurvey survey = queryVoters(node);
+    if (StartupRules.isConfirmedNonVoter(file.getRecord().getReplicaId(), survey)) {
+      node.activateNode();
+      return;
+    }
     List<Endpoint> missing =
-        StartupRules.listMissingNodes(context.listenAddress(), survey, group.getPlacement());
+        StartupRules.listMissingNodes(
+            context.listenAddress(), survey, group.getPlacement(), listKnownNodes());
     if (!missing.isEmpty()) {
       reportWaiting("the voters at " + missing + ", which are unreachable or have lost their data");
       return;
@@ -205,17 +212,30 @@ final class ReplicaSupervisor<R> {
     node.activateNode();
   }
 
-  private void maintainNode(RaftNode<R> node) {
+  private boolean hasGroupMoved() {
     List<Endpoint> placement = group.getPlacement();
+    return !placement.contains(context.listenAddress())
+        && group
+            .queryPlacedNodes(placement)
+            .filter(survey -> StartupRules.isPlacementComplete(survey, placement))
+            .isPresent();
+  }
+
+  private void retireReplica() {
+    LOGGER.info(
+        "Retiring the replica of {}, which has moved to {}", group.name(), group.getPlacement());
+    file.updateRecord(record -> record.setRetiredGroupName(group.name()));
+    clearAlerts();
+    requestStop();
+  }
+
+  private List<Endpoint> listKnownNodes() {
+    return context.metadata().getPlacementCache().listKnownNodes();
+  }
+
+  private void maintainNode(RaftNode<R> node) {
     if (node.hasLeader()) {
       clearAlerts();
-    } else if (!placement.contains(context.listenAddress())
-        && StartupRules.isPlacementComplete(queryNodes(placement), placement)) {
-      LOGGER.info("Retiring the replica of {}, which has moved to {}", group.name(), placement);
-      file.updateRecord(record -> record.setRetiredGroupName(group.name()));
-      clearAlerts();
-      requestStop();
-      return;
     } else {
       reportWaiting("a leader among " + node.listVoterIds());
     }
@@ -254,8 +274,8 @@ final class ReplicaSupervisor<R> {
     Set<Endpoint> nodes = new LinkedHashSet<>(group.getPlacement());
     nodes.add(context.listenAddress());
     List<String> voterIds = node.listVoterIds();
-    if (voterIds.isEmpty()) {
-      nodes.addAll(context.config().metadataNodes());
+    if (voterIds.size() <= 1) {
+      nodes.addAll(listKnownNodes());
     }
     GroupSurvey survey;
     do {

@@ -21,7 +21,8 @@ final class StartupRules {
   /**
    * Returns the initial voters for an empty replica: all placed or seeded replicas if the group is
    * new, an empty list if it must join an existing group, and nothing while that is unknown. A
-   * group is new only if every metadata node answers that it has no data for it.
+   * group is new only if every metadata node answers that it has no data for it, and none has seen
+   * a committed placement.
    */
   static Optional<List<String>> chooseInitialVoters(
       String replicaId, GroupSurvey survey, List<Endpoint> allNodes, List<Endpoint> placement) {
@@ -33,7 +34,8 @@ final class StartupRules {
     if (survey.replicas().values().stream().anyMatch(peer -> peer.getPhase() != Phase.EMPTY)) {
       return Optional.of(List.of());
     }
-    if (!survey.respondents().containsAll(allNodes)
+    if (survey.placementVersion() > 0
+        || !survey.respondents().containsAll(allNodes)
         || !survey.replicas().keySet().containsAll(placement)) {
       return Optional.empty();
     }
@@ -50,7 +52,7 @@ final class StartupRules {
    * answers under another id, which does not count.
    */
   static List<Endpoint> listMissingNodes(
-      Endpoint address, GroupSurvey survey, List<Endpoint> placement) {
+      Endpoint address, GroupSurvey survey, List<Endpoint> placement, List<Endpoint> allNodes) {
     List<ReplicaStatus> answers = survey.listOpenReplicas();
     Optional<ReplicaStatus> mostAdvanced = ReplicaStatuses.findMostAdvanced(answers);
     if (mostAdvanced.isEmpty()) {
@@ -62,7 +64,9 @@ final class StartupRules {
     boolean soleVoter = missing.equals(List.of(address));
     if (soleVoter) {
       // Only the other nodes can tell whether voters were added after this disk was copied.
-      missing = new ArrayList<>(placement);
+      missing = new ArrayList<>(allNodes);
+      missing.removeIf(
+          node -> survey.respondents().contains(node) && !survey.replicas().containsKey(node));
     }
     for (ReplicaStatus answer : answers) {
       Endpoint node = ReplicaStatuses.getAddress(answer.getReplicaId());
@@ -71,6 +75,17 @@ final class StartupRules {
       }
     }
     return missing;
+  }
+
+  /**
+   * Returns whether a leader with a majority does not count replicaId as a voter. Nothing that such
+   * a replica may have forgotten matters, and it becomes a voter only by catching up with a leader.
+   * It needs no startup check, so it can replace a voter that is down.
+   */
+  static boolean isConfirmedNonVoter(String replicaId, GroupSurvey survey) {
+    return survey.findLeader().isPresent()
+        && survey.replicas().values().stream()
+            .noneMatch(replica -> replica.getVoterIdsList().contains(replicaId));
   }
 
   /** Returns whether replica takes itself for the only voter although a longer log has others. */
@@ -102,12 +117,17 @@ final class StartupRules {
         : Optional.empty();
   }
 
-  /** Returns whether the placed replicas all agree that they are the only voters. */
+  /** Returns whether the placed replicas all agree that they are the only voters, and one leads. */
   static boolean isPlacementComplete(GroupSurvey survey, List<Endpoint> placement) {
-    List<ReplicaStatus> replicas = survey.listOpenReplicas();
+    List<ReplicaStatus> replicas =
+        survey.listOpenReplicas().stream()
+            .filter(
+                replica -> placement.contains(ReplicaStatuses.getAddress(replica.getReplicaId())))
+            .toList();
     Set<String> replicaIds =
         replicas.stream().map(ReplicaStatus::getReplicaId).collect(Collectors.toSet());
     return replicas.size() == placement.size()
+        && replicas.stream().anyMatch(ReplicaStatus::getLeader)
         && replicas.stream()
             .allMatch(replica -> Set.copyOf(replica.getVoterIdsList()).equals(replicaIds));
   }

@@ -19,48 +19,45 @@ import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Exposes the {@link RepairCoordinator} of each local shard replica over gRPC. */
 public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepairServiceImplBase {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
-  private final Map<Integer, RepairCoordinator> coordinators = new HashMap<>();
-  private final CapacityCheck capacityCheck;
+  private final Map<Integer, RepairCoordinator> coordinators = new ConcurrentHashMap<>();
+  private final CapacityCheck capacityCheck; private final ClusterView view;
+  private final AlertRegistry alerts;
+  private final PieceVerifier verifier;
+  private final HostClient hostClient;
 
   /** The verifier and hostClient confirm workers' transport errors. */
-  public ShardRepairService(
-      ClusterConfig config,
-      List<? extends Shard> shards,
-      ClusterView view,
-      AlertRegistry alerts,
-      PieceVerifier verifier,
-      HostClient hostClient) {
-    capacityCheck =
-        new CapacityCheck(
-            config.totalPieces(),
-            hostId -> {
-              HostRecord host = view.getSnapshot().findHost(hostId);
-              return host == null
-                  ? CompletableFuture.failedFuture(
-                      new NoSuchElementException("host " + hostId + " is not registered"))
-                  : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT);
-            });
-    for (Shard shard : shards) {
-      var confirmer =
-          new SourceConfirmer(
-              shard,
-              hostId -> view.getSnapshot().findHost(hostId),
-              verifier,
-              host -> hostClient.probeHost(host, PROBE_TIMEOUT));
-      coordinators.put(
-          shard.getShardId(), new RepairCoordinator(shard, System::nanoTime, alerts, confirmer));
-    }
+  public ShardRepairService(ClusterConfig config, ClusterView view, AlertRegistry alerts, PieceVerifier verifier, HostClient hostClient) {
+    this.view = view;
+    this.alerts = alerts;
+    this.verifier = verifier;
+    this.hostClient = hostClient;
+capacityCheck = new CapacityCheck(config.totalPieces(), hostId -> { HostRecord host = view.getSnapshot().findHost(hostId);
+return host == null ? CompletableFuture.failedFuture(new NoSuchElementException("host " + hostId + " is not registered")) : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT); });
+  }
+
+  public void addShard(Shard shard) {
+    var confirmer =
+        new SourceConfirmer(
+            shard,
+            hostId -> view.getSnapshot().findHost(hostId),
+            verifier,
+            host -> hostClient.probeHost(host, PROBE_TIMEOUT));
+    coordinators.put(
+        shard.getShardId(), new RepairCoordinator(shard, System::nanoTime, alerts, confirmer));
+  }
+
+  public void removeShard(Shard shard) {
+    coordinators.remove(shard.getShardId());
   }
 
   @Override

@@ -2,9 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.grpc.BindableService;
 import io.grpc.Status;
-import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.metadata.raft.ReplicatedLog;
-import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
@@ -12,87 +10,46 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ShardReadCounts;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * The shard replicas of one metadata node, and their background tasks. Stop the logs before closing
- * it.
- */
+/** The shard replicas of one metadata node, and their background tasks. Thread-safe. */
 public final class ShardReplicas implements AutoCloseable {
   private static final Duration HOST_RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
   private static final Duration READ_COUNT_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
-  private final Map<Integer, ShardReplica> replicas = new LinkedHashMap<>();
+  private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final ClusterViewSource cluster;
   private final ResourceStack resources = new ResourceStack();
   private final Map<Integer, Map<String, Long>> recordedReadCounts = new HashMap<>();
 
-  private ShardReplicas(NodeContext context) {
+  public ShardReplicas(NodeContext context, ClusterView view) {
     this.context = context;
+    cluster = new ClusterViewSource(view, context.metadata());
+    startTasks(view);
   }
 
-  /** Opens the shards whose ids satisfy hostsShard; startLog starts the log of each. */
-  public static ShardReplicas start(
-      NodeContext context,
-      ClusterView view,
-      IntPredicate hostsShard,
-      BiFunction<Integer, ReplicatedStateMachine<ShardResult>, ReplicatedLog<ShardResult>>
-          startLog) {
-    var shards = new ShardReplicas(context);
-    List<ShardStateMachine> stateMachines = shards.openStateMachines(hostsShard);
-    var cluster = new ClusterViewSource(view, context.metadata());
-    try {
-      for (ShardStateMachine stateMachine : stateMachines) {
-        ReplicatedLog<ShardResult> log = startLog.apply(stateMachine.getShardId(), stateMachine);
-        shards.replicas.put(
-            stateMachine.getShardId(),
-            new ShardReplica(stateMachine, log, cluster, InstantSource.system()));
-      }
-    } catch (RuntimeException e) {
-      shards.close();
-      throw e;
-    }
-    shards.startTasks(view);
-    return shards;
+  /** Serves the shard until {@link #removeShard}. */
+  public Shard addShard(ShardStateMachine stateMachine, ReplicatedLog<ShardResult> log) {
+    var replica = new ShardReplica(stateMachine, log, cluster, InstantSource.system());
+    replicas.put(replica.getShardId(), replica);
+    return replica;
   }
 
-  /** Opens the shards concurrently, because each waits for its own disk reads and syncs. */
-  private List<ShardStateMachine> openStateMachines(IntPredicate hostsShard) {
-    try (var executor = Executors.newFixedThreadPool(Math.min(context.config().shardCount(), 8))) {
-      List<CompletableFuture<ShardStateMachine>> openings =
-          IntStream.range(0, context.config().shardCount())
-              .filter(hostsShard)
-              .mapToObj(shardId ->
-                  CompletableFuture.supplyAsync(() -> openStateMachine(shardId), executor))
-              .toList();
-      return openings.stream().map(Rpcs::await).toList();
-    } catch (RuntimeException e) {
-      close();
-      throw e;
-    }
-  }
-
-  private ShardStateMachine openStateMachine(int shardId) {
-    Path directory = RaftRuntime.getStateDirectory(context.dataDirectory(), "shard-" + shardId);
-    return resources.addResource(
-        new ShardStateMachine(shardId, context.config(), directory, context.events()));
+  public void removeShard(Shard shard) {
+    recordReadCounts();
+    replicas.remove(shard.getShardId());
   }
 
   private void startTasks(ClusterView view) {
     view.addListener(this::synchronizeHosts);
-    resources.<AutoCloseable>addResource(this::recordReadCounts);
+
     // The periodic run covers new leaders and failed proposals.
     resources.addResource(
         PeriodicTask.start(
@@ -132,11 +89,6 @@ public final class ShardReplicas implements AutoCloseable {
                     .build());
       }
     }
-  }
-
-  /** Returns this node's shards by ascending id. */
-  public List<Shard> getShards() {
-    return List.copyOf(replicas.values());
   }
 
   public ShardReplica getShard(int shardId) {

@@ -57,7 +57,10 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
     database = openDatabase(current);
   }
 
-  /** Opens or creates a store. formatVersion is the version of the caller's keys and values. */
+  /**
+   * Opens or creates a store. formatVersion is the version of the caller's keys and values; the
+   * caller must read every earlier version too.
+   */
   public static MetadataStore open(Path directory, int formatVersion) {
     try {
       return new MetadataStore(directory, formatVersion);
@@ -186,9 +189,9 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
     try {
       byte[] header = opened.getRocksDb().get(HEADER_KEY);
       int version = header == null ? formatVersion : ByteBuffer.wrap(header).getInt(Long.BYTES);
-      if (version != formatVersion) {
+      if (version > formatVersion) {
         throw new RocksDBException(
-            "format version must be %d, but was %d".formatted(formatVersion, version));
+            "format version must be at most %d, but was %d".formatted(formatVersion, version));
       }
       return opened;
     } catch (RocksDBException e) {

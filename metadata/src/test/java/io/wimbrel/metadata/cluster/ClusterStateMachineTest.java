@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.cluster.v1.CreateSubscriber;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.security.Secrets;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,12 +86,10 @@ class ClusterStateMachineTest {
 
   @Test
   void recreatedSubscriberGetsNewIdAndSurvivesRepeatedDeletion() {
-    var creation =
-        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    var creation = createSubscriberCommand("acme", 0L, 0L, 0L);
     var first = (Subscriber) applyCommand(creation).getValue();
     assertThat(applyCommand(creation).getValue()).isEqualTo(first);
-    var secondCreation =
-        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    var secondCreation = createSubscriberCommand("acme", 0L, 0L, 0L);
     assertThat(applyCommand(secondCreation).getStatus().getCode())
         .isEqualTo(Status.Code.ALREADY_EXISTS);
     ClusterSnapshot snapshot = ClusterSnapshot.EMPTY.applyUpdate(pollUpdate(stateMachine, 0));
@@ -117,8 +117,7 @@ class ClusterStateMachineTest {
   @Test
   void snapshotCarriesAllTables() throws IOException {
     registerHosts(createHost("127.0.0.1:2000"));
-    applyCommand(
-        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme")));
+    applyCommand(createSubscriberCommand("acme", 0L, 0L, 0L));
     applyCommand(
         ClusterCommand.newBuilder().setUpdateSettings(Settings.newBuilder().setRepairPaused(true)));
     applyCommand(
@@ -146,10 +145,30 @@ class ClusterStateMachineTest {
     assertThat(pollUpdate(stateMachine, 999).getHostsList())
         .extracting(host -> host.getStatus().getHostId())
         .containsExactly(1, 100_002);
-    var creation =
-        ClusterCommand.newBuilder().setCreateSubscriber(Secrets.generateSubscriber("acme"));
+    var creation = createSubscriberCommand("acme", 0L, 0L, 0L);
     assertThat(((Subscriber) applyCommand(creation).getValue()).getSubscriberId())
         .isEqualTo(100_001);
+  }
+
+  @Test
+  void assignsSubscribersToLeastLoadedShards() {
+    assertThat(assignShards("first", 6, 0L, 0L, 0L)).containsExactly(0, 1, 2, 0, 1, 2);
+    assertThat(assignShards("second", 6, 9_000L, 1_000L, 500L)).containsExactly(2, 1, 2, 1, 2, 1);
+  }
+
+  private List<Integer> assignShards(String prefix, int subscriberCount, Long... chunkCounts) {
+    return IntStream.range(0, subscriberCount)
+        .mapToObj(index -> applyCommand(createSubscriberCommand(prefix + index, chunkCounts)))
+        .map(result -> ((Subscriber) result.getValue()).getShardId())
+        .toList();
+  }
+
+  private static ClusterCommand.Builder createSubscriberCommand(String name, Long... chunkCounts) {
+    return ClusterCommand.newBuilder()
+        .setCreateSubscriber(
+            CreateSubscriber.newBuilder()
+                .setSubscriber(Secrets.generateSubscriber(name))
+                .addAllShardChunkCounts(List.of(chunkCounts)));
   }
 
   private static HostRecord createHost(String address) {

@@ -239,6 +239,53 @@ class RaftRuntimeTest {
     }
   }
 
+  @Test
+  void replacesStoppedVoterWithAnotherNode() {
+    startGroup();
+    group.stopNodes(2);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void diskFromBeforeMoveAndLaggingNewVoterNeverFormMajority() throws IOException {
+    startGroup();
+    group.stopNodes(1);
+    Path oldDisk = directory.resolve("old-disk");
+    FileUtils.copyDirectory(group.getDataDirectory(1).toFile(), oldDisk.toFile());
+    group.startNodes(1);
+    group.awaitConvergence();
+    // Node 2 never learns that it was removed.
+    group.stopNodes(2);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    group.awaitConvergence();
+    group.isolateNode(3);
+    group.writeValue("only on nodes 0 and 1");
+    eraseNodes(1);
+    Files.move(oldDisk, group.getDataDirectory(1));
+    group.stopNodes(0);
+    group.reconnectNode(3);
+
+    // Nodes 1 and 2 are a majority of the old voters, and nodes 1 and 3 of the new ones.
+    group.configureNodes(0, 1, 2);
+    group.startNodes(1, 2);
+    group.awaitAlert(1, "metadata_replica_waiting");
+    assertThat(group.listLeaders()).isEmpty();
+    group.isolateNode(0);
+    group.startNodes(0);
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+        .until(() -> group.listLeaders().isEmpty());
+
+    group.placeGroup(0, 1, 3);
+    group.reconnectNode(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+  }
+
   private void startGroup() {
     group.startNodes(0, 1, 2);
     group.writeValue("first");

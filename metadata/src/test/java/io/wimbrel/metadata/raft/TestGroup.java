@@ -19,6 +19,7 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.Alert;
@@ -67,6 +68,7 @@ final class TestGroup implements AutoCloseable {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Set<Integer> isolatedNodes = ConcurrentHashMap.newKeySet();
   private List<Integer> configuredNodes = List.of(0, 1, 2);
+  private long placementVersion;
 
   TestGroup(Path directory, RaftSettings settings) {
     this.directory = directory;
@@ -93,6 +95,17 @@ final class TestGroup implements AutoCloseable {
   /** Sets metadata_nodes for the nodes that start afterwards. */
   void configureNodes(Integer... nodeIndexes) {
     configuredNodes = List.of(nodeIndexes);
+  }
+
+  /** Gives the running nodes a placement of the group on nodeIndexes, which a restart forgets. */
+  void placeGroup(Integer... nodeIndexes) {
+    List<Endpoint> nodes = Arrays.stream(nodeIndexes).map(addresses::get).toList();
+    var placement = new ReplicaPlacement(++placementVersion, addresses, List.of(), List.of(nodes));
+    members
+        .values()
+        .forEach(
+            member -> member.context().metadata().getPlacementCache().offerPlacement(placement));
+    configureNodes(nodeIndexes);
   }
 
   void startNodes(int... nodeIndexes) {

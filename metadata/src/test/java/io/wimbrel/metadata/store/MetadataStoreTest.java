@@ -135,13 +135,17 @@ class MetadataStoreTest {
   }
 
   @Test
-  void rejectsOtherFormatVersionAndUseAfterClose() {
+  void upgradesOlderFormatVersionAndRejectsNewerOneAndUseAfterClose() {
     var store = openStore();
     writeValue(store, "value", 1);
     store.close();
     assertThatThrownBy(() -> store.getValue(CLIENT, KEY)).hasMessageContaining("UNAVAILABLE");
-    assertThatThrownBy(() -> MetadataStore.open(directory.resolve("store"), 2))
-        .hasMessageContaining("format version must be 2, but was 1");
+    try (var upgraded = MetadataStore.open(directory.resolve("store"), 2)) {
+      assertThat(upgraded.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("value");
+      writeValue(upgraded, "upgraded", 2);
+    }
+    assertThatThrownBy(this::openStore)
+        .hasMessageContaining("format version must be at most 1, but was 2");
   }
 
   private MetadataStore openStore() {

@@ -3,7 +3,6 @@ package io.wimbrel.protocol.cluster;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.time.Duration;
@@ -59,12 +58,11 @@ public final class ClusterView implements AutoCloseable {
         PollClusterRequest.newBuilder()
             .setKnownVersion(snapshot.getVersion())
             .setReturnImmediately(returnImmediately);
-    return metadata
-        .callCluster(ClusterServiceGrpc.getPollClusterMethod(), request.build())
-        .thenApply(this::applyUpdate);
+    return metadata.pollCluster(request.build()).thenApply(this::applyUpdate);
   }
 
   private synchronized ClusterSnapshot applyUpdate(ClusterUpdate update) {
+
     if (update.getVersion().getVersion() > snapshot.getVersion()) {
       snapshot = snapshot.applyUpdate(update);
       listeners.forEach(listener -> listener.accept(snapshot));

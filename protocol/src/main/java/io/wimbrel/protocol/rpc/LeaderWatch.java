@@ -6,13 +6,12 @@ import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /** Notices that a group has a new leader while a call still waits for the old one. Thread-safe. */
 final class LeaderWatch {
@@ -20,33 +19,36 @@ final class LeaderWatch {
   private static final Duration WATCH_DELAY = Duration.ofMillis(1500);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(250);
-  private static final int NO_NODE = -1;
 
-  private record Suspect(int groupIndex, int nodeIndex) {}
+  private record Suspect(int groupIndex, Endpoint node) {}
 
   private final RpcTransport transport;
-  private final List<Endpoint> nodes;
-  private final Map<Suspect, CompletableFuture<Integer>> searches = new ConcurrentHashMap<>();
+  private final PlacementCache placementCache;
+  private final Map<Suspect, CompletableFuture<Optional<Endpoint>>> searches =
+      new ConcurrentHashMap<>();
 
-  LeaderWatch(RpcTransport transport, List<Endpoint> nodes) {
+  LeaderWatch(RpcTransport transport, PlacementCache placementCache) {
     this.transport = transport;
-    this.nodes = nodes;
+    this.placementCache = placementCache;
   }
 
-  /** Passes leaderConsumer the index of another node, if it leads before attempt completes. */
+  /** Passes leaderConsumer another node, if it leads before attempt completes. */
   void watchAttempt(
-      CompletableFuture<?> attempt, int groupIndex, int nodeIndex, IntConsumer leaderConsumer) {
+      CompletableFuture<?> attempt,
+      int groupIndex,
+      Endpoint node,
+      Consumer<Endpoint> leaderConsumer) {
     var _ =
         attempt
             .copy()
             .orTimeout(WATCH_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-            .whenComplete((_, _) ->
-                continueWatch(attempt, new Suspect(groupIndex, nodeIndex), leaderConsumer));
+            .whenComplete(
+                (_, _) -> continueWatch(attempt, new Suspect(groupIndex, node), leaderConsumer));
   }
 
   /** All slow attempts on one node share one search. */
   private void continueWatch(
-      CompletableFuture<?> attempt, Suspect suspect, IntConsumer leaderConsumer) {
+      CompletableFuture<?> attempt, Suspect suspect, Consumer<Endpoint> leaderConsumer) {
     if (attempt.isDone() || transport.isClosed()) {
       return;
     }
@@ -56,33 +58,30 @@ final class LeaderWatch {
                 suspect,
                 (_, search) ->
                     search == null || search.isDone() ? findOtherLeader(suspect) : search)
-            .thenAccept(leaderIndex -> {
-              if (leaderIndex == NO_NODE) {
-                continueWatch(attempt, suspect, leaderConsumer);
-              } else {
-                leaderConsumer.accept(leaderIndex);
-              }
-            });
+            .thenAccept(leader ->
+                leader.ifPresentOrElse(
+                    leaderConsumer, () -> continueWatch(attempt, suspect, leaderConsumer)));
   }
 
-  private CompletableFuture<Integer> findOtherLeader(Suspect suspect) {
-    var search = new CompletableFuture<Integer>();
+  private CompletableFuture<Optional<Endpoint>> findOtherLeader(Suspect suspect) {
+    var search = new CompletableFuture<Optional<Endpoint>>();
     var request = RaftStatusRequest.newBuilder().setGroupIndex(suspect.groupIndex()).build();
-    IntStream.range(0, nodes.size())
-        .filter(index -> index != suspect.nodeIndex())
-        .forEach(index -> {
+    placementCache.listKnownNodes().stream()
+        .filter(node -> !node.equals(suspect.node()))
+        .forEach(node -> {
           var _ =
               Rpcs.callUnary(
-                      transport.getChannel(nodes.get(index), Role.METADATA),
+                      transport.getChannel(node, Role.METADATA),
                       RaftServiceGrpc.getGetRaftStatusMethod(),
                       request,
                       SEARCH_TIMEOUT)
                   .thenAccept(status -> {
                     if (status.getReplicasList().stream().anyMatch(ReplicaStatus::getLeader)) {
-                      search.complete(index);
+                      search.complete(Optional.of(node));
                     }
                   });
         });
-    return search.completeOnTimeout(NO_NODE, SEARCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    return search.completeOnTimeout(
+        Optional.empty(), SEARCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

@@ -4,13 +4,15 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.PollClusterRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Calls the leader of a metadata group. A call is repeated on other nodes until it succeeds, is
@@ -19,19 +21,36 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class MetadataClient {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final int CLUSTER_GROUP_INDEX = 0;
   private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
   private static final int RETRY_DELAY_MS = 50;
 
   private final RpcTransport transport;
-  private final List<Endpoint> nodes;
+  private final PlacementCache placementCache;
   private final LeaderWatch leaderWatch;
-  private final Map<Integer, AtomicInteger> leaderIndexByGroup = new ConcurrentHashMap<>();
+  private final Map<Integer, Endpoint> leadersByGroup = new ConcurrentHashMap<>();
 
   public MetadataClient(RpcTransport transport, List<Endpoint> nodes) {
     this.transport = transport;
-    this.nodes = List.copyOf(nodes);
-    leaderWatch = new LeaderWatch(transport, this.nodes);
+    placementCache = new PlacementCache(transport, nodes);
+    leaderWatch = new LeaderWatch(transport, placementCache);
+  }
+
+  public PlacementCache getPlacementCache() {
+    return placementCache;
+  }
+
+  /** Returns the newest placement that this process has seen. */
+  public ReplicaPlacement getPlacement() {
+    return placementCache.getPlacement();
+  }
+
+  /** Polls the cluster group, and caches the placement of its answer. */
+  public CompletableFuture<ClusterUpdate> pollCluster(PollClusterRequest request) {
+    return callCluster(ClusterServiceGrpc.getPollClusterMethod(), request)
+        .thenApply(update -> {
+          placementCache.offerPlacement(ReplicaPlacement.fromRecord(update.getPlacement()));
+          return update;
+        });
   }
 
   public <Q, R> CompletableFuture<R> callCluster(MethodDescriptor<Q, R> method, Q request) {
@@ -41,7 +60,8 @@ public final class MetadataClient {
   /** As {@link #callShard(int, MethodDescriptor, Object, Duration)}, for the cluster group. */
   public <Q, R> CompletableFuture<R> callCluster(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return new LeaderCall<>(CLUSTER_GROUP_INDEX, method, request, timeout).startCall();
+    return new LeaderCall<>(MetadataGroups.CLUSTER_GROUP_INDEX, method, request, timeout)
+        .startCall();
   }
 
   public <Q, R> CompletableFuture<R> callShard(
@@ -52,13 +72,13 @@ public final class MetadataClient {
   /** Calls the shard's leader. One attempt may take a sixth of timeout, and at least 3 s. */
   public <Q, R> CompletableFuture<R> callShard(
       int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return new LeaderCall<>(shardId + 1, method, request, timeout).startCall();
+    return new LeaderCall<>(MetadataGroups.getGroupIndex(shardId), method, request, timeout)
+        .startCall();
   }
 
   private final class LeaderCall<Q, R> {
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final int groupIndex;
-    private final AtomicInteger leaderIndex;
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final Duration timeout;
@@ -69,9 +89,6 @@ public final class MetadataClient {
       this.method = method;
       this.request = request;
       this.timeout = timeout;
-      leaderIndex =
-          leaderIndexByGroup.computeIfAbsent(
-              groupIndex, index -> new AtomicInteger(index % nodes.size()));
       deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
@@ -81,14 +98,16 @@ public final class MetadataClient {
     }
 
     private void startAttempt(int attemptNumber) {
-      int nodeIndex = leaderIndex.get();
+      Endpoint node =
+          leadersByGroup.computeIfAbsent(
+              groupIndex, _ -> getPlacement().getGroupNodes(groupIndex).getFirst());
       long attemptNanos =
           Math.min(
               deadlineNanos - System.nanoTime(),
               Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6));
       CompletableFuture<R> attempt =
-          CompletableFuture.completedFuture(nodes.get(nodeIndex))
-              .thenCompose(node ->
+          CompletableFuture.completedFuture(node)
+              .thenCompose(_ ->
                   Rpcs.callUnary(
                       transport.getChannel(node, Role.METADATA),
                       method,
@@ -97,29 +116,31 @@ public final class MetadataClient {
       leaderWatch.watchAttempt(
           attempt,
           groupIndex,
-          nodeIndex,
-          newLeaderIndex -> {
-            leaderIndex.set(newLeaderIndex);
+          node,
+          newLeader -> {
+            leadersByGroup.put(groupIndex, newLeader);
             attempt.completeExceptionally(
                 Status.UNAVAILABLE.withDescription("the leader has changed").asRuntimeException());
           });
       var _ =
           attempt.whenComplete((response, error) -> {
             if (error == null) {
-              leaderIndex.set(nodeIndex);
+              leadersByGroup.put(groupIndex, node);
               result.complete(response);
             } else {
-              handleFailure(Rpcs.getStatus(error), nodeIndex, attemptNumber);
+              handleFailure(Rpcs.getStatus(error), node, attemptNumber);
             }
           });
     }
 
-    private void handleFailure(Status status, int nodeIndex, int attemptNumber) {
+    private void handleFailure(Status status, Endpoint node, int attemptNumber) {
       if (!isRetryable(status) || transport.isClosed() || result.isDone()) {
         result.completeExceptionally(status.asRuntimeException());
         return;
       }
-      leaderIndex.compareAndSet(nodeIndex, (nodeIndex + 1) % nodes.size());
+      placementCache.requestRefresh();
+      List<Endpoint> nodes = placementCache.listLeaderCandidates(groupIndex);
+      leadersByGroup.replace(groupIndex, node, nodes.get((nodes.indexOf(node) + 1) % nodes.size()));
       if (deadlineNanos - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(2L * RETRY_DELAY_MS)) {
         String message =
             "no metadata leader among %s answered %s within %d ms; last error: %s %s"

@@ -11,6 +11,7 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -73,6 +74,13 @@ public final class RpcTransport implements AutoCloseable {
    * Starts a server whose handlers may block. It stops at the latest when this transport closes.
    */
   public Server startServer(Endpoint endpoint, List<? extends BindableService> services) {
+    var registry = new MutableHandlerRegistry();
+    services.forEach(registry::addService);
+    return startServer(endpoint, registry);
+  }
+
+  /** Starts a server whose services may change while it runs. */
+  public Server startServer(Endpoint endpoint, MutableHandlerRegistry services) {
     var tls =
         TlsServerCredentials.newBuilder()
             .keyManager(credentials.getKeyManagers().getKeyManagers())
@@ -89,7 +97,7 @@ public final class RpcTransport implements AutoCloseable {
             .keepAliveTime(3L * KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
-    services.forEach(builder::addService);
+    builder.fallbackHandlerRegistry(services);
     interceptors.getServerInterceptors().forEach(builder::intercept);
     try {
       Server server = builder.build().start();

@@ -1,0 +1,43 @@
+package io.wimbrel.metadata.cluster;
+
+import com.google.protobuf.Message;
+import io.grpc.StatusOr;
+import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.placement.PlacementBalancer;
+import io.wimbrel.metadata.raft.ReplicatedLog;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.PlacementRecord;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's replica of the cluster group. Proposals succeed only on the leader. */
+public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<StatusOr<Message>> log)
+    implements PlacementBalancer.PlacementStore {
+  @Override
+  public boolean isLeader() {
+    return log.isLeader();
+  }
+
+  @Override
+  public PlacementRecord getPlacement() {
+    return stateMachine.getPlacement();
+  }
+
+  @Override
+  public CompletableFuture<PlacementRecord> replacePlacement(PlacementRecord candidate) {
+    return proposeCommand(
+        ClusterCommand.newBuilder().setReplacePlacement(candidate), PlacementRecord.class);
+  }
+
+  
+
+  <T> CompletableFuture<T> proposeCommand(ClusterCommand.Builder command, Class<T> resultType) {
+    return log.proposeCommand(command.build().toByteArray())
+        .thenApply(result -> {
+          if (!result.hasValue()) {
+            throw result.getStatus().asRuntimeException();
+          }
+          return resultType.cast(result.getValue());
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package io.wimbrel.metadata.placement;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.v1.MembershipChange;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Validates and applies a request to add or retire metadata nodes. No I/O. */
+final class MembershipRules {
+  private MembershipRules() {}
+
+  /** Returns placement with the changed members. Repeating a change has no effect. */
+  static ReplicaPlacement changeMembers(
+      ReplicaPlacement placement, MembershipChange change, int configuredNodeCount) {
+    List<Endpoint> addedNodes = ReplicaPlacement.parseAddresses(change.getAddedNodes());
+    Set<Endpoint> nodes = new LinkedHashSet<>(placement.nodes());
+    nodes.addAll(addedNodes);
+    Set<Endpoint> retiringNodes = new LinkedHashSet<>(placement.retiringNodes());
+    retiringNodes.addAll(ReplicaPlacement.parseAddresses(change.getRetiredNodes()));
+    retiringNodes.retainAll(nodes);
+    addedNodes.forEach(retiringNodes::remove);
+
+    // After a rollback to an old disk, only its configuration can tell a sole node that it has
+    // peers.
+    if (configuredNodeCount == 1 && nodes.size() > placement.nodes().size()) {
+      throw new IllegalArgumentException(
+          "metadata_nodes has one entry; list the new nodes in it and restart the existing node");
+    }
+    int remainingCount = nodes.size() - retiringNodes.size();
+    int minimumCount = Math.min(ReplicaPlacement.REPLICA_COUNT, configuredNodeCount);
+    if (!retiringNodes.isEmpty() && remainingCount < minimumCount) {
+      throw new IllegalArgumentException(
+          "at least %d metadata nodes must remain, but retiring %s would leave %d; add a node first"
+              .formatted(minimumCount, retiringNodes, remainingCount));
+    }
+    return new ReplicaPlacement(
+        placement.version(), List.copyOf(nodes), List.copyOf(retiringNodes), placement.groups());
+  }
+}

@@ -1,0 +1,129 @@
+package io.wimbrel.metadata.placement;
+
+import io.grpc.Status;
+import io.wimbrel.metadata.raft.ClusterSurvey;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.MembershipChange;
+import io.wimbrel.protocol.v1.PlacementRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the cluster group's leader: measures the shards and commits placement changes. Each group's
+ * leader then changes its own voters. Thread-safe.
+ */
+public final class PlacementBalancer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementBalancer.class);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+
+  /** The local replica of the cluster group. */
+  public interface PlacementStore {
+    boolean isLeader();
+
+    /** Returns the applied placement, whose version is 0 in a new or restored cluster. */
+    PlacementRecord getPlacement();
+
+    /** Commits candidate if its version is the stored one, and fails with UNAVAILABLE otherwise. */
+    CompletableFuture<PlacementRecord> replacePlacement(PlacementRecord candidate);
+  }
+
+  private final NodeContext context;
+  private final PlacementStore store;
+  private final AtomicLongArray shardChunkCounts;
+  private final PeriodicTask task;
+  private long nextSurveyNanos = System.nanoTime();
+  private long surveyedVersion;
+
+  public PlacementBalancer(NodeContext context, PlacementStore store) {
+    this.context = context;
+    this.store = store;
+    shardChunkCounts = new AtomicLongArray(context.config().shardCount());
+    task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
+  }
+
+  /** Returns the last measured chunk counts by shard id. */
+  public List<Long> getShardChunkCounts() {
+    return IntStream.range(0, shardChunkCounts.length()).mapToObj(shardChunkCounts::get).toList();
+  }
+
+  /**
+   * Commits the new members; their replicas move afterwards. Blocks while it contacts added nodes.
+   */
+  public CompletableFuture<PlacementRecord> changeMembers(MembershipChange change) {
+    for (Endpoint node : ReplicaPlacement.parseAddresses(change.getAddedNodes())) {
+      if (!Rpcs.await(context.metadata().getPlacementCache().fetchPlacement(node))) {
+        throw new IllegalArgumentException(
+            "no metadata node of this cluster answers at " + node + "; start it first");
+      }
+    }
+    var current = ReplicaPlacement.fromRecord(store.getPlacement());
+    if (current.version() == 0) {
+      throw Status.UNAVAILABLE
+          .withDescription("some metadata groups have no leader yet")
+          .asRuntimeException();
+    }
+    return store.replacePlacement(
+        MembershipRules.changeMembers(current, change, context.config().metadataNodes().size())
+            .toRecord());
+  }
+
+  private void runStep() {
+    var stored = ReplicaPlacement.fromRecord(store.getPlacement());
+    if (!store.isLeader()
+        || (stored.version() == surveyedVersion && System.nanoTime() - nextSurveyNanos < 0)) {
+      return;
+    }
+    // A recovery of the cluster group discards its placement, and the nodes' copies replace it.
+    ReplicaPlacement current =
+        stored.version() == 0 ? context.metadata().getPlacementCache().refreshPlacement() : stored;
+    ClusterSurvey survey = ClusterSurvey.queryMembers(context, current);
+    // No group is created once a placement is committed.
+    if (current.version() == 0
+        && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
+      return;
+    }
+    measureShards();
+    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, getShardChunkCounts());
+    if (!next.equals(stored)) {
+      Rpcs.await(
+          store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));
+      logChanges(current, next);
+    } else if (survey.groups().stream().allMatch(ClusterSurvey.Group::isStable)) {
+      surveyedVersion = stored.version();
+      nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    }
+  }
+
+  /** A shard that does not answer keeps its previous count. */
+  private void measureShards() {
+    ShardSizes.fetchChunkCounts(context).forEach(shardChunkCounts::set);
+  }
+
+  private static void logChanges(ReplicaPlacement current, ReplicaPlacement next) {
+    for (int groupIndex = 0; groupIndex < next.groups().size(); groupIndex++) {
+      if (!current.getGroupNodes(groupIndex).equals(next.getGroupNodes(groupIndex))) {
+        LOGGER.info(
+            "Moving {} from {} to {}",
+            MetadataGroups.getGroupName(groupIndex),
+            current.getGroupNodes(groupIndex),
+            next.getGroupNodes(groupIndex));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

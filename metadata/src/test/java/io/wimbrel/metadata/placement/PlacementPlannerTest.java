@@ -1,0 +1,162 @@
+package io.wimbrel.metadata.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.raft.ClusterSurvey;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.v1.MembershipChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+  private static final List<Endpoint> NODES =
+      IntStream.rangeClosed(1, 17).mapToObj(port -> new Endpoint("node", port)).toList();
+
+  /** 60,000 subscribers of Zipf sizes in 48 shards. */
+  private static final List<Long> SKEWED_CHUNK_COUNTS =
+      IntStream.rangeClosed(1, 48).mapToObj(rank -> 3_800_000L + 26_000_000 / rank).toList();
+
+  private int movedReplicaCount;
+
+  @Test
+  void addedNodeReceivesItsShareOfReplicasAndLeaders() {
+    List<Long> chunkCounts = Collections.nCopies(11, 0L);
+    ReplicaPlacement initial = planUntilStable(createPlacement(3), chunkCounts);
+    ReplicaPlacement placement =
+        planUntilStable(changeMembers(initial, NODES.subList(3, 4), List.of()), chunkCounts);
+
+    assertThat(movedReplicaCount).isEqualTo(9);
+    for (Endpoint node : placement.nodes()) {
+      assertThat(placement.groups()).filteredOn(nodes -> nodes.contains(node)).hasSize(9);
+      assertThat(placement.groups()).filteredOn(nodes -> nodes.getFirst().equals(node)).hasSize(3);
+    }
+  }
+
+  @Test
+  void balancesSkewedShardsAndIgnoresSmallGrowth() {
+    ReplicaPlacement placement = planUntilStable(createPlacement(16), SKEWED_CHUNK_COUNTS);
+
+    LongSummaryStatistics before = summarizeChunks(createPlacement(16));
+    assertThat(before.getMax() / before.getAverage()).isGreaterThan(1.5);
+    assertThat(summarizeChunks(placement).getMax() / before.getAverage()).isLessThan(1.2);
+    var random = new Random(1);
+    List<Long> grownCounts =
+        SKEWED_CHUNK_COUNTS.stream().map(count -> count + random.nextLong(count / 1000)).toList();
+    assertThat(planUntilStable(placement, grownCounts)).isEqualTo(placement);
+  }
+
+  @Test
+  void retiredNodesLeaveEveryGroupAndThenTheMembers() {
+    ReplicaPlacement placement =
+        planUntilStable(
+            changeMembers(createPlacement(8), List.of(), NODES.subList(0, 3)), SKEWED_CHUNK_COUNTS);
+
+    assertThat(placement.nodes()).isEqualTo(NODES.subList(3, 8));
+    assertThat(placement.groups())
+        .allSatisfy(nodes -> assertThat(nodes).isSubsetOf(placement.nodes()));
+  }
+
+  @Test
+  void unreachableNodeStopsBalancingButNotRetirement() {
+    ReplicaPlacement placement = createPlacement(16);
+    var survey =
+        new ClusterSurvey(Set.copyOf(NODES.subList(1, 16)), createSurvey(placement, 48).groups());
+    assertThat(PlacementPlanner.planPlacement(placement, survey, SKEWED_CHUNK_COUNTS).groups())
+        .isEqualTo(IntStream.range(0, 49).mapToObj(placement::getGroupNodes).toList());
+
+    ReplicaPlacement retiring = changeMembers(placement, List.of(), NODES.subList(0, 1));
+    ReplicaPlacement next = PlacementPlanner.planPlacement(retiring, survey, SKEWED_CHUNK_COUNTS);
+    assertThat(next.groups()).noneMatch(nodes -> nodes.contains(NODES.getFirst()));
+    assertThat(next.retiringNodes()).containsExactly(NODES.getFirst());
+  }
+
+  @Test
+  void singleNodeGrowsOnlyAfterItsConfigurationListsPeers() {
+    var change =
+        MembershipChange.newBuilder()
+            .setAddedNodes(ReplicaPlacement.formatAddresses(NODES.subList(1, 3)))
+            .build();
+    assertThatThrownBy(() -> MembershipRules.changeMembers(createPlacement(1), change, 1))
+        .hasMessageContaining("metadata_nodes has one entry");
+    assertThat(
+            planUntilStable(
+                    MembershipRules.changeMembers(createPlacement(1), change, 3),
+                    List.of(0L, 0L, 0L))
+                .groups())
+        .allSatisfy(nodes -> assertThat(nodes).hasSize(3));
+  }
+
+  @Test
+  void refusesRetirementBelowThreeNodes() {
+    assertThatThrownBy(() -> changeMembers(createPlacement(3), List.of(), NODES.subList(0, 1)))
+        .hasMessageContaining("at least 3 metadata nodes must remain");
+  }
+
+  private ReplicaPlacement planUntilStable(ReplicaPlacement initial, List<Long> chunkCounts) {
+    ReplicaPlacement current = initial;
+    for (int step = 0; step < 100; step++) {
+      ReplicaPlacement next =
+          PlacementPlanner.planPlacement(
+              current, createSurvey(current, chunkCounts.size()), chunkCounts);
+      if (next.equals(current)) {
+        return next;
+      }
+      List<Endpoint> targets = new ArrayList<>();
+      for (int groupIndex = 0; groupIndex < next.groups().size(); groupIndex++) {
+        List<Endpoint> previousNodes = current.getGroupNodes(groupIndex);
+        assertThat(next.getGroupNodes(groupIndex))
+            .doesNotHaveDuplicates()
+            .hasSizeBetween(previousNodes.size(), 3);
+        next.getGroupNodes(groupIndex).stream()
+            .filter(node -> !previousNodes.contains(node))
+            .forEach(targets::add);
+      }
+      assertThat(targets).allMatch(node -> Collections.frequency(targets, node) <= 2);
+      movedReplicaCount += targets.size();
+      current = next;
+    }
+    throw new AssertionError("the placement still changes after 100 steps");
+  }
+
+  private static ReplicaPlacement createPlacement(int nodeCount) {
+    return ReplicaPlacement.createInitial(NODES.subList(0, nodeCount));
+  }
+
+  private static ReplicaPlacement changeMembers(
+      ReplicaPlacement placement, List<Endpoint> addedNodes, List<Endpoint> retiredNodes) {
+    var change =
+        MembershipChange.newBuilder()
+            .setAddedNodes(ReplicaPlacement.formatAddresses(addedNodes))
+            .setRetiredNodes(ReplicaPlacement.formatAddresses(retiredNodes));
+    return MembershipRules.changeMembers(placement, change.build(), 3);
+  }
+
+  private static ClusterSurvey createSurvey(ReplicaPlacement placement, int shardCount) {
+    return new ClusterSurvey(
+        Set.copyOf(placement.nodes()),
+        IntStream.rangeClosed(0, shardCount)
+            .mapToObj(placement::getGroupNodes)
+            .map(nodes -> new ClusterSurvey.Group(nodes, Set.copyOf(nodes), true))
+            .toList());
+  }
+
+  private static LongSummaryStatistics summarizeChunks(ReplicaPlacement placement) {
+    return placement.nodes().stream()
+        .mapToLong(node ->
+            IntStream.range(0, SKEWED_CHUNK_COUNTS.size())
+                .filter(shardId ->
+                    placement.getGroupNodes(MetadataGroups.getGroupIndex(shardId)).contains(node))
+                .mapToLong(SKEWED_CHUNK_COUNTS::get)
+                .sum())
+        .summaryStatistics();
+  }
+}

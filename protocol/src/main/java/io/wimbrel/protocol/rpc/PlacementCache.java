@@ -1,0 +1,87 @@
+package io.wimbrel.protocol.rpc;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.PlacementRequest;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** The newest replica placement that a process has seen. Thread-safe. */
+public final class PlacementCache {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_FETCH_INTERVAL = Duration.ofMillis(250);
+
+  private final RpcTransport transport;
+  private final List<Endpoint> configuredNodes;
+  private final AtomicReference<ReplicaPlacement> placement;
+  private final AtomicLong nextFetchNanos = new AtomicLong(System.nanoTime());
+
+  PlacementCache(RpcTransport transport, List<Endpoint> configuredNodes) {
+    this.transport = transport;
+    this.configuredNodes = List.copyOf(configuredNodes);
+    placement = new AtomicReference<>(ReplicaPlacement.createInitial(configuredNodes));
+  }
+
+  public ReplicaPlacement getPlacement() {
+    return Objects.requireNonNull(placement.get());
+  }
+
+  /** Keeps candidate if its version is higher. */
+  public void offerPlacement(ReplicaPlacement candidate) {
+    placement.updateAndGet(
+        current -> candidate.version() > current.version() ? candidate : current);
+  }
+
+  /** Returns the members, followed by any other entries of metadata_nodes. */
+  public List<Endpoint> listKnownNodes() {
+    return Stream.concat(getPlacement().nodes().stream(), configuredNodes.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Asks every known node and blocks for at most 3 s. It needs no leader. */
+  public ReplicaPlacement refreshPlacement() {
+    listKnownNodes().stream().map(this::fetchPlacement).toList().forEach(Rpcs::await);
+    return getPlacement();
+  }
+
+  /** Returns every known node, starting with those on which the group is placed. */
+  List<Endpoint> listLeaderCandidates(int groupIndex) {
+    return Stream.concat(
+            getPlacement().getGroupNodes(groupIndex).stream(), listKnownNodes().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Asks one random node in the background, unless another was asked recently. */
+  void requestRefresh() {
+    long nowNanos = System.nanoTime();
+    long dueNanos = nextFetchNanos.get();
+    if (nowNanos - dueNanos >= 0
+        && nextFetchNanos.compareAndSet(dueNanos, nowNanos + MIN_FETCH_INTERVAL.toNanos())) {
+      List<Endpoint> nodes = listKnownNodes();
+      var _ = fetchPlacement(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
+    }
+  }
+
+  /** Completes with whether node answered. */
+  public CompletableFuture<Boolean> fetchPlacement(Endpoint node) {
+    var request = PlacementRequest.newBuilder().setKnownVersion(getPlacement().version()).build();
+    return CompletableFuture.completedFuture(node)
+        .thenCompose(_ ->
+            Rpcs.callUnary(
+                transport.getChannel(node, Role.METADATA),
+                RaftServiceGrpc.getGetPlacementMethod(),
+                request,
+                FETCH_TIMEOUT))
+        .thenAccept(record -> offerPlacement(ReplicaPlacement.fromRecord(record)))
+        .handle((_, error) -> error == null);
+  }
+}
