@@ -53,7 +53,8 @@ public final class MetadataNode implements Node {
   private final LocalGroups groups;
   private final ShardReplicas shards;
   private final ShardRepairService repairService;
-  private final Maintenance maintenance; private final FailureDetector detector;
+  private final Maintenance maintenance;
+  private final FailureDetector detector;
 
   private MetadataNode(NodeContext context, ResourceStack resources) {
     this.context = context;
@@ -67,7 +68,8 @@ public final class MetadataNode implements Node {
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
     shards = resources.addResource(new ShardReplicas(context, view));
     detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
-repairService = new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
+    repairService =
+        new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
     maintenance = resources.addResource(Maintenance.start(context, view, hostClient, alerts));
   }
 

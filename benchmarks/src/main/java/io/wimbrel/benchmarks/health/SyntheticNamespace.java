@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * trees up to 32 deep, a directory of 1 million files and a file of 100,000 chunks; smaller runs
  * scale these down.
  */
-final class SyntheticNamespace {
+public final class SyntheticNamespace {
   private static final int MAX_DEPTH = 32;
   private static final int FILES_PER_DIRECTORY = 12;
 
@@ -21,7 +21,7 @@ final class SyntheticNamespace {
   static final long PERMUTATION_PRIME = 2_654_435_761L;
 
   /** Receives parents before children, and chunk indexes in ascending order. */
-  interface Visitor {
+  public interface Visitor {
     void visitDirectory(int directoryIndex, int parentIndex);
 
     void visitFile(int fileIndex, int directoryIndex, int firstChunkIndex, int chunkCount);
@@ -39,17 +39,19 @@ final class SyntheticNamespace {
     this.seed = seed;
   }
 
-  /** Assigns subscribers to shards in turn, without balancing their sizes. */
   static List<SyntheticNamespace> createShards(HealthBenchmarkOptions options) {
+    return createShards(options.files(), options.chunks(), options.shards(), options.seed());
+  }
+
+  /** Assigns subscribers to shards in turn, without balancing their sizes. */
+  public static List<SyntheticNamespace> createShards(
+      int totalFiles, int totalChunks, int shardCount, long seed) {
     List<SyntheticNamespace> shards =
-        new SplittableRandom(options.seed())
-            .longs(options.shards())
-            .mapToObj(SyntheticNamespace::new)
-            .toList();
-    int subscriberCount = Math.clamp(options.files() * 3L / 2000, 1, 60_000);
-    int largeFileChunks = Math.min(100_000, (options.chunks() - options.files()) / 20);
-    long spareChunks = options.chunks() - options.files() - largeFileChunks;
-    long remainingFiles = options.files();
+        new SplittableRandom(seed).longs(shardCount).mapToObj(SyntheticNamespace::new).toList();
+    int subscriberCount = Math.clamp(totalFiles * 3L / 2000, 1, 60_000);
+    int largeFileChunks = Math.min(100_000, (totalChunks - totalFiles) / 20);
+    long spareChunks = totalChunks - totalFiles - largeFileChunks;
+    long remainingFiles = totalFiles;
     double remainingWeight = 0;
     for (int rank = 1; rank <= subscriberCount; rank++) {
       remainingWeight += 1.0 / rank;
@@ -63,7 +65,7 @@ final class SyntheticNamespace {
       Subscriber subscriber =
           rank == 1
               ? new Subscriber(
-                  files, files + chunks + largeFileChunks, options.files() / 40, largeFileChunks)
+                  files, files + chunks + largeFileChunks, totalFiles / 40, largeFileChunks)
               : new Subscriber(files, files + chunks, 0, 0);
       SyntheticNamespace shard = shards.get((rank - 1) % shards.size());
       shard.subscribers.add(subscriber);
@@ -81,7 +83,7 @@ final class SyntheticNamespace {
     return chunkCount;
   }
 
-  void replayNamespace(Visitor visitor) {
+  public void replayNamespace(Visitor visitor) {
     subscribers.forEach(new Replay(visitor)::generateSubscriber);
   }
 

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Random;
 import java.util.function.Consumer;
 
@@ -44,15 +43,11 @@ public final class SchedulerBenchmark {
             + ")");
     try (var cluster = LocalCluster.startTemporary(clusterDirectory, clusterOptions)) {
       ClusterClient client = cluster.getClient();
-      long startNanos = System.nanoTime();
       SyntheticLoader.loadChunks(
-          client, options.chunks(), options.offlineHosts() > 0, options.seed(), log);
-      log.accept(
-          String.format(
-              Locale.ROOT,
-              "Loaded %,d chunks in %.1f s",
-              options.chunks(),
-              (System.nanoTime() - startNanos) / 1e9));
+          client,
+          new SyntheticLoader.Part(
+              options.chunks(), options.offlineHosts() > 0, options.seed(), 0, 1),
+          log);
 
       var measurement = new DrainMeasurement(client, cluster.getProcesses(), log);
       client.setRepairPaused(false);

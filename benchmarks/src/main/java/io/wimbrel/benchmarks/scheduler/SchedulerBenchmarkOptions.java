@@ -18,7 +18,7 @@ public record SchedulerBenchmarkOptions(
   private static final int MIN_ONLINE_HOSTS = 40;
 
   public SchedulerBenchmarkOptions {
-    SyntheticLoader.checkChunkCount(chunks);
+    SyntheticLoader.checkChunkCount(chunks, 1);
     requireRange("--hosts", hosts, MIN_ONLINE_HOSTS, 10_000);
     requireRange("--offline-hosts", offlineHosts, 0, hosts - MIN_ONLINE_HOSTS);
     requireRange("--shards", shards, 1, 64);

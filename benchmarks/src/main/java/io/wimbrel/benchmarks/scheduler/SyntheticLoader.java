@@ -1,106 +1,84 @@
 package io.wimbrel.benchmarks.scheduler;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.wimbrel.benchmarks.health.SyntheticNamespace;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.scenario.NamespaceLoader;
-import io.wimbrel.testkit.scenario.NamespacePlanner;
-import io.wimbrel.testkit.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Fills a running cluster with files whose chunks have records but no pieces. */
 public final class SyntheticLoader {
-  private static final int MAX_CHUNK_COUNT = 50_000_000;
+  private static final int MAX_CHUNKS_PER_PART = 50_000_000;
+  private static final double MEAN_FILE_CHUNKS = 7.5;
   private static final int BATCH_CHUNK_COUNT = 2048;
   private static final int GROUP_FILE_COUNT = 128;
 
   private SyntheticLoader() {}
 
   /**
-   * Returns a scenario whose namespace has the proportions of 300 million chunks in 40 million
-   * files of 60,000 subscribers. With steadyState, health is uniform above the repair threshold;
-   * otherwise it is uniform from min_upload_pieces to the threshold, so every chunk needs repair.
+   * One loader's share of a namespace that has the proportions of 300 million chunks in 40 million
+   * files of 60,000 subscribers. The parts may be loaded concurrently.
+   *
+   * @param chunkCount the sum over all parts
+   * @param steadyState health is uniform above the repair threshold; otherwise it is uniform from
+   *     min_upload_pieces to the threshold, so every chunk needs repair
    */
-  private static Scenario createScenario(
-      ClusterConfig config, int chunkCount, boolean steadyState, long seed) {
-    int fileCount = (int) (chunkCount / 7.5);
-    int levelCount = config.repairThreshold() - config.minUploadPieces() + 1;
-    Object backlog =
-        IntStream.range(0, levelCount)
-            .mapToObj(level ->
-                Map.of(
-                    "live_pieces",
-                    config.minUploadPieces() + level,
-                    "chunks",
-                    (chunkCount + level) / levelCount))
-            .toList();
-    return Scenario.parseScenario(
-        Json.MAPPER.valueToTree(
-            Map.of(
-                "name",
-                "control-plane",
-                "seed",
-                seed,
-                "duration_s",
-                1,
-                "repair_threshold",
-                config.repairThreshold(),
-                "erasure",
-                Map.of("data_pieces", config.dataPieces(), "total_pieces", config.totalPieces()),
-                "hosts",
-                Map.of("count", config.totalPieces()),
-                "initial_health",
-                steadyState ? "steady_state" : backlog,
-                "namespace",
-                Map.of(
-                    "subscribers",
-                    Math.max(12, chunkCount / 5000),
-                    "files",
-                    fileCount,
-                    "chunks",
-                    chunkCount,
-                    "subscriber_zipf",
-                    1,
-                    "max_depth",
-                    16,
-                    "largest_directory_files",
-                    Math.min(fileCount / 10, 1_000_000),
-                    "largest_file_chunks",
-                    Math.min(chunkCount / 50, 100_000)))));
+  public record Part(int chunkCount, boolean steadyState, long seed, int partIndex, int partCount) {
+    public Part {
+      SchedulerBenchmarkOptions.requireRange("--parts", partCount, 1, 1000);
+      SchedulerBenchmarkOptions.requireRange("--part", partIndex, 0, partCount - 1);
+      checkChunkCount(chunkCount, partCount);
+    }
   }
 
-  /** Throws IllegalArgumentException unless one call can load chunkCount chunks. */
-  public static void checkChunkCount(int chunkCount) {
-    SchedulerBenchmarkOptions.requireRange("--chunks", chunkCount, 1000, MAX_CHUNK_COUNT);
+  static void checkChunkCount(int chunkCount, int partCount) {
+    SchedulerBenchmarkOptions.requireRange(
+        "--chunks", chunkCount, 1000, Ints.saturatedCast((long) partCount * MAX_CHUNKS_PER_PART));
   }
 
-  /** Pauses repair and loads new subscribers. Calls with different seeds may run concurrently. */
-  public static void loadChunks(
-      ClusterClient client, int chunkCount, boolean steadyState, long seed, Consumer<String> log) {
+  /** Pauses repair, and loads the subscribers of part. */
+  public static void loadChunks(ClusterClient client, Part part, Consumer<String> log) {
+    long startNanos = System.nanoTime();
     ClusterConfig config = client.getConfig();
     if (config.maintenanceEnabled()) {
       throw new IllegalArgumentException(
           "maintenance_enabled must be false in a cluster that holds records without pieces, because audits would quarantine its hosts");
     }
-    Scenario scenario = createScenario(config, chunkCount, steadyState, seed);
+    var planner =
+        part.steadyState()
+            ? new FilePlanner(config.repairThreshold() + 1, config.totalPieces(), part.seed())
+            : new FilePlanner(config.minUploadPieces(), config.repairThreshold(), part.seed());
+    SyntheticNamespace.createShards(
+            (int) (part.chunkCount() / MEAN_FILE_CHUNKS),
+            part.chunkCount(),
+            part.partCount(),
+            part.seed())
+        .get(part.partIndex())
+        .replayNamespace(planner);
     client.setRepairPaused(true);
     client.refreshSnapshot();
     // The plan is ordered by subscriber, which would load one shard at a time.
-    var groups =
-        new ArrayList<>(Lists.partition(NamespacePlanner.planFiles(scenario), GROUP_FILE_COUNT));
-    Collections.shuffle(groups, new Random(seed));
+    var groups = new ArrayList<>(Lists.partition(planner.getFiles(), GROUP_FILE_COUNT));
+    Collections.shuffle(groups, new Random(part.seed()));
     var loader = new NamespaceLoader(client, 1, BATCH_CHUNK_COUNT, EventSink.DISABLED, log);
     loader.loadFiles(
-        loader.createSubscribers("synthetic-" + seed, scenario.namespace().subscribers()),
+        loader.createSubscribers(
+            "synthetic-" + part.seed() + "-" + part.partIndex(), planner.getSubscriberCount()),
         groups.stream().flatMap(List::stream).toList(),
         new SyntheticTransfers(client.getView(), config.totalPieces()));
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "Loaded %,d chunks in %.1f s",
+            planner.getFiles().stream().mapToLong(file -> file.chunkHealths().size()).sum(),
+            (System.nanoTime() - startNanos) / 1e9));
   }
 }

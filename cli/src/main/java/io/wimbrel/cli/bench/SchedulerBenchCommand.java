@@ -104,7 +104,7 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               names = "--chunks",
               paramLabel = "N",
               required = true,
-              description = "Chunk records to load.")
+              description = "Chunk records to load, over all parts.")
           int chunkCount,
       @Option(
               names = "--steady-state",
@@ -114,14 +114,25 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               names = "--seed",
               paramLabel = "SEED",
               defaultValue = "1",
-              description = "Different for each loader of one cluster.")
-          long loaderSeed) {
-    SyntheticLoader.checkChunkCount(chunkCount);
+              description = "Seed of the namespace; the same for all of its parts.")
+          long loaderSeed,
+      @Option(
+              names = "--parts",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Split the subscribers among N loaders.")
+          int partCount,
+      @Option(
+              names = "--part",
+              paramLabel = "INDEX",
+              defaultValue = "0",
+              description = "The part that this loader loads, from 0.")
+          int partIndex) {
+    var part = new SyntheticLoader.Part(chunkCount, steadyState, loaderSeed, partIndex, partCount);
     try (var client = new ClusterClient(config.readConfig())) {
-      SyntheticLoader.loadChunks(
-          client, chunkCount, steadyState, loaderSeed, stepOutput::printProgress);
+      SyntheticLoader.loadChunks(client, part, stepOutput::printProgress);
     }
-    stepOutput.printMessage("Loaded " + chunkCount + " chunk records; repair is paused");
+    stepOutput.printMessage("Loaded the chunk records; repair is paused");
   }
 
   @Command(

@@ -5,9 +5,7 @@ import io.grpc.StatusOr;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.metadata.raft.ReplicatedLog;
-import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.PlacementRecord;
-import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's replica of the cluster group. Proposals succeed only on the leader. */
@@ -28,8 +26,6 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
     return proposeCommand(
         ClusterCommand.newBuilder().setReplacePlacement(candidate), PlacementRecord.class);
   }
-
-  
 
   <T> CompletableFuture<T> proposeCommand(ClusterCommand.Builder command, Class<T> resultType) {
     return log.proposeCommand(command.build().toByteArray())

@@ -85,7 +85,11 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void updateHosts(UpdateHostsRequest request, StreamObserver<ClusterVersion> observer) {
-    respondAsLeader(observer, () -> replica.proposeCommand(ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class));
+    respondAsLeader(
+        observer,
+        () ->
+            replica.proposeCommand(
+                ClusterCommand.newBuilder().setUpdateHosts(request), ClusterVersion.class));
   }
 
   @Override

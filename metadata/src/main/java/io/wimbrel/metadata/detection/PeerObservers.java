@@ -69,7 +69,7 @@ final class PeerObservers {
 
   /** The only node of a cluster is its own second observer. */
   private synchronized List<Endpoint> selectNodes(int count) {
-    List<Endpoint> nodes = context.config().metadataNodes();
+    List<Endpoint> nodes = context.metadata().getPlacement().nodes();
     return nodes.stream()
         .filter(node -> nodes.size() == 1 || !node.equals(context.listenAddress()))
         .sorted(Comparator.comparingLong(node -> failureSequences.getOrDefault(node, 0L)))

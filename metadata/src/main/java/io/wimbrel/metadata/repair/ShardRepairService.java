@@ -30,19 +30,33 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Map<Integer, RepairCoordinator> coordinators = new ConcurrentHashMap<>();
-  private final CapacityCheck capacityCheck; private final ClusterView view;
+  private final CapacityCheck capacityCheck;
+  private final ClusterView view;
   private final AlertRegistry alerts;
   private final PieceVerifier verifier;
   private final HostClient hostClient;
 
   /** The verifier and hostClient confirm workers' transport errors. */
-  public ShardRepairService(ClusterConfig config, ClusterView view, AlertRegistry alerts, PieceVerifier verifier, HostClient hostClient) {
+  public ShardRepairService(
+      ClusterConfig config,
+      ClusterView view,
+      AlertRegistry alerts,
+      PieceVerifier verifier,
+      HostClient hostClient) {
     this.view = view;
     this.alerts = alerts;
     this.verifier = verifier;
     this.hostClient = hostClient;
-capacityCheck = new CapacityCheck(config.totalPieces(), hostId -> { HostRecord host = view.getSnapshot().findHost(hostId);
-return host == null ? CompletableFuture.failedFuture(new NoSuchElementException("host " + hostId + " is not registered")) : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT); });
+    capacityCheck =
+        new CapacityCheck(
+            config.totalPieces(),
+            hostId -> {
+              HostRecord host = view.getSnapshot().findHost(hostId);
+              return host == null
+                  ? CompletableFuture.failedFuture(
+                      new NoSuchElementException("host " + hostId + " is not registered"))
+                  : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT);
+            });
   }
 
   public void addShard(Shard shard) {

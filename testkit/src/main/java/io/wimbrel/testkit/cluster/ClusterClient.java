@@ -98,13 +98,19 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns the status of each shard, by shard id. */
   public List<ShardStatus> listShardStatuses() {
-    return IntStream.range(0, getConfig().shardCount())
-        .mapToObj(shardId ->
-            callShard(
-                shardId,
-                ShardHealthServiceGrpc.getGetShardStatusMethod(),
-                createShardRequest(shardId)))
-        .toList();
+    return retryCall(() -> {
+      List<CompletableFuture<ShardStatus>> calls =
+          IntStream.range(0, getConfig().shardCount())
+              .mapToObj(shardId ->
+                  context
+                      .metadata()
+                      .callShard(
+                          shardId,
+                          ShardHealthServiceGrpc.getGetShardStatusMethod(),
+                          createShardRequest(shardId)))
+              .toList();
+      return CompletableFuture.completedFuture(calls.stream().map(Rpcs::await).toList());
+    });
   }
 
   /** Returns the cluster's chunk count by health. */
