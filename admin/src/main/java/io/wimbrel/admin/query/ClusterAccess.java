@@ -82,7 +82,7 @@ public final class ClusterAccess {
         .orElseThrow();
   }
 
-  List<ShardStatus> fetchShardStatuses() {
+  public List<ShardStatus> fetchShardStatuses() {
     return callAllShards(
         ShardHealthServiceGrpc.getGetShardStatusMethod(),
         ClusterAccess::createShardRequest,
@@ -133,7 +133,7 @@ public final class ClusterAccess {
         context.transport().getChannel(node, role), method, request, NODE_TIMEOUT);
   }
 
-  static ShardRequest createShardRequest(int shardId) {
+  public static ShardRequest createShardRequest(int shardId) {
     return ShardRequest.newBuilder().setShardId(shardId).build();
   }
 

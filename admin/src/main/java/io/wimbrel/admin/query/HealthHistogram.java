@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Chunk counts indexed by health. */
 public record HealthHistogram(@JsonValue List<Long> counts) {
-  static HealthHistogram sumHistograms(List<List<Long>> histograms, int totalPieces) {
+  public static HealthHistogram sumHistograms(List<List<Long>> histograms, int totalPieces) {
     return new HealthHistogram(
         IntStream.rangeClosed(0, totalPieces)
             .mapToObj(health -> histograms.stream().mapToLong(counts -> counts.get(health)).sum())

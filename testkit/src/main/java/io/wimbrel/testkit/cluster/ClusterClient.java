@@ -2,11 +2,13 @@ package io.wimbrel.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.FsckQuery;
+import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -19,15 +21,12 @@ import io.wimbrel.protocol.v1.PathHealthRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
-import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Blocking control calls to a running cluster, local or not. */
 public final class ClusterClient implements AutoCloseable {
@@ -35,10 +34,12 @@ public final class ClusterClient implements AutoCloseable {
   static final Duration READY_TIMEOUT = Duration.ofSeconds(180);
 
   private final NodeContext context;
+  private final ClusterAccess access;
   private final ClusterView view;
 
   public ClusterClient(ClusterConfig config) {
     context = NodeContext.openClient(config);
+    access = new ClusterAccess(context);
     view = ClusterView.start(context.metadata());
   }
 
@@ -56,25 +57,25 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Calls the cluster group, and waits up to 180 s for it to have a leader. */
   public <Q, R> R callCluster(MethodDescriptor<Q, R> method, Q request) {
-    return retryCall(() -> context.metadata().callCluster(method, request));
+    return retryCall(() -> access.callCluster(method, request));
   }
 
   /** Calls a shard, and waits up to 180 s for it to have a leader. */
   public <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q request) {
-    return retryCall(() -> context.metadata().callShard(shardId, method, request));
+    return retryCall(() -> access.callShard(shardId, method, request));
   }
 
   /** Returns a snapshot that includes every change acknowledged before the call. */
   public ClusterSnapshot refreshSnapshot() {
-    return retryCall(view::refreshSnapshot);
+    return retryCall(() -> Rpcs.await(view.refreshSnapshot()));
   }
 
   /** Repeats short calls, because one long call would wait long for a paused node. */
-  private static <R> R retryCall(Supplier<CompletableFuture<R>> call) {
+  private static <R> R retryCall(Supplier<R> call) {
     long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
     while (true) {
       try {
-        return Rpcs.await(call.get());
+        return call.get();
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0) {
@@ -98,30 +99,14 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns the status of each shard, by shard id. */
   public List<ShardStatus> listShardStatuses() {
-    return retryCall(() -> {
-      List<CompletableFuture<ShardStatus>> calls =
-          IntStream.range(0, getConfig().shardCount())
-              .mapToObj(shardId ->
-                  context
-                      .metadata()
-                      .callShard(
-                          shardId,
-                          ShardHealthServiceGrpc.getGetShardStatusMethod(),
-                          createShardRequest(shardId)))
-              .toList();
-      return CompletableFuture.completedFuture(calls.stream().map(Rpcs::await).toList());
-    });
+    return retryCall(access::fetchShardStatuses);
   }
 
   /** Returns the cluster's chunk count by health. */
   public long[] getHealthHistogram() {
-    long[] histogram = new long[getConfig().totalPieces() + 1];
-    for (ShardStatus status : listShardStatuses()) {
-      for (int health = 0; health < status.getHealthHistogramCount(); health++) {
-        histogram[health] += status.getHealthHistogram(health);
-      }
-    }
-    return histogram;
+    var histograms = listShardStatuses().stream().map(ShardStatus::getHealthHistogramList).toList();
+    return Longs.toArray(
+        HealthHistogram.sumHistograms(histograms, getConfig().totalPieces()).counts());
   }
 
   /** Returns the health of a file or directory, with up to 1,000 children or chunks. */
@@ -138,7 +123,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Runs fsck on every shard, and returns the number of mismatches. */
   public long countMismatches() {
-    return FsckQuery.checkCluster(new ClusterAccess(context)).mismatchCount();
+    return FsckQuery.checkCluster(access).mismatchCount();
   }
 
   /** Waits until every shard has a leader and has applied all host events so far. */
@@ -164,15 +149,9 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns a header with a new request id. */
   public static RequestHeader createHeader(Subscriber subscriber) {
-    return RequestHeader.newBuilder()
-        .setShardId(subscriber.getShardId())
-        .setSubscriberId(subscriber.getSubscriberId())
+    return ClusterAccess.createHeader(subscriber).toBuilder()
         .setRequestId(Rpcs.newRequestId())
         .build();
-  }
-
-  public static ShardRequest createShardRequest(int shardId) {
-    return ShardRequest.newBuilder().setShardId(shardId).build();
   }
 
   @Override

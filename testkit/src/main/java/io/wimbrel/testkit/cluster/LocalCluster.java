@@ -177,12 +177,6 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
   }
 
-  /** Starts the processes that are not running, and waits until the cluster is ready. */
-  public void resumeCluster() {
-    processes.startNodes(processes.listNodes());
-    completeStart(List.of());
-  }
-
   /**
    * Silently drops the traffic between nodes and every other process of peerRoles, until the
    * returned action runs. A host process in nodes must be running.

@@ -3,6 +3,7 @@ package io.wimbrel.testkit.scenario;
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
@@ -372,7 +373,7 @@ public final class NamespaceLoader {
     private long getWriteEpoch() {
       return callShard(
               NamespaceServiceGrpc.getGetWriteEpochMethod(),
-              ClusterClient.createShardRequest(subscriber.getShardId()))
+              ClusterAccess.createShardRequest(subscriber.getShardId()))
           .getEpoch();
     }
 
