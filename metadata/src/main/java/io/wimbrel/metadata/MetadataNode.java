@@ -6,6 +6,7 @@ import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
+import io.wimbrel.metadata.cluster.HostExpiry;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
 import io.wimbrel.metadata.maintenance.Maintenance;
@@ -153,6 +154,7 @@ public final class MetadataNode implements Node {
     detector.setLeadership(replica::isLeader);
     var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
+    groupServices.addResource(HostExpiry.start(context, replica));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
     var service =
         new ClusterRpcService(

@@ -3,8 +3,7 @@ package io.wimbrel.benchmarks.shard;
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.raft.ReplicatedLog;
-import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;
@@ -14,18 +13,24 @@ import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.protocol.v1.UploadInfo;
+import io.wimbrel.protocol.v1.UploadRequest;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -35,19 +40,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Prints the CPU time that one replica's applying thread spends per uploaded chunk and per repair.
- * Arguments: the chunk count, and the number of repairs per log entry.
+ * Prints the CPU time that one replica's applying thread spends per uploaded, repaired and deleted
+ * chunk. Arguments: the chunk count, and the number of repairs per log entry.
  */
-public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
+public final class ApplyBenchmark {
   private static final int TOTAL_PIECES = 30;
   private static final int MIN_HEALTH = 20;
   private static final int LEVEL_COUNT = 6;
   private static final int HOSTS_PER_PIECE_INDEX = 167;
   private static final int CHUNKS_PER_FILE = 8;
   private static final int FILES_PER_REQUEST = 16;
+  private static final int LARGE_FILE_CHUNKS = 100_000;
   private static final long BOOT_ID = 0x5eed5eed5eed5eedL;
 
   /** A prime above every index, so multiplying by it permutes any range. */
@@ -57,6 +64,7 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
   private final ShardStateMachine stateMachine;
   private final ShardReplica replica;
   private long applyCpuNanos;
+  private long maxApplyCpuNanos;
   private long logBytes;
 
   private ApplyBenchmark(ShardStateMachine stateMachine) {
@@ -64,7 +72,7 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
     replica =
         new ShardReplica(
             stateMachine,
-            this,
+            new UnreplicatedLog<>(stateMachine, this::commitCommand),
             _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
             InstantSource.system());
   }
@@ -86,6 +94,7 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
           "repair",
           chunkCount,
           () -> benchmark.repairChunks(chunkCount, Integer.parseInt(arguments[1])));
+      benchmark.measureLargeFile();
       boolean verified =
           benchmark.replica.checkShard().getMismatchCount() == 0
               && benchmark.replica.callLocked(ShardHealth::getHistogram)[TOTAL_PIECES]
@@ -98,16 +107,18 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
 
   private void measurePhase(String name, int chunkCount, Runnable phase) {
     applyCpuNanos = 0;
+    maxApplyCpuNanos = 0;
     logBytes = 0;
     long startNanos = getProcessCpuNanos();
     phase.run();
     System.out.printf(
         Locale.ROOT,
-        "%s, per chunk: %.2f us applying, %.2f us in the whole process, %d log bytes%n",
+        "%s, per chunk: %.2f us applying, %.2f us in the whole process, %d log bytes; longest entry: %.1f ms%n",
         name,
         applyCpuNanos / 1e3 / chunkCount,
         (getProcessCpuNanos() - startNanos) / 1e3 / chunkCount,
-        logBytes / chunkCount);
+        logBytes / chunkCount,
+        maxApplyCpuNanos / 1e6);
   }
 
   private static long getProcessCpuNanos() {
@@ -129,12 +140,7 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
   }
 
   private void putFiles(int requestIndex) {
-    var request =
-        PutFilesRequest.newBuilder()
-            .setHeader(
-                RequestHeader.newBuilder()
-                    .setSubscriberId(1 + random.nextInt(100))
-                    .setRequestId(Rpcs.newRequestId()));
+    var request = PutFilesRequest.newBuilder().setHeader(createHeader(1 + random.nextInt(100)));
     int chunkIndex = requestIndex * FILES_PER_REQUEST * CHUNKS_PER_FILE;
     for (int fileNumber = 0; fileNumber < FILES_PER_REQUEST; fileNumber++) {
       var file =
@@ -144,21 +150,74 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
                       .setKey(requestIndex + "/" + fileNumber)
                       .setSize(CHUNKS_PER_FILE));
       for (int end = chunkIndex + CHUNKS_PER_FILE; chunkIndex < end; chunkIndex++) {
-        byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
-        random.nextBytes(salt);
-        var chunk =
-            NewChunk.newBuilder()
-                .setChunkId(chunkIndex * PERMUTATION_PRIME)
-                .setSalt(ByteString.copyFrom(salt))
-                .setLength(1)
-                .setEpoch(replica.getWriteEpoch());
-        IntStream.range(0, getInitialHealth(chunkIndex))
-            .forEach(pieceIndex -> chunk.addPieces(createPiece(pieceIndex)));
-        file.addChunks(chunk);
+        file.addChunks(createChunk(chunkIndex));
       }
       request.addFiles(file);
     }
     Rpcs.await(replica.putFiles(request.build()));
+  }
+
+  private static RequestHeader createHeader(int subscriberId) {
+    return RequestHeader.newBuilder()
+        .setSubscriberId(subscriberId)
+        .setRequestId(Rpcs.newRequestId())
+        .build();
+  }
+
+  private NewChunk createChunk(int chunkIndex) {
+    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
+    random.nextBytes(salt);
+    var chunk =
+        NewChunk.newBuilder()
+            .setChunkId(chunkIndex * PERMUTATION_PRIME)
+            .setSalt(ByteString.copyFrom(salt))
+            .setLength(1)
+            .setEpoch(replica.getWriteEpoch());
+    IntStream.range(0, getInitialHealth(chunkIndex))
+        .forEach(pieceIndex -> chunk.addPieces(createPiece(pieceIndex)));
+    return chunk.build();
+  }
+
+  private void measureLargeFile() {
+    var upload = UploadRequest.newBuilder().setKey("large").setUploadId("upload");
+    Rpcs.await(
+        replica.beginUpload(
+            BeginUploadRequest.newBuilder()
+                .setHeader(createHeader(1))
+                .setUpload(
+                    UploadInfo.newBuilder()
+                        .setUploadId(upload.getUploadId())
+                        .setInfo(FileInfo.newBuilder().setKey(upload.getKey())))
+                .build()));
+    var completion =
+        CompleteUploadRequest.newBuilder().setUpload(upload.setHeader(createHeader(1)));
+    int partChunkCount = 1000;
+    for (int partNumber = 1; partNumber <= LARGE_FILE_CHUNKS / partChunkCount; partNumber++) {
+      var part = PartInfo.newBuilder().setPartNumber(partNumber).setSize(partChunkCount);
+      completion.addParts(part);
+      Rpcs.await(
+          replica.appendChunks(
+              AppendChunksRequest.newBuilder()
+                  .setUpload(upload.setHeader(createHeader(1)))
+                  .setPartNumber(partNumber)
+                  .setCompletedPart(part)
+                  .addAllChunks(
+                      IntStream.range(0, partChunkCount).mapToObj(this::createChunk).toList())
+                  .build()));
+    }
+    measurePhase(
+        "completion of a large upload",
+        LARGE_FILE_CHUNKS,
+        () -> Rpcs.await(replica.completeUpload(completion.build())));
+    var deletion =
+        DeleteFilesRequest.newBuilder().setHeader(createHeader(1)).addKeys(upload.getKey());
+    measurePhase(
+        "deletion of a large file",
+        LARGE_FILE_CHUNKS,
+        () -> {
+          Rpcs.await(replica.deleteFiles(deletion.build()));
+          replica.purgeDeletedChunks();
+        });
   }
 
   /** Repairs every chunk once, in an order without locality. */
@@ -196,25 +255,14 @@ public final class ApplyBenchmark implements ReplicatedLog<ShardResult> {
         .build();
   }
 
-  @Override
-  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
-    var entry =
-        new ReplicatedStateMachine.Entry(
-            stateMachine.getAppliedIndex() + 1, ByteBuffer.wrap(command));
+  private CompletableFuture<ShardResult> commitCommand(
+      byte[] command, Supplier<ShardResult> applier) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    ShardResult result = stateMachine.applyEntries(List.of(entry)).getFirst();
-    applyCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    ShardResult result = applier.get();
+    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    applyCpuNanos += cpuNanos;
+    maxApplyCpuNanos = Math.max(maxApplyCpuNanos, cpuNanos);
     logBytes += command.length;
     return CompletableFuture.completedFuture(result);
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public boolean isLeader() {
-    return true;
   }
 }

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.protocol.v1.ClusterUpdate;
@@ -103,6 +104,7 @@ public final class ClusterStateMachine
           SubscriberCommands.rotateKey(tables, command.getRotateSubscriberKey(), logIndex);
       case DELETE_SUBSCRIBER ->
           SubscriberCommands.deleteSubscriber(tables, command.getDeleteSubscriber(), logIndex);
+      case EXPIRE_HOSTS -> HostCommands.expireHosts(tables, command.getExpireHosts(), logIndex);
       case UPDATE_SETTINGS -> updateSettings(command.getUpdateSettings(), logIndex);
       case REPLACE_LEASE -> replaceLease(command.getReplaceLease(), logIndex);
       case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
@@ -144,6 +146,14 @@ public final class ClusterStateMachine
 
   synchronized SchedulerLease getLease() {
     return tables.getLease();
+  }
+
+  synchronized HostExpiryPass getHostExpiryPass() {
+    return tables.getHostExpiryPass();
+  }
+
+  synchronized List<Integer> listExpirableHosts() {
+    return tables.listExpirableHosts();
   }
 
   synchronized boolean hasHosts() {

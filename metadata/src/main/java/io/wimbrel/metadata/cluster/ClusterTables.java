@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
@@ -24,6 +25,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ClusterTables {
   private static final byte LEASE_TABLE = 'l';
   private static final byte ID_FLOOR_TABLE = 'i';
   private static final byte PLACEMENT_TABLE = 'p';
+  private static final byte HOST_EXPIRY_TABLE = 'e';
 
   /** The ids that a restore skips: 28 days of new hosts at the worst churn. */
   private static final int RESTORE_ID_GAP = 100_000;
@@ -51,6 +54,7 @@ final class ClusterTables {
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private IdFloors idFloors = IdFloors.getDefaultInstance();
   private PlacementRecord placement = PlacementRecord.getDefaultInstance();
+  private HostExpiryPass hostExpiryPass = HostExpiryPass.getDefaultInstance();
   private long hostTableVersion;
   private long subscriberTableVersion;
 
@@ -69,6 +73,7 @@ final class ClusterTables {
         case LEASE_TABLE -> lease = SchedulerLease.parseFrom(value);
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
         case PLACEMENT_TABLE -> placement = PlacementRecord.parseFrom(value);
+        case HOST_EXPIRY_TABLE -> hostExpiryPass = HostExpiryPass.parseFrom(value);
         default -> throw new InvalidProtocolBufferException("unknown table");
       }
       return true;
@@ -125,7 +130,36 @@ final class ClusterTables {
     return subscribersByName.get(name);
   }
 
-  // Removed hosts and deleted subscribers keep their records, so ids are never reused.
+  HostExpiryPass getHostExpiryPass() {
+    return hostExpiryPass;
+  }
+
+  /**
+   * Returns the hosts, except the newest, that have been unreachable since before the last pass.
+   */
+  List<Integer> listExpirableHosts() {
+    return hosts.values().stream()
+        .map(HostRecord::getStatus)
+        .filter(status ->
+            (!status.getOnline() || status.getRemoved())
+                && status.getEventSequence() < hostExpiryPass.getLogIndex())
+        .map(HostStatus::getHostId)
+        .filter(hostId -> hostId < hosts.lastKey())
+        .toList();
+  }
+
+  void deleteHost(int hostId, long logIndex) {
+    hostsByIdentity.remove(Objects.requireNonNull(hosts.remove(hostId)).getIdentity());
+    batch.deleteKey(encodeKey(HOST_TABLE, hostId));
+    version.setVersion(logIndex).setHostEventSequence(logIndex).setHostExpiryVersion(logIndex);
+  }
+
+  void putHostExpiryPass(HostExpiryPass pass) {
+    hostExpiryPass = pass;
+    writeRecord(HOST_EXPIRY_TABLE, 0, pass);
+  }
+
+  // The newest host and all deleted subscribers keep their records, so ids are never reused.
   int getNextHostId() {
     return Math.max(idFloors.getHostId(), hosts.isEmpty() ? 1 : hosts.lastKey() + 1);
   }
@@ -213,9 +247,10 @@ final class ClusterTables {
     long knownVersion = request.getKnownVersion();
     var update =
         ClusterUpdate.newBuilder().setVersion(version).setSettings(settings).setLease(lease);
-    if (!request.getOmitHosts() && hostTableVersion > knownVersion) {
+    boolean hostsExpired = version.getHostExpiryVersion() > knownVersion;
+    if (!request.getOmitHosts() && (hostsExpired || hostTableVersion > knownVersion)) {
       hosts.values().stream()
-          .filter(host -> host.getVersion() > knownVersion)
+          .filter(host -> hostsExpired || host.getVersion() > knownVersion)
           .forEach(update::addHosts);
     }
     if (!request.getOmitSubscribers() && subscriberTableVersion > knownVersion) {
@@ -248,7 +283,10 @@ final class ClusterTables {
   }
 
   private void writeRecord(byte table, int id, Message value) {
-    batch.putValue(
-        ByteBuffer.allocate(1 + Integer.BYTES).put(table).putInt(id).array(), value.toByteArray());
+    batch.putValue(encodeKey(table, id), value.toByteArray());
+  }
+
+  private static byte[] encodeKey(byte table, int id) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put(table).putInt(id).array();
   }
 }

@@ -3,6 +3,8 @@ package io.wimbrel.metadata.cluster;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.metadata.cluster.v1.ExpireHosts;
+import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -102,6 +104,18 @@ final class HostCommands {
       if (!updated.build().equals(host)) {
         tables.putHost(updated, logIndex);
       }
+    }
+    return tables.getVersion();
+  }
+
+  static ClusterVersion expireHosts(ClusterTables tables, ExpireHosts command, long logIndex) {
+    if (command.getPreviousPass().equals(tables.getHostExpiryPass())) {
+      Set<Integer> emptyHostIds = Set.copyOf(command.getHostIdsList());
+      tables.listExpirableHosts().stream()
+          .filter(emptyHostIds::contains)
+          .forEach(hostId -> tables.deleteHost(hostId, logIndex));
+      tables.putHostExpiryPass(
+          HostExpiryPass.newBuilder().setTimeMs(command.getTimeMs()).setLogIndex(logIndex).build());
     }
     return tables.getVersion();
   }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,11 @@ final class ProbeTracker {
     boolean statisticsDue = nowNanos - lastStatisticsNanos >= STATISTICS_INTERVAL_NANOS;
     if (statisticsDue) {
       lastStatisticsNanos = nowNanos;
+      // Forgets the hosts whose records have expired.
+      states
+          .keySet()
+          .retainAll(
+              hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet()));
     }
     var actions = new Actions(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (HostRecord host : hosts) {

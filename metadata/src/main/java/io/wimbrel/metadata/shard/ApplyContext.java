@@ -43,6 +43,9 @@ final class ApplyContext {
   /** The min_upload_pieces of the current command. */
   int minUploadPieces;
 
+  /** The most chunks that the current command removes from one file. */
+  int maxRemovedChunks;
+
   ApplyContext(ClusterConfig config, MetadataStore store, List<ShardListener> listeners) {
 
     this.listeners = listeners;

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.RepairCommit;
 final class CommandDispatcher {
   private final ApplyContext context;
   private final RequestTable requests;
+  private final ChunkDeletion deletion;
   private final FileCommands files;
   private final UploadCommands uploads;
   private final PieceCommands pieces;
@@ -19,8 +20,9 @@ final class CommandDispatcher {
     var directories = new DirectoryTable(context);
     var chunks = new ChunkTable(context);
     requests = new RequestTable(context, RequestTable.CAPACITY);
-    files = new FileCommands(context, directories, chunks);
-    uploads = new UploadCommands(context, directories, chunks, files);
+    deletion = new ChunkDeletion(context, directories, chunks);
+    files = new FileCommands(context, directories, chunks, deletion);
+    uploads = new UploadCommands(context, directories, chunks, deletion, files);
     pieces = new PieceCommands(context, chunks);
   }
 
@@ -29,6 +31,8 @@ final class CommandDispatcher {
     // A restore advances the log index beyond every issued version and epoch, so both follow it.
     context.counters.setLastFileVersion(Math.max(context.counters.getLastFileVersion(), logIndex));
     context.minUploadPieces = command.getMinUploadPieces();
+    context.maxRemovedChunks =
+        command.getMaxRemovedChunks() == 0 ? Integer.MAX_VALUE : command.getMaxRemovedChunks();
     long timeMs = command.getProposedAtMs();
     return switch (command.getOperationCase()) {
       case PUT_FILES ->
@@ -74,6 +78,10 @@ final class CommandDispatcher {
       }
       case UPDATE_HOST_STATUSES -> {
         pieces.updateHostStatuses(command.getUpdateHostStatuses());
+        yield new CommandResult.Completed();
+      }
+      case PURGE_CHUNKS -> {
+        deletion.purgeChunks();
         yield new CommandResult.Completed();
       }
       case UPDATE_EPOCHS -> updateEpochs(command.getUpdateEpochs(), logIndex);

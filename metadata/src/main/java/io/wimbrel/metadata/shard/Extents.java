@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.Extent;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Arithmetic on extents. */
@@ -8,6 +9,10 @@ final class Extents {
   static final int MAX_CHUNK_COUNT = 64;
 
   private Extents() {}
+
+  static int countChunks(List<Extent> extents) {
+    return extents.stream().mapToInt(Extent::getChunkCount).sum();
+  }
 
   static long countBytes(Extent extent) {
     return (extent.getChunkCount() - 1L) * extent.getChunkLength() + extent.getLastChunkLength();

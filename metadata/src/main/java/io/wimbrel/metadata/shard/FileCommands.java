@@ -30,11 +30,14 @@ final class FileCommands {
   private final ApplyContext context;
   private final DirectoryTable directories;
   private final ChunkTable chunks;
+  private final ChunkDeletion deletion;
 
-  FileCommands(ApplyContext context, DirectoryTable directories, ChunkTable chunks) {
+  FileCommands(
+      ApplyContext context, DirectoryTable directories, ChunkTable chunks, ChunkDeletion deletion) {
     this.context = context;
     this.directories = directories;
     this.chunks = chunks;
+    this.deletion = deletion;
   }
 
   /** Returns one error per file, empty where it was saved. */
@@ -82,7 +85,7 @@ final class FileCommands {
         context.batch.deleteKey(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, key));
         context.traceChange(() -> ShardChanges.describeDeletedFile(subscriberId, file.getInfo()));
         removeVersion(subscriberId, file);
-        chunkCount += file.getExtentsList().stream().mapToInt(Extent::getChunkCount).sum();
+        chunkCount += Extents.countChunks(file.getExtentsList());
       }
     }
     return request.getKeysCount() - keyIndex;
@@ -112,7 +115,7 @@ final class FileCommands {
   /** Removes the chunks and node of a version, if any, whose row the caller replaces or deletes. */
   void removeVersion(int subscriberId, @Nullable FileRow file) {
     if (file != null) {
-      file.getExtentsList().forEach(chunks::removeExtent);
+      deletion.deleteExtents(subscriberId, file.getInfo().getKey(), file.getExtentsList());
       directories.removeFileNode(subscriberId, file.getInfo().getKey(), file.getFileIndex());
       context.counters.setFileCount(context.counters.getFileCount() - 1);
     }

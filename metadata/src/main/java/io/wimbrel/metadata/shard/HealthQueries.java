@@ -15,6 +15,7 @@ import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.PathHealth;
 import io.wimbrel.protocol.v1.PathHealthRequest;
+import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.WorstFiles;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
@@ -122,6 +123,19 @@ final class HealthQueries {
           .setPieceCount(impact.pieceCount())
           .build();
     });
+  }
+
+  ShardHosts selectEmptyHosts(ShardHosts request) {
+    var emptyHosts = request.toBuilder().clearHostIds();
+    for (int hostId : request.getHostIdsList()) {
+      if (stateMachine.callLocked(
+          health ->
+              !HostTable.isReachable(stateMachine.getHostTable().getStatus(hostId))
+                  && health.countHostPieces(hostId) == 0)) {
+        emptyHosts.addHostIds(hostId);
+      }
+    }
+    return emptyHosts.build();
   }
 
   private List<EntryHealth> describeNodes(List<NodeHealth> nodes) {

@@ -1,8 +1,11 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
+import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -27,6 +30,44 @@ public final class HostTable {
     Int2ObjectOpenHashMap<HostStatus> copy = statuses.clone();
     changedStatuses.forEach(status -> copy.put(status.getHostId(), status));
     return new HostTable(newEventSequence, copy);
+  }
+
+  /** Returns a table without the statuses of hostIds. */
+  HostTable withoutHosts(List<Integer> hostIds) {
+    if (hostIds.isEmpty()) {
+      return this;
+    }
+    Int2ObjectOpenHashMap<HostStatus> copy = statuses.clone();
+    for (int hostId : hostIds) {
+      copy.remove(hostId);
+    }
+    return new HostTable(eventSequence, copy);
+  }
+
+  /** Returns the command that brings this table up to date with snapshot. */
+  UpdateHostStatuses.Builder computeUpdate(ClusterSnapshot snapshot) {
+    var update = UpdateHostStatuses.newBuilder().setEventSequence(snapshot.getHostEventSequence());
+    snapshot.getHosts().stream()
+        .map(HostRecord::getStatus)
+        .filter(status -> status.getEventSequence() > eventSequence)
+        .forEach(update::addStatuses);
+    boolean expired = snapshot.getHostExpiryVersion() > eventSequence;
+    // A recovery of the cluster group can lose registrations that this shard has applied.
+    if (expired || snapshot.getRestoreVersion() > eventSequence) {
+      for (HostStatus status : statuses.values()) {
+        if (snapshot.findHost(status.getHostId()) == null) {
+          update.addStatuses(
+              status.toBuilder()
+                  .setOnline(false)
+                  .setRemoved(true)
+                  .setEventSequence(update.getEventSequence()));
+          if (expired) {
+            update.addExpiredHostIds(status.getHostId());
+          }
+        }
+      }
+    }
+    return update;
   }
 
   public long getEventSequence() {

@@ -137,7 +137,13 @@ final class PieceCommands {
       }
     }
     context.counters.setHostEventSequence(eventSequence);
-    HostTable hosts = previous.withStatuses(eventSequence, statuses);
+    for (int hostId : command.getExpiredHostIdsList()) {
+      context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.HOSTS, hostId));
+    }
+    HostTable hosts =
+        previous
+            .withStatuses(eventSequence, statuses)
+            .withoutHosts(command.getExpiredHostIdsList());
     context.hosts = hosts;
     context.deferHealthUpdate(health -> {
       health.updateHosts(HealthInputs.toHostStates(statuses));

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.PathHealthRequest;
 import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.WorstFiles;
@@ -54,6 +55,14 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
   public void computeImpact(ImpactRequest request, StreamObserver<Impact> observer) {
     respondWithQuery(
         request.getShardId(), observer, state -> new HealthQueries(state).computeImpact(request));
+  }
+
+  @Override
+  public void selectEmptyHosts(ShardHosts request, StreamObserver<ShardHosts> observer) {
+    respondWithQuery(
+        request.getShardId(),
+        observer,
+        state -> new HealthQueries(state).selectEmptyHosts(request));
   }
 
   @Override

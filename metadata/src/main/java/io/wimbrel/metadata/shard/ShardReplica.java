@@ -23,7 +23,6 @@ import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -44,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +69,7 @@ public final class ShardReplica implements Shard {
   private final ClusterSource cluster;
   private final InstantSource clock;
   private final ProposalBatcher batcher;
+  private final AtomicBoolean purging = new AtomicBoolean();
   private final Map<ByteString, CompletableFuture<WriteResult>> pendingWrites =
       new ConcurrentHashMap<>();
 
@@ -259,6 +260,24 @@ public final class ShardReplica implements Shard {
             Stream.empty()));
   }
 
+  /** Starts purging deleted chunks, one command at a time, unless that is in progress. */
+  public void purgeDeletedChunks() {
+    if (stateMachine.hasDeletedChunks() && purging.compareAndSet(false, true)) {
+      var _ =
+          batcher
+              .proposeCommand(
+                  ShardCommand.newBuilder()
+                      .setMaxRemovedChunks(ChunkDeletion.MAX_STEP_CHUNKS)
+                      .setPurgeChunks(Empty.getDefaultInstance()))
+              .whenComplete((_, error) -> {
+                purging.set(false);
+                if (error == null) {
+                  purgeDeletedChunks();
+                }
+              });
+    }
+  }
+
   /** Aborts uploads that have been idle for their timeout. */
   CompletableFuture<Void> expireUploads() {
     long timeMs = clock.millis();
@@ -290,6 +309,7 @@ public final class ShardReplica implements Shard {
             .setUploadId(row.getUpload().getUploadId());
     return batcher.proposeCommand(
         ShardCommand.newBuilder()
+            .setMaxRemovedChunks(ChunkDeletion.MAX_STEP_CHUNKS)
             .setExpireUpload(
                 ExpireUpload.newBuilder().setUpload(upload).setActiveAtMs(row.getActiveAtMs())));
   }
@@ -323,6 +343,7 @@ public final class ShardReplica implements Shard {
             batcher.proposeCommand(
                 command
                     .setProposedAtMs(clock.millis())
+                    .setMaxRemovedChunks(ChunkDeletion.MAX_STEP_CHUNKS)
                     .setMinUploadPieces(stateMachine.getConfig().minUploadPieces())))
         .thenApply(commandResult -> {
           WriteResult result = ((CommandResult.ClientWrite) commandResult).result();
@@ -355,14 +376,13 @@ public final class ShardReplica implements Shard {
 
   /** Completes once this shard has applied the host events of snapshot. */
   public CompletableFuture<Void> synchronizeHosts(ClusterSnapshot snapshot) {
-    long appliedSequence = getHostTable().getEventSequence();
+
     long eventSequence = snapshot.getHostEventSequence();
-    if (eventSequence <= appliedSequence) {
+    if (eventSequence <= getHostTable().getEventSequence()) {
       return CompletableFuture.completedFuture(null);
     }
-    var statuses = new CompletableFuture<List<HostStatus>>();
-    CompletableFuture<Void> update =
-        statuses.thenCompose(changed -> proposeHostStatuses(eventSequence, changed));
+    var command = new CompletableFuture<UpdateHostStatuses.Builder>();
+    CompletableFuture<Void> update = command.thenCompose(this::proposeHostUpdate);
     synchronized (this) {
       if (!hostUpdate.isDone() && eventSequence <= hostUpdateSequence) {
         return hostUpdate;
@@ -370,23 +390,7 @@ public final class ShardReplica implements Shard {
       hostUpdate = update;
       hostUpdateSequence = eventSequence;
     }
-    Stream<HostStatus> changedHosts =
-        snapshot.getHosts().stream()
-            .map(HostRecord::getStatus)
-            .filter(status -> status.getEventSequence() > appliedSequence);
-    // A recovery of the cluster group can lose registrations that this shard has applied.
-    Stream<HostStatus> lostHosts =
-        snapshot.getRestoreVersion() <= appliedSequence
-            ? Stream.empty()
-            : getHostTable().getStatuses().stream()
-                .filter(status -> snapshot.findHost(status.getHostId()) == null)
-                .map(status ->
-                    status.toBuilder()
-                        .setOnline(false)
-                        .setRemoved(true)
-                        .setEventSequence(eventSequence)
-                        .build());
-    statuses.complete(Stream.concat(changedHosts, lostHosts).toList());
+    command.complete(getHostTable().computeUpdate(snapshot));
     return update;
   }
 
@@ -396,8 +400,11 @@ public final class ShardReplica implements Shard {
    */
   public CompletableFuture<Void> proposeHostStatuses(
       long eventSequence, List<HostStatus> statuses) {
-    var update =
-        UpdateHostStatuses.newBuilder().setEventSequence(eventSequence).addAllStatuses(statuses);
+    return proposeHostUpdate(
+        UpdateHostStatuses.newBuilder().setEventSequence(eventSequence).addAllStatuses(statuses));
+  }
+
+  private CompletableFuture<Void> proposeHostUpdate(UpdateHostStatuses.Builder update) {
     return batcher
         .proposeCommand(ShardCommand.newBuilder().setUpdateHostStatuses(update))
         .thenAccept(_ -> {});

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The shard replicas of one metadata node, and their background tasks. Thread-safe. */
 public final class ShardReplicas implements AutoCloseable {
-  private static final Duration HOST_RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration LEADER_TASK_INTERVAL = Duration.ofMillis(100);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
   private static final Duration READ_COUNT_INTERVAL = Duration.ofSeconds(1);
 
@@ -53,7 +53,14 @@ public final class ShardReplicas implements AutoCloseable {
     // The periodic run covers new leaders and failed proposals.
     resources.addResource(
         PeriodicTask.start(
-            "shard-host-events", HOST_RETRY_INTERVAL, () -> synchronizeHosts(view.getSnapshot())));
+            "shard-leader-tasks",
+            LEADER_TASK_INTERVAL,
+            () -> {
+              synchronizeHosts(view.getSnapshot());
+              replicas.values().stream()
+                  .filter(ShardReplica::isLeader)
+                  .forEach(ShardReplica::purgeDeletedChunks);
+            }));
     resources.addResource(
         PeriodicTask.start("shard-upload-expiry", EXPIRY_INTERVAL, this::expireUploads));
     resources.addResource(

@@ -169,10 +169,12 @@ record ShardRows(StoreReader reader, ReadPurpose purpose) {
         (_, file) ->
             file.getExtentsList()
                 .forEach(extent -> assignOwner(owners, extent, file.getFileIndex())));
-    forEachRow(
-        ShardKeys.PART_EXTENTS,
-        Extent.parser(),
-        (key, extent) -> assignOwner(owners, extent, ShardKeys.decodeNumber(key, 0)));
+    for (byte[] table : List.of(ShardKeys.PART_EXTENTS, ShardKeys.DELETED_EXTENTS)) {
+      forEachRow(
+          table,
+          Extent.parser(),
+          (key, extent) -> assignOwner(owners, extent, ShardKeys.decodeNumber(key, 0)));
+    }
     return owners;
   }
 

@@ -39,6 +39,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private CommandDispatcher dispatcher;
   private volatile long appliedIndex;
   private volatile long writeEpoch;
+  private volatile long deletedChunkCount;
   private volatile boolean leading;
   private volatile boolean stopped;
   private volatile @Nullable UncheckedIOException healthFailure;
@@ -58,6 +59,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     dispatcher = new CommandDispatcher(context);
     appliedIndex = storage.getStore().getAppliedIndex();
     writeEpoch = context.counters.getWriteEpoch();
+    deletedChunkCount = context.counters.getDeletedChunkCount();
   }
 
   @Override
@@ -90,9 +92,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private static ShardLogEntry parseEntry(Entry entry) {
     try {
       ShardLogEntry parsed = ShardLogEntry.parseFrom(entry.command().duplicate());
-      if (parsed.getFormatVersion() != ShardStorage.FORMAT_VERSION) {
+      if (parsed.getFormatVersion() < 1
+          || parsed.getFormatVersion() > ShardStorage.FORMAT_VERSION) {
         throw new IllegalStateException(
-            "format_version of log entry %d must be %d, but was %d"
+            "format_version of log entry %d must be from 1 to %d, but was %d"
                 .formatted(
                     entry.logIndex(), ShardStorage.FORMAT_VERSION, parsed.getFormatVersion()));
       }
@@ -118,6 +121,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     context.runHealthUpdates(storage.getHealth());
     appliedIndex = logIndex;
     writeEpoch = context.counters.getWriteEpoch();
+    deletedChunkCount = context.counters.getDeletedChunkCount();
     listeners.forEach(listener -> listener.handleBatchApplied(logIndex));
   }
 
@@ -270,6 +274,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
 
   long getWriteEpoch() {
     return writeEpoch;
+  }
+
+  boolean hasDeletedChunks() {
+    return deletedChunkCount > 0;
   }
 
   HostTable getHostTable() {

@@ -39,13 +39,19 @@ final class UploadCommands {
   private final ApplyContext context;
   private final DirectoryTable directories;
   private final ChunkTable chunks;
+  private final ChunkDeletion deletion;
   private final FileCommands files;
 
   UploadCommands(
-      ApplyContext context, DirectoryTable directories, ChunkTable chunks, FileCommands files) {
+      ApplyContext context,
+      DirectoryTable directories,
+      ChunkTable chunks,
+      ChunkDeletion deletion,
+      FileCommands files) {
     this.context = context;
     this.directories = directories;
     this.chunks = chunks;
+    this.deletion = deletion;
     this.files = files;
   }
 
@@ -114,7 +120,8 @@ final class UploadCommands {
       if (previous != null) {
         byte[] previousPrefix =
             ShardKeys.encodeAttemptPrefix(fileIndex, partNumber, previous.getAttemptId());
-        upload.setChunkCount(upload.getChunkCount() - releaseExtents(previousPrefix, Set.of()));
+        upload.setChunkCount(
+            upload.getChunkCount() - releaseExtents(upload, previousPrefix, Set.of()));
       }
       context.putRow(
           partKey,
@@ -211,7 +218,9 @@ final class UploadCommands {
   /** Deletes the upload's rows, and its chunks other than those of retainedExtents. */
   private void closeUpload(UploadRow upload, Set<Extent> retainedExtents) {
     releaseExtents(
-        ShardKeys.encodeKey(ShardKeys.PART_EXTENTS, upload.getFileIndex()), retainedExtents);
+        upload,
+        ShardKeys.encodeKey(ShardKeys.PART_EXTENTS, upload.getFileIndex()),
+        retainedExtents);
     context.rows.forEachRow(
         ShardKeys.encodeKey(ShardKeys.PARTS, upload.getFileIndex()),
         PartRow.parser(),
@@ -221,7 +230,8 @@ final class UploadCommands {
   }
 
   /** Deletes the extent rows under prefix, and returns the number of chunks removed with them. */
-  private int releaseExtents(byte[] prefix, Set<Extent> retainedExtents) {
+  private int releaseExtents(
+      UploadRowOrBuilder upload, byte[] prefix, Set<Extent> retainedExtents) {
     List<Extent> removedExtents = new ArrayList<>();
     context.rows.forEachRow(
         prefix,
@@ -232,8 +242,9 @@ final class UploadCommands {
             removedExtents.add(extent);
           }
         });
-    removedExtents.forEach(chunks::removeExtent);
-    return removedExtents.stream().mapToInt(Extent::getChunkCount).sum();
+    ChunkTable.Owner owner = getOwner(upload);
+    deletion.deleteExtents(owner.subscriberId(), owner.key(), removedExtents);
+    return Extents.countChunks(removedExtents);
   }
 
   private List<Extent> readExtents(byte[] attemptPrefix) {

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.CreateSubscriber;
+import io.wimbrel.metadata.cluster.v1.ExpireHosts;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.security.Secrets;
@@ -154,6 +155,34 @@ class ClusterStateMachineTest {
   void assignsSubscribersToLeastLoadedShards() {
     assertThat(assignShards("first", 6, 0L, 0L, 0L)).containsExactly(0, 1, 2, 0, 1, 2);
     assertThat(assignShards("second", 6, 9_000L, 1_000L, 500L)).containsExactly(2, 1, 2, 1, 2, 1);
+  }
+
+  @Test
+  void expiresHostsThatStayedOfflineForWholePassAndReusesNoId() {
+    IntStream.range(0, 4).forEach(index -> registerHosts(createHost("127.0.0.1:200" + index)));
+    changeHost(HostChange.newBuilder().setHostId(2).setOnline(true));
+    changeHost(HostChange.newBuilder().setHostId(3).setOnline(true));
+    expireHosts(1, 2, 3, 4);
+    changeHost(HostChange.newBuilder().setHostId(3).setOnline(false));
+    ClusterSnapshot snapshot = ClusterSnapshot.EMPTY.applyUpdate(pollUpdate(stateMachine, 0));
+    assertThat(snapshot.getHosts()).hasSize(4);
+
+    expireHosts(1, 2, 3, 4);
+    closeStateMachine();
+    openStateMachine();
+    registerHosts(createHost("127.0.0.1:2004"));
+    assertThat(snapshot.applyUpdate(pollUpdate(stateMachine, snapshot.getVersion())).getHosts())
+        .extracting(host -> host.getStatus().getHostId())
+        .containsExactly(2, 3, 4, 5);
+  }
+
+  private void expireHosts(Integer... hostIds) {
+    applyCommand(
+        ClusterCommand.newBuilder()
+            .setExpireHosts(
+                ExpireHosts.newBuilder()
+                    .setPreviousPass(stateMachine.getHostExpiryPass())
+                    .addAllHostIds(List.of(hostIds))));
   }
 
   private List<Integer> assignShards(String prefix, int subscriberCount, Long... chunkCounts) {

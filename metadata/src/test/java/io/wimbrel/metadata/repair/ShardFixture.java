@@ -2,10 +2,8 @@ package io.wimbrel.metadata.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.metadata.raft.ReplicatedLog;
-import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
-import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -19,7 +17,6 @@ import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -29,10 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A real 2-of-5 shard with repair threshold 4 and six hosts, whose log commits at once. */
-final class ShardFixture implements ReplicatedLog<ShardResult>, AutoCloseable {
+final class ShardFixture implements AutoCloseable {
   final ShardStateMachine stateMachine;
   final ShardReplica shard;
-  private long logIndex;
 
   ShardFixture(Path directory) {
     ClusterConfig config =
@@ -52,7 +48,7 @@ final class ShardFixture implements ReplicatedLog<ShardResult>, AutoCloseable {
     shard =
         new ShardReplica(
             stateMachine,
-            this,
+            new UnreplicatedLog<>(stateMachine),
             _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
             () -> Instant.EPOCH);
     stateMachine.startLeading(1);
@@ -67,7 +63,7 @@ final class ShardFixture implements ReplicatedLog<ShardResult>, AutoCloseable {
                     .apply(shard.getHostTable().getStatus(hostId).toBuilder().setHostId(hostId))
                     .build())
             .toList();
-    shard.proposeHostStatuses(logIndex + 1, statuses).join();
+    shard.proposeHostStatuses(shard.getAppliedIndex() + 1, statuses).join();
   }
 
   /** Saves a file of chunkCount chunks, with ids from 1, that have their pieces on hostIds. */
@@ -105,22 +101,6 @@ final class ShardFixture implements ReplicatedLog<ShardResult>, AutoCloseable {
 
   private static RequestHeader createHeader() {
     return RequestHeader.newBuilder().setSubscriberId(1).setRequestId(Rpcs.newRequestId()).build();
-  }
-
-  @Override
-  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
-    var entry = new ReplicatedStateMachine.Entry(++logIndex, ByteBuffer.wrap(command));
-    return CompletableFuture.completedFuture(stateMachine.applyEntries(List.of(entry)).getFirst());
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public boolean isLeader() {
-    return true;
   }
 
   @Override

@@ -3,8 +3,10 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EntryHealth;
@@ -20,6 +22,8 @@ import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.WriteCondition;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +33,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FileCommandsTest extends ShardFixture {
   @Test
@@ -277,6 +282,45 @@ class FileCommandsTest extends ShardFixture {
         return entries;
       }
       request.setStartAfter(entries.getLast());
+    }
+  }
+
+  @Test
+  void purgesLargeVersionsInStepsThatSurviveRebuild(@TempDir Path followerDirectory)
+      throws IOException {
+    int chunkCount = 2 * ChunkDeletion.MAX_STEP_CHUNKS + 1;
+    for (String key : List.of("overwritten/file", "deleted/file")) {
+      shard.putFile(
+          key,
+          Stream.generate(() -> shard.createChunk(1, 2, 3, 4))
+              .limit(chunkCount)
+              .toArray(NewChunk[]::new));
+    }
+    FileChunk newChunk = shard.putChunk("overwritten/file", 5, 6, 7, 8, 9);
+    shard.deleteFile("deleted/file");
+    assertThat(
+            shard.<FileRow>queryRows(
+                rows -> rows.findFile(TestShard.SUBSCRIBER_ID, "deleted/file")))
+        .isNull();
+    assertThat(shard.assertConsistent().getChunkCount()).isEqualTo(2 * chunkCount + 1);
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.replayLog(shard);
+    }
+    DurableFiles.deleteTree(followerDirectory.resolve("checkpoint"));
+
+    int entryCount = shard.entries.size();
+    shard.replica.purgeDeletedChunks();
+    assertThat(shard.entries).hasSizeBetween(entryCount + 4, entryCount + 5);
+    assertThat(shard.assertConsistent())
+        .extracting(
+            ShardCheck::getChunkCount, ShardCheck::getFileCount, ShardCheck::getDirectoryCount)
+        .containsExactly(1L, 1L, 2L);
+    assertThat(shard.getFile("overwritten/file").getChunksList()).containsExactly(newChunk);
+    try (var follower = new TestShard(followerDirectory)) {
+      assertThat(follower.stateMachine.hasDeletedChunks()).isTrue();
+      follower.replayLog(shard);
+      follower.assertConsistent();
+      assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
     }
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -11,6 +13,7 @@ import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,5 +178,31 @@ class PieceCommandsTest extends ShardFixture {
     shard.replica.scanMarkedChunks(
         ReadPurpose.AUDIT, 0, (chunkIndex, _) -> chunkIndexes.add(chunkIndex));
     return chunkIndexes;
+  }
+
+  @Test
+  void onlyUnreachableHostsWithoutPieceRecordsExpire() {
+    shard.reportPiece(shard.putChunk("file", 1, 2, 3, 4, 5), 1, false);
+    shard.setOnline(false, 1, 2, 6);
+    var request = ShardHosts.newBuilder().addAllHostIds(List.of(1, 2, 6, 7)).build();
+    assertThat(new HealthQueries(shard.stateMachine).selectEmptyHosts(request).getHostIdsList())
+        .containsExactly(6);
+
+    var expiry =
+        ClusterUpdate.newBuilder()
+            .setVersion(
+                ClusterVersion.newBuilder()
+                    .setVersion(100)
+                    .setHostEventSequence(100)
+                    .setHostExpiryVersion(100))
+            .addAllHosts(
+                shard.cluster.getHosts().stream()
+                    .filter(host -> host.getStatus().getHostId() != 6)
+                    .toList());
+    Rpcs.await(shard.replica.synchronizeHosts(shard.cluster.applyUpdate(expiry.build())));
+    assertThat(shard.queryRows(ShardRows::readHostTable).getStatuses())
+        .hasSize(TestShard.HOST_COUNT - 1)
+        .hasSameElementsAs(shard.replica.getHostTable().getStatuses());
+    shard.assertConsistent();
   }
 }

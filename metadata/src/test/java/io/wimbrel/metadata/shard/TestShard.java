@@ -2,8 +2,8 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -47,12 +47,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A leader of a 2-of-6 shard whose log commits at once, with builders for its requests. */
-final class TestShard implements ReplicatedLog<ShardResult>, AutoCloseable {
+final class TestShard implements AutoCloseable {
   static final int HOST_COUNT = 12;
   static final int SUBSCRIBER_ID = 1;
   static final int CHUNK_BYTES = 128;
@@ -73,7 +74,10 @@ final class TestShard implements ReplicatedLog<ShardResult>, AutoCloseable {
             0, CONFIG, directory, event -> events.add((ShardEntryApplied) event.get()));
     replica =
         new ShardReplica(
-            stateMachine, this, _ -> CompletableFuture.completedFuture(cluster), () -> time);
+            stateMachine,
+            new UnreplicatedLog<>(stateMachine, this::commitCommand),
+            _ -> CompletableFuture.completedFuture(cluster),
+            () -> time);
   }
 
   /** Returns a leader that knows hosts 1 to HOST_COUNT, all online. */
@@ -101,23 +105,10 @@ final class TestShard implements ReplicatedLog<ShardResult>, AutoCloseable {
             5));
   }
 
-  @Override
-  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+  private CompletableFuture<ShardResult> commitCommand(
+      byte[] command, Supplier<ShardResult> applier) {
     entries.add(command);
-    var entry =
-        new ReplicatedStateMachine.Entry(
-            stateMachine.getAppliedIndex() + 1, ByteBuffer.wrap(command));
-    return CompletableFuture.completedFuture(stateMachine.applyEntries(List.of(entry)).getFirst());
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public boolean isLeader() {
-    return true;
+    return CompletableFuture.completedFuture(applier.get());
   }
 
   @Override

@@ -83,15 +83,22 @@ public final class ClusterSnapshot {
   public ClusterSnapshot applyUpdate(ClusterUpdate update) {
     // Records that a restore did not republish no longer exist.
     ClusterSnapshot base = update.getVersion().getRestoreVersion() > getVersion() ? EMPTY : this;
+    ClusterSnapshot hostBase =
+        update.getVersion().getHostExpiryVersion() > getVersion() ? EMPTY : base;
     return new ClusterSnapshot(
         update,
-        base.hosts.applyChanges(update.getHostsList()),
+        hostBase.hosts.applyChanges(update.getHostsList()),
         base.subscribers.applyChanges(update.getSubscribersList()));
   }
 
   /** Returns the version of the cluster group's last restore or recovery, or 0. */
   public long getRestoreVersion() {
     return version.getRestoreVersion();
+  }
+
+  /** Returns the version that last deleted host records, or 0. */
+  public long getHostExpiryVersion() {
+    return version.getHostExpiryVersion();
   }
 
   public long getVersion() {

@@ -23,6 +23,7 @@ public record ClusterConfig(
     int gatewayMemoryMib,
     int gatewayDrainS,
     boolean maintenanceEnabled,
+    int hostExpiryS,
     int gcIntervalS,
     int trashRetentionS,
     String backupDirectory,
@@ -47,6 +48,7 @@ public record ClusterConfig(
     requireRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
     requireRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
     requireRange("gateway_drain_s", gatewayDrainS, 0, 3600);
+    requireRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     requireRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
     requireRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
     requireRange("backup_retention_count", backupRetentionCount, 1, 10_000);

@@ -26,6 +26,7 @@ public final class ConfigFiles {
         "gateway_memory_mib": 512,
         "gateway_drain_s": 10,
         "maintenance_enabled": true,
+        "host_expiry_s": 604800,
         "gc_interval_s": 3600,
         "trash_retention_s": 604800,
         "backup_directory": "backups",

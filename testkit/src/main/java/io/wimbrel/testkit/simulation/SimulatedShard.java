@@ -2,37 +2,33 @@ package io.wimbrel.testkit.simulation;
 
 import io.grpc.Status;
 import io.wimbrel.metadata.AlertRegistry;
-import io.wimbrel.metadata.raft.ReplicatedLog;
-import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.repair.RepairCoordinator;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Runs the production shard state machine and repair coordinator. The replicated group is one
  * durable process: a crash loses the leader's state and uncommitted entries, and starts a new term.
  */
-final class SimulatedShard extends SimulatedProcess
-    implements ReplicatedLog<ShardResult>, AutoCloseable {
+final class SimulatedShard extends SimulatedProcess implements AutoCloseable {
   private static final int MAX_COMMIT_DELAY_MS = 20;
 
-  private record Proposal(ByteBuffer command, CompletableFuture<ShardResult> result) {}
+  private record Proposal(Supplier<ShardResult> applier, CompletableFuture<ShardResult> result) {}
 
   final ShardReplica replica;
   final RepairCoordinator coordinator;
   private final ShardStateMachine stateMachine;
   private final SimulatedHosts hosts;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-  private long logIndex;
 
   SimulatedShard(SimulatedCluster cluster, int shardId, Path directory) {
     super(cluster.time);
@@ -42,7 +38,7 @@ final class SimulatedShard extends SimulatedProcess
     replica =
         new ShardReplica(
             stateMachine,
-            this,
+            new UnreplicatedLog<>(stateMachine, (_, applier) -> commitCommand(applier)),
             _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
             () -> Instant.EPOCH.plusNanos(time.getTimeNanos()));
     coordinator =
@@ -83,9 +79,8 @@ final class SimulatedShard extends SimulatedProcess
         });
   }
 
-  @Override
-  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
-    var proposal = new Proposal(ByteBuffer.wrap(command), new CompletableFuture<>());
+  private CompletableFuture<ShardResult> commitCommand(Supplier<ShardResult> applier) {
+    var proposal = new Proposal(applier, new CompletableFuture<>());
     proposals.add(proposal);
     submitInput(
         getIncarnation(), time.drawDelayNanos(MAX_COMMIT_DELAY_MS), this::applyOldestProposal);
@@ -95,19 +90,8 @@ final class SimulatedShard extends SimulatedProcess
   private void applyOldestProposal() {
     Proposal proposal = proposals.poll();
     if (proposal != null) {
-      var entry = new ReplicatedStateMachine.Entry(++logIndex, proposal.command());
-      proposal.result().complete(stateMachine.applyEntries(List.of(entry)).getFirst());
+      proposal.result().complete(proposal.applier().get());
     }
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public boolean isLeader() {
-    return true;
   }
 
   @Override

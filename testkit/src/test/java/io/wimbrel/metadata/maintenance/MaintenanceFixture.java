@@ -9,8 +9,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.AlertRegistry;
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
+import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
@@ -55,12 +55,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * A real shard over an unreplicated log, real hosts and a fake cluster group, with 2-of-4 coding.
  */
-final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResult>, AutoCloseable {
+final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final ClusterConfig config =
@@ -103,7 +104,6 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
   private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
   private ShardStateMachine stateMachine;
   private ShardReplica replica;
-  private long logIndex;
 
   MaintenanceFixture(Path directory) {
     this.directory = directory;
@@ -139,7 +139,9 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
 
   /** Replays the first commandCount commands on an empty disk, and starts a new epoch. */
   void restoreBackup(int commandCount) {
+    long logIndex = 0;
     if (stateMachine != null) {
+      logIndex = stateMachine.getAppliedIndex();
       stateMachine.close();
     }
     stateMachine =
@@ -150,10 +152,13 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
           List.of(
               new ReplicatedStateMachine.Entry(index + 1, ByteBuffer.wrap(commands.get(index)))));
     }
+    if (logIndex > 0) {
+      stateMachine.markRestored(logIndex + 1);
+    }
     replica =
         new ShardReplica(
             stateMachine,
-            this,
+            new UnreplicatedLog<>(stateMachine, this::commitCommand),
             _ -> CompletableFuture.completedFuture(snapshot),
             InstantSource.system());
     shard =
@@ -176,7 +181,7 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
 
   void setLeading(boolean leading) {
     if (leading) {
-      stateMachine.startLeading(logIndex + 1);
+      stateMachine.startLeading(stateMachine.getAppliedIndex() + 1);
     } else {
       stateMachine.stopLeading();
     }
@@ -330,26 +335,12 @@ final class MaintenanceFixture implements HostRegistry, ReplicatedLog<ShardResul
     return CompletableFuture.completedFuture(MaintenanceContext.countChunks(shard));
   }
 
-  @Override
-  public CompletableFuture<ShardResult> proposeCommand(byte[] command) {
+  private CompletableFuture<ShardResult> commitCommand(
+      byte[] command, Supplier<ShardResult> applier) {
     synchronized (commands) {
       commands.add(command);
-      return CompletableFuture.completedFuture(
-          stateMachine
-              .applyEntries(
-                  List.of(new ReplicatedStateMachine.Entry(++logIndex, ByteBuffer.wrap(command))))
-              .getFirst());
+      return CompletableFuture.completedFuture(applier.get());
     }
-  }
-
-  @Override
-  public CompletableFuture<Void> awaitReadIndex() {
-    return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public boolean isLeader() {
-    return true;
   }
 
   @Override
