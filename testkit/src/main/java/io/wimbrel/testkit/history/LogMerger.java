@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges event logs into a history, in the order of the runner's clock. */
 public final class LogMerger {
   private static final String RUNNER_LOG = "runner.0";
+  private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(1);
 
   /** The number of merged events, and the error bounds of the times that were converted. */
   public record Summary(long eventCount, Histogram clockErrorNanos) {}
@@ -143,6 +146,8 @@ public final class LogMerger {
       }
       if (!samples.isEmpty()) {
         clocks.put(getLog(name), new ClockMapping(name, samples));
+      } else if (!readEvents(name, 0, _ -> true).isEmpty()) {
+        throw new IllegalArgumentException(name + ".events has events, but no clock sample");
       }
     }
   }
@@ -204,6 +209,15 @@ public final class LogMerger {
       ClockMapping.Estimate estimate = clock.convertTime(event.timeNanos());
       if (estimate.timeNanos() > remoteEndNanos) {
         return;
+      }
+      if (estimate.maxErrorNanos() > MAX_CLOCK_ERROR.toNanos()) {
+        throw new IllegalArgumentException(
+            "the clock error of event %d of %s can be %d ms, but the limit is %d ms"
+                .formatted(
+                    event.sequence(),
+                    event.process(),
+                    TimeUnit.NANOSECONDS.toMillis(estimate.maxErrorNanos()),
+                    MAX_CLOCK_ERROR.toMillis()));
       }
       if (!(event.message() instanceof ClockSampled)) {
         clockErrorNanos.recordValue(estimate.maxErrorNanos());

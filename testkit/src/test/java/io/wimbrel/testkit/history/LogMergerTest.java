@@ -58,13 +58,17 @@ class LogMergerTest {
               .putRemoteEventCounts("worker-0.0", node.getEventCount())
               .build());
     }
+    shiftNodeTimes(NODE_CLOCK_OFFSET);
+  }
+
+  private void shiftNodeTimes(long shiftNanos) throws IOException {
     ByteBuffer log =
         ByteBuffer.wrap(Files.readAllBytes(getNodeLog())).order(ByteOrder.nativeOrder());
     for (int offset = EventLogFormat.FILE_HEADER_BYTES;
         offset < log.limit();
         offset += (int) EventLogFormat.alignSize(log.getInt(offset))) {
       int timeOffset = offset + EventLogFormat.TIME_OFFSET;
-      log.putLong(timeOffset, log.getLong(timeOffset) + NODE_CLOCK_OFFSET);
+      log.putLong(timeOffset, log.getLong(timeOffset) + shiftNanos);
     }
     Files.write(getNodeLog(), log.array());
   }
@@ -90,6 +94,12 @@ class LogMergerTest {
           }
         });
     assertThat(operationIds).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void rejectsEventsFarFromAnyClockSample() throws IOException {
+    shiftNodeTimes(-Duration.ofMinutes(20).toNanos());
+    assertThatThrownBy(this::mergeLogs).hasMessageContaining("but the limit is 1000 ms");
   }
 
   @Test
