@@ -1,28 +1,34 @@
 # Rules for a scrape job named wimbrel-cluster on /metrics/cluster. See docs/operations.md.
+# The runbook annotation names a section in docs/runbook/.
 groups:
   - name: wimbrel
     rules:
       - alert: WimbrelChunksUnavailable
         expr: max(wimbrel_cluster_unavailable_chunks) > 0
         labels: {severity: page}
-        annotations: {runbook: chunks_unavailable}
+        annotations: {summary: "{{ $value }} chunks cannot be rebuilt", runbook: chunks_unavailable}
       - alert: WimbrelChunksUnsafe
         expr: max(wimbrel_cluster_unsafe_chunks) > 0
         for: 5m
         labels: {severity: page}
-        annotations: {runbook: chunks_unsafe}
+        annotations: {summary: "{{ $value }} chunks are still at risk", runbook: chunks_unsafe}
       - alert: WimbrelRepairStalled
         expr: max(wimbrel_cluster_degraded_chunks) > 0 unless max(rate(wimbrel_cluster_repaired_chunks_total[2m])) > 0
         for: 5m
         labels: {severity: page}
-        annotations: {runbook: repair_stalled}
+        annotations: {summary: "{{ $value }} chunks need repair and none is being repaired", runbook: repair_stalled}
       - alert: WimbrelStatusUnavailable
         expr: absent(up{job="wimbrel-cluster"} == 1)
         for: 2m
         labels: {severity: page}
-        annotations: {runbook: status_unavailable}
+        annotations: {summary: "Prometheus cannot read the cluster status", runbook: status_unavailable}
+      - alert: WimbrelShardUnreachable
+        expr: max(wimbrel_cluster_alerts{name="shard_unreachable"}) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Some subscribers can neither upload nor read", runbook: shard_unreachable}
       - alert: WimbrelAlert
-        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe"}) > 0
+        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe|shard_unreachable"}) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {runbook: "{{ $labels.name }}"}
+        annotations: {summary: "The cluster reports {{ $labels.name }}", runbook: "{{ $labels.name }}"}

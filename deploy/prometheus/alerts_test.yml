@@ -11,7 +11,8 @@ tests:
       - eval_time: 20m
         alertname: WimbrelRepairStalled
         exp_alerts:
-          - {exp_labels: {severity: page}, exp_annotations: {runbook: repair_stalled}}
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 500 chunks need repair and none is being repaired, runbook: repair_stalled}
   - name: an unavailable chunk pages at once
     interval: 1m
     input_series:
@@ -20,4 +21,44 @@ tests:
       - eval_time: 1m
         alertname: WimbrelChunksUnavailable
         exp_alerts:
-          - {exp_labels: {severity: page}, exp_annotations: {runbook: chunks_unavailable}}
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 1 chunks cannot be rebuilt, runbook: chunks_unavailable}
+  - name: chunks at risk page only after five minutes
+    interval: 1m
+    input_series:
+      - {series: wimbrel_cluster_unsafe_chunks, values: "7x10"}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: WimbrelChunksUnsafe, exp_alerts: []}
+      - eval_time: 6m
+        alertname: WimbrelChunksUnsafe
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: 7 chunks are still at risk, runbook: chunks_unsafe}
+  - name: the status is unavailable only when every target is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="wimbrel-cluster", instance="a"}', values: "0x20"}
+      - {series: 'up{job="wimbrel-cluster", instance="b"}', values: "1x5 0x14"}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: WimbrelStatusUnavailable, exp_alerts: []}
+      - eval_time: 10m
+        alertname: WimbrelStatusUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Prometheus cannot read the cluster status, runbook: status_unavailable}
+  - name: an unreachable shard pages, and another cluster alert opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'wimbrel_cluster_alerts{name="shard_unreachable"}', values: "1x10"}
+      - {series: 'wimbrel_cluster_alerts{name="gc_incomplete"}', values: "1x10"}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: WimbrelShardUnreachable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Some subscribers can neither upload nor read, runbook: shard_unreachable}
+      - eval_time: 6m
+        alertname: WimbrelAlert
+        exp_alerts:
+          - exp_labels: {severity: ticket, name: gc_incomplete}
+            exp_annotations: {summary: The cluster reports gc_incomplete, runbook: gc_incomplete}

@@ -3,17 +3,23 @@
 // Names come from subscribers and hosts, so they enter the page only as text nodes.
 
 const REFRESH_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 130_000;
+const STALE_STATUS_MS = 12_000;
 const MAX_SAMPLE_COUNT = 900;
 const MAX_ROW_COUNT = 100;
 const CHART_HEIGHT = 210;
 const COLORS = { unavailable: "#6b1d8a", unsafe: "#c62828", degraded: "#b26a00", healthy: "#2e7d46" };
+const CONDITIONS = ["offline", "slow", "full", "failing_audits", "quarantined", "draining"];
+const ATTENTION_FILTER = CONDITIONS.map((name) => `condition=${name}`).join("&");
 
 const samples = [[], [], []];
 const renderedResults = new Map();
+const latestRequests = new Map();
 let thresholds;
 let charts;
-const linkParameters = new URLSearchParams(location.hash.slice(1));
-let browsedPath = linkParameters.get("path") ?? "";
+let statusTime;
+let browsedPath = "";
+let hostFilter = ATTENTION_FILTER;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
@@ -22,6 +28,14 @@ function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
   return `${(byteCount / 1024 ** exponent).toFixed(1)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
 }
+
+function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.ceil(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+// Control characters are invisible, and bidirectional ones would reorder the displayed name.
+const escapeName = (name) => name.replace(/[\p{Cc}\p{Bidi_Control}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -48,88 +62,145 @@ function createBadge(text, level = classifyHealth(text)) {
   return badge;
 }
 
-function createPathLink(path, label = path) {
-  const onclick = () => {
-    browsedPath = path;
-    refreshBrowser();
-  };
-  return createElement("button", { className: "link", onclick }, label);
+const createName = (name) => createElement("bdi", { title: name }, escapeName(name));
+const createLink = (label, onclick) => createElement("button", { className: "link", onclick }, escapeName(label));
+const createPathLink = (path, label = path) => createLink(label, () => browsePath(path));
+const createLimitNote = (rowCount) => (rowCount < MAX_ROW_COUNT ? "" : createElement("p", {}, `Only the first ${MAX_ROW_COUNT} are shown.`));
+
+function createHostLink(label, filter) {
+  return createLink(label, () => {
+    hostFilter = filter;
+    refreshHosts().then(() => getElement("hosts").scrollIntoView({ block: "nearest" }));
+  });
 }
 
 function createEntryTable(entries) {
-  return createTable(["Health", "Path"], entries.map((entry) => [createBadge(entry.health), createPathLink(entry.path)]));
+  const table = createTable(["Health", "Path"], entries.map((entry) => [createBadge(entry.health), createPathLink(entry.path)]));
+  return createElement("div", {}, table, createLimitNote(entries.length));
+}
+
+function showLogin(message) {
+  sessionStorage.removeItem("token");
+  statusTime = undefined;
+  getElement("login").hidden = false;
+  document.querySelector("main").hidden = true;
+  getElement("summary").replaceChildren(message);
 }
 
 async function fetchResult(name, parameters = {}) {
+  const token = sessionStorage.getItem("token");
   const response = await fetch(`api/v1/${name}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-  });
-  getElement("login").hidden = response.status !== 401;
-  document.querySelector("main").hidden = response.status === 401;
+    headers: { Authorization: `Bearer ${encodeURIComponent(token)}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(() => Promise.reject(new Error("The admin API does not answer")));
+  if (response.status === 401 && token === sessionStorage.getItem("token")) showLogin(createBadge("The token is not valid", "unsafe"));
   const result = await response.json();
-  if (!response.ok) throw new Error(response.status === 401 ? "Sign in with the admin token" : result.error);
+  if (!response.ok) throw new Error(result.error);
   return result;
 }
 
 // An unchanged result is not rendered again, which preserves focus, selection and open details.
-async function refreshPanel(id, pendingResult, createChildren) {
+async function refreshPanel(id, pendingResult, createChildren, createErrorLink = () => "") {
+  latestRequests.set(id, pendingResult);
   const result = await Promise.resolve(pendingResult).catch((error) => ({ error: error.message }));
   const serialized = JSON.stringify(result);
-  if (renderedResults.get(id) !== serialized) {
+  if (latestRequests.get(id) === pendingResult && renderedResults.get(id) !== serialized) {
     renderedResults.set(id, serialized);
-    getElement(id).replaceChildren(...(result.error ? [result.error] : createChildren(result)));
+    const children = result.error ? [createElement("p", { className: "error" }, escapeName(result.error)), createErrorLink()] : createChildren(result);
+    getElement(id).replaceChildren(...children);
   }
 }
 
 async function fetchBrowsedPath() {
-  try {
-    const entry = await fetchResult("health", { path: browsedPath, limit: MAX_ROW_COUNT });
-    return { entry, explanation: entry.directory ? null : await fetchResult("explain", { path: entry.path }) };
-  } catch (error) {
-    browsedPath = "";
-    throw error;
-  }
+  const entry = await fetchResult("health", { path: browsedPath, limit: MAX_ROW_COUNT });
+  return { entry, explanation: entry.directory ? null : await fetchResult("explain", { path: entry.path }) };
+}
+
+async function browsePath(path) {
+  browsedPath = path;
+  await refreshBrowser();
+  getElement("browser").scrollTop = 0;
+  getElement("browser").scrollIntoView({ block: "nearest" });
+}
+
+function createChunkRow(chunk) {
+  const createHostsLink = (ids, label) => (ids.length === 0 ? "" : createHostLink(label, ids.map((id) => `host=${id}`).join("&")));
+  const missingIds = chunk.piece_hosts.filter((id) => id !== 0 && !chunk.hosts.includes(id));
+  return [createBadge(chunk.health), formatCount(chunk.offset), createHostsLink(chunk.hosts, `${chunk.hosts.length} hosts`), createHostsLink(missingIds, missingIds.join(", "))];
 }
 
 function refreshBrowser() {
-  return refreshPanel("browser", fetchBrowsedPath(), ({ entry, explanation }) => {
+  const createRootLink = () => createPathLink("", "All subscribers");
+  const createChildren = ({ entry, explanation }) => {
     const segments = entry.path.match(/[^/]*\/|[^/]+$/g) ?? [];
     const links = segments.map((segment, index) => createPathLink(segments.slice(0, index + 1).join(""), segment));
-    const heading = createElement("p", {}, createBadge(entry.health), " ", createPathLink("", "All subscribers"), " › ", ...links);
+    const heading = createElement("p", {}, createBadge(entry.health), " ", createRootLink(), " › ", ...links);
     if (!explanation) return [heading, createEntryTable(entry.children)];
-    const rows = entry.chunks.map((chunk) => [createBadge(chunk.health), formatCount(chunk.offset), chunk.hosts.join(", ")]);
-    const reason = createElement("p", {}, `State: ${explanation.state}. ${explanation.reason}`);
-    return [heading, reason, createTable(["Health", "Offset", "Hosts with live pieces"], rows)];
-  });
+    const reason = createElement("p", {}, createElement("b", {}, explanation.state.replace("_", " ")), `: ${explanation.reason}`);
+    const table = createTable(["Health", "Offset", "Live pieces", "Hosts of missing pieces"], entry.chunks.map(createChunkRow));
+    return [heading, reason, table, createLimitNote(entry.chunks.length)];
+  };
+  return refreshPanel("browser", fetchBrowsedPath(), createChildren, createRootLink);
+}
+
+function refreshFiles() {
+  const pendingFiles = fetchResult(getElement("file-filter").value, { max_health: thresholds.repair_threshold, limit: MAX_ROW_COUNT });
+  return refreshPanel("files", pendingFiles, (files) => [createEntryTable(files)]);
 }
 
 function refreshHosts() {
-  const conditions = ["offline", "slow", "full", "failing_audits", "quarantined", "draining"];
-  return refreshPanel("hosts", fetchResult("hosts", conditions.map((name) => ["condition", name])), (hosts) => [
-    conditions.map((name) => `${hosts.filter((host) => host.conditions.includes(name)).length} ${name.replace("_", " ")}`).join(", "),
-    createTable(
-      ["Id", "Address", "Provider", "Latency", "Conditions"],
-      hosts.slice(0, MAX_ROW_COUNT).map((host) => [host.id, host.address, host.provider, `${host.latency_ms} ms`, host.conditions.join(", ")]),
-    ),
+  const createRow = (host) => [host.id, createName(host.address), createName(host.provider), formatBytes(host.free_bytes), `${host.latency_ms} ms`, host.conditions.join(", ")];
+  return refreshPanel("hosts", fetchResult("hosts", hostFilter), (hosts) => [
+    createTable(["Id", "Address", "Provider", "Free", "Latency", "Conditions"], hosts.slice(0, MAX_ROW_COUNT).map(createRow)),
+    createLimitNote(hosts.length),
   ]);
+}
+
+function createHostFilters({ counts, selectedFilter }) {
+  const filters = CONDITIONS.filter((name) => counts[name] > 0).map((name) => [`${formatCount(counts[name])} ${name.replace("_", " ")}`, `condition=${name}`]);
+  return [["All that need attention", ATTENTION_FILTER], ...filters].map(([label, filter]) =>
+    Object.assign(createHostLink(label, filter), { ariaPressed: filter === selectedFilter }),
+  );
+}
+
+function refreshProviders() {
+  const createRow = (provider) => {
+    const createCountLink = (count, filter) => (count === 0 ? "0" : createHostLink(formatCount(count), { provider: provider.name, ...filter }));
+    const counts = CONDITIONS.slice(0, 4).map((condition) => createCountLink(provider.hosts_by_condition[condition], { condition }));
+    return [createName(provider.name), createCountLink(provider.hosts), ...counts, formatBytes(provider.online_free_bytes)];
+  };
+  return refreshPanel("providers", fetchResult("providers"), (providers) => [
+    createTable(["Provider", "Hosts", "Offline", "Slow", "Full", "Failing audits", "Free online"], providers.slice(0, MAX_ROW_COUNT).map(createRow)),
+    createLimitNote(providers.length),
+  ]);
+}
+
+// Keeps the code spans and list items of a runbook section, and drops its other Markdown syntax.
+function createRunbookText(markdown) {
+  const text = markdown.replace(/\[([^\]]*)\]\([^)]*\)/g, "$1").replaceAll("**", "").replace(/(?<!\n)\n(?![\n-]|\d\.)/g, " ");
+  return createElement("p", {}, ...text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", {}, part) : part)));
 }
 
 function createAlertList(alerts) {
   const openNames = [...document.querySelectorAll("#alerts details[open]")].map((details) => details.title);
-  const createDetails = (alert) =>
+  const createDetails = ([first, ...others]) =>
     createElement(
       "details",
-      { title: alert.name, open: openNames.includes(alert.name) },
-      createElement("summary", {}, createElement("b", {}, alert.name), `: ${alert.message}`),
-      createElement("p", {}, alert.runbook),
+      { title: first.name, open: openNames.includes(first.name) },
+      createElement("summary", {}, createElement("b", {}, first.name), `: ${first.message}`, others.length > 0 ? ` (and ${others.length} more)` : ""),
+      createRunbookText(first.runbook),
+      ...others.map((alert) => createElement("p", {}, alert.message)),
     );
-  return alerts.length === 0 ? [createElement("p", {}, "None.")] : alerts.map(createDetails);
+  return alerts.length === 0 ? [createElement("p", {}, "None.")] : [...Map.groupBy(alerts, (alert) => alert.name).values()].map(createDetails);
 }
 
 function createSummary(status) {
-  if (status.unavailable_chunks > 0) return createBadge(`${formatCount(status.unavailable_chunks)} chunks are unavailable`, "unavailable");
-  if (status.unsafe_chunks > 0) return createBadge(`${formatCount(status.unsafe_chunks)} chunks are at risk`, "unsafe");
-  return status.complete ? createBadge("No chunk is at risk", "healthy") : createBadge("A shard does not answer", "degraded");
+  const findings = [
+    status.unavailable_chunks > 0 && createBadge(`${formatCount(status.unavailable_chunks)} chunks are unavailable`, "unavailable"),
+    status.unsafe_chunks > 0 && createBadge(`${formatCount(status.unsafe_chunks)} chunks are at risk`, "unsafe"),
+    !status.complete && createBadge("A shard does not answer", "degraded"),
+  ].filter(Boolean);
+  return findings.length === 0 ? [createBadge("No chunk is at risk", "healthy")] : findings.flatMap((badge) => [" ", badge]);
 }
 
 function createChart(id, options) {
@@ -159,17 +230,19 @@ function createCharts() {
 }
 
 function renderStatus(status) {
+  statusTime = Date.now();
   const estimate = status.estimated_time_to_safety_s;
   const figures = {
     "Worst health": status.worst_health ?? "no data",
-    "Time to safety": estimate === null ? "unknown" : `${Math.ceil(estimate)} s`,
+    "Time to safety": estimate === null ? "unknown" : formatDuration(estimate),
     "Chunks to repair": formatCount(status.degraded_chunks),
     "Repairs per second": status.repair_paused ? "paused" : formatCount(status.repairs_per_s),
     "Queued / started": `${formatCount(status.queued_chunks)} / ${formatCount(status.started_chunks)}`,
     "Hosts online / offline": `${formatCount(status.hosts_online)} / ${formatCount(status.hosts_offline)}`,
+    Workers: formatCount(status.workers),
     Stored: formatBytes(status.stored_bytes),
   };
-  getElement("summary").replaceChildren(createSummary(status));
+  getElement("summary").replaceChildren(...createSummary(status));
   getElement("figures").replaceChildren(
     ...Object.entries(figures).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))),
   );
@@ -181,33 +254,53 @@ function renderStatus(status) {
     if (samples[index].push(value) > MAX_SAMPLE_COUNT) samples[index].shift();
   });
   charts.backlog.setData(samples);
-  return refreshPanel("alerts", status.alerts, createAlertList);
+  refreshPanel("host-filters", { counts: status.hosts_by_condition, selectedFilter: hostFilter }, createHostFilters);
+  refreshPanel("alerts", status.alerts, createAlertList);
 }
 
-async function refreshPage() {
+// Each view has its own loop, so a query that waits for a shard does not delay the others.
+async function repeatRefresh(refreshView) {
   try {
-    thresholds ??= await fetchResult("thresholds");
-    await Promise.all([
-      fetchResult("status").then(renderStatus),
-      refreshPanel("files", fetchResult("files", { max_health: thresholds.repair_threshold }), (files) => [createEntryTable(files)]),
-      refreshBrowser(),
-      refreshHosts(),
-    ]);
+    if (sessionStorage.getItem("token") !== null) {
+      thresholds ??= await fetchResult("thresholds");
+      getElement("login").hidden = true;
+      document.querySelector("main").hidden = false;
+      await refreshView();
+    }
   } catch (error) {
-    getElement("summary").replaceChildren(createBadge(error.message, "unsafe"));
+    if (sessionStorage.getItem("token") !== null) getElement("summary").replaceChildren(createBadge(error.message, "unsafe"));
   }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+  setTimeout(repeatRefresh, REFRESH_INTERVAL_MS, refreshView);
+}
+
+function markStaleStatus() {
+  const stale = Date.now() - statusTime > STALE_STATUS_MS;
+  const classes = document.querySelector("main").classList;
+  if (stale && !classes.contains("stale")) {
+    getElement("summary").replaceChildren(createBadge(`No status since ${new Date(statusTime).toLocaleTimeString()}`, "unsafe"));
+  }
+  classes.toggle("stale", stale);
 }
 
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", getElement("token").value.trim());
+  getElement("login").reset();
 };
+
+getElement("path-form").onsubmit = (event) => {
+  event.preventDefault();
+  browsePath(getElement("path").value);
+};
+
+getElement("file-filter").onchange = refreshFiles;
 
 getElement("impact-form").onsubmit = (event) => {
   event.preventDefault();
   const hosts = getElement("impact-hosts").value.split(/[\s,;]+/).map((id) => ["host", id]);
   const parameters = [...hosts, ["provider", getElement("impact-provider").value.trim()]].filter(([, value]) => value);
+  renderedResults.delete("impact");
+  getElement("impact").replaceChildren(createElement("p", {}, "Computing…"));
   refreshPanel("impact", fetchResult("impact", parameters), (impact) => [
     createElement(
       "p",
@@ -220,10 +313,6 @@ getElement("impact-form").onsubmit = (event) => {
   ]);
 };
 
-// A token in the fragment never reaches a server log; it is removed from the address bar at once.
-const linkedToken = linkParameters.get("token");
-if (linkedToken) {
-  sessionStorage.setItem("token", linkedToken);
-  history.replaceState(null, "", location.pathname);
-}
-refreshPage();
+if (sessionStorage.getItem("token") === null) showLogin("");
+[() => fetchResult("status").then(renderStatus), refreshBrowser, refreshFiles, refreshHosts, refreshProviders].forEach(repeatRefresh);
+setInterval(markStaleStatus, REFRESH_INTERVAL_MS);

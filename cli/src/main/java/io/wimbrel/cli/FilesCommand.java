@@ -1,7 +1,6 @@
 package io.wimbrel.cli;
 
 import io.wimbrel.admin.query.HealthQuery;
-import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,11 +15,17 @@ final class FilesCommand extends ClientCommand implements Runnable {
 
   @Override
   public void run() {
-    ClusterConfig config = cluster.readConfig();
-    int maxHealth = unavailable ? config.dataPieces() - 1 : config.totalPieces();
     List<HealthQuery.Entry> files =
-        cluster.runQuery(access -> HealthQuery.listWorstFiles(access, maxHealth, limit));
+        cluster.runQuery(access ->
+            unavailable
+                ? HealthQuery.listUnavailableFiles(access, limit)
+                : HealthQuery.listWorstFiles(access, access.getConfig().totalPieces(), limit));
     output.printResult(
-        files, _ -> files.isEmpty() ? "No file matches." : TextFormat.formatEntries(files));
+        files,
+        _ ->
+            files.isEmpty()
+                ? "No file matches."
+                : TextFormat.formatEntries(files)
+                    + TextFormat.formatLimitNote(files.size(), limit));
   }
 }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "fsck",
-    description = "Recount health from the chunk table and compare it with the cache.")
+    description = "Compare cached health and the host index with the chunk table.")
 final class FsckCommand extends ClientCommand implements Callable<Integer> {
   @Override
   public Integer call() {
@@ -16,7 +16,7 @@ final class FsckCommand extends ClientCommand implements Callable<Integer> {
     output.printResult(
         result,
         _ ->
-            "%d chunks, %d files, %d directories: %d mismatches%n%s"
+            "%,d chunks, %,d files, %,d directories: %,d mismatches%n%s"
                 .formatted(
                     result.chunks(),
                     result.files(),

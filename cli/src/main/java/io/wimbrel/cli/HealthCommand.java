@@ -23,18 +23,20 @@ final class HealthCommand extends ClientCommand implements Runnable {
   public void run() {
     output.printResult(
         cluster.runQuery(access -> HealthQuery.fetchHealth(access, path, limit)),
-        HealthCommand::formatResult);
+        this::formatResult);
   }
 
-  private static String formatResult(HealthQuery.Result result) {
+  private String formatResult(HealthQuery.Result result) {
     return "%s: health %d%n"
             .formatted(
                 result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()),
                 result.health())
         + TextFormat.formatEntries(result.children())
         + TextFormat.formatTable(
-            List.of("OFFSET", "HEALTH", "HOSTS"),
+            List.of("OFFSET", "HEALTH", "HOSTS OF MISSING PIECES", "HOSTS OF LIVE PIECES"),
             result.chunks(),
-            chunk -> List.of(chunk.offset(), chunk.health(), chunk.hosts()));
+            chunk ->
+                List.of(chunk.offset(), chunk.health(), chunk.listMissingHosts(), chunk.hosts()))
+        + TextFormat.formatLimitNote(result.children().size() + result.chunks().size(), limit);
   }
 }

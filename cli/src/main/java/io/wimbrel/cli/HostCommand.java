@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +49,50 @@ final class HostCommand {
               split = ",",
               paramLabel = "CONDITION",
               description = "Any of: ${COMPLETION-CANDIDATES}.")
-          @Nullable List<HostQuery.Condition> conditions) {
+          @Nullable List<HostQuery.Condition> conditions,
+      @Option(names = "--hosts", split = ",", paramLabel = "ID", description = "List these hosts.")
+          @Nullable List<Integer> hostIds,
+      @Option(
+              names = "--provider",
+              paramLabel = "NAME",
+              description = "List this provider's hosts.")
+          @Nullable List<String> providers) {
+    List<HostQuery.Row> rows =
+        cluster.runQuery(access ->
+            HostQuery.listHosts(
+                access,
+                Objects.requireNonNullElse(conditions, List.of()),
+                Objects.requireNonNullElse(hostIds, List.of()),
+                Objects.requireNonNullElse(providers, List.of())));
+    output.printResult(rows, _ -> rows.isEmpty() ? "No host matches." : formatHosts(rows));
+  }
+
+  @Command(
+      name = "providers",
+      description = "Count each provider's hosts by condition, most offline hosts first.")
+  void listProviders(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
     output.printResult(
-        cluster.runQuery(
-            access -> HostQuery.listHosts(access, conditions == null ? List.of() : conditions)),
-        HostCommand::formatHosts);
+        cluster.runQuery(HostQuery::listProviders),
+        providers ->
+            TextFormat.formatTable(
+                List.of(
+                    "PROVIDER",
+                    "HOSTS",
+                    "OFFLINE",
+                    "SLOW",
+                    "FULL",
+                    "FAILING AUDITS",
+                    "FREE ONLINE"),
+                providers,
+                provider ->
+                    List.of(
+                        provider.name(),
+                        provider.hosts(),
+                        provider.countHosts(HostQuery.Condition.OFFLINE),
+                        provider.countHosts(HostQuery.Condition.SLOW),
+                        provider.countHosts(HostQuery.Condition.FULL),
+                        provider.countHosts(HostQuery.Condition.FAILING_AUDITS),
+                        TextFormat.formatBytes(provider.onlineFreeBytes()))));
   }
 
   @Command(

@@ -27,7 +27,7 @@ final class ImpactCommand extends ClientCommand implements Runnable {
   }
 
   private static String formatResult(ImpactQuery.Result result) {
-    return "Losing %d hosts (%d pieces) leaves %d chunks unavailable, %d at risk and %d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
+    return "Losing %,d hosts (%,d pieces) leaves %,d chunks unavailable, %,d at risk and %,d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
         .formatted(
             result.hosts(),
             result.pieces(),

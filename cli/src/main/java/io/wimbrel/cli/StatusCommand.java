@@ -5,16 +5,22 @@ import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterStatus;
 import io.wimbrel.admin.query.StatusQuery;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
     description = "Show whether data is at risk, when it will be safe, and the active alerts.")
 final class StatusCommand extends ClientCommand implements Runnable {
+  private static final String CLEAR_SCREEN = "\033[H\033[J";
+
   @Option(names = "--watch", description = "Print the status every second until interrupted.")
   private boolean watch;
 
@@ -24,13 +30,12 @@ final class StatusCommand extends ClientCommand implements Runnable {
   @Override
   public void run() {
     cluster.runAction(access -> {
-      output.printResult(StatusQuery.fetchStatus(access), this::formatStatus);
+      output.printResult(
+          StatusQuery.fetchStatus(access), watch ? this::formatUpdate : this::formatStatus);
       while (watch) {
         Uninterruptibles.sleepUninterruptibly(1, TimeUnit.SECONDS);
         try {
-          output.printResult(
-              StatusQuery.fetchStatus(access),
-              status -> "\n" + Instant.now() + "\n" + formatStatus(status));
+          output.printResult(StatusQuery.fetchStatus(access), this::formatUpdate);
         } catch (StatusRuntimeException e) {
           output.printProgress("wimbrel: " + e.getMessage());
         }
@@ -38,19 +43,27 @@ final class StatusCommand extends ClientCommand implements Runnable {
     });
   }
 
+  /** On a terminal, each update replaces the previous one. */
+  private String formatUpdate(ClusterStatus status) {
+    return (Ansi.AUTO.enabled() ? CLEAR_SCREEN : "\n")
+        + "Time:    "
+        + Instant.now().truncatedTo(ChronoUnit.SECONDS)
+        + "\n"
+        + formatStatus(status);
+  }
+
   private String formatStatus(ClusterStatus status) {
     var text = new StringBuilder();
     text.append("Safety:  ").append(formatSafety(status)).append('\n');
     text.append(
-        "Data:    %d files, %s, worst health %s%n"
+        "Data:    %,d files, %s, worst health %s%n"
             .formatted(
                 status.files(),
                 TextFormat.formatBytes(status.storedBytes()),
                 Objects.toString(status.worstHealth(), "none")));
+    text.append("Hosts:   ").append(formatHosts(status)).append('\n');
     text.append(
-        "Hosts:   %d online, %d offline%n".formatted(status.hostsOnline(), status.hostsOffline()));
-    text.append(
-        "Chunks:  %d degraded, %d queued, %d started, %d blocked, %d unavailable%n"
+        "Chunks:  %,d degraded, %,d queued, %,d started, %,d blocked, %,d unavailable%n"
             .formatted(
                 status.degradedChunks(),
                 status.queuedChunks(),
@@ -58,9 +71,9 @@ final class StatusCommand extends ClientCommand implements Runnable {
                 status.blockedChunks(),
                 status.unavailableChunks()));
     text.append(
-        "Repair:  %s, %.0f chunks/s, %d repaired, %d workers%n%n"
+        "Repair:  %s, %,.0f chunks/s, %,d repaired, %,d workers%n%n"
             .formatted(
-                status.repairPaused() ? "paused" : "enabled",
+                formatRepairMode(status),
                 status.repairsPerS(),
                 status.repairedChunks(),
                 status.workers()));
@@ -81,16 +94,43 @@ final class StatusCommand extends ClientCommand implements Runnable {
     return text.toString();
   }
 
-  private static String formatSafety(ClusterStatus status) {
-    Double estimate = status.estimatedTimeToSafetyS();
-    if (status.unsafeChunks() > 0) {
-      return "%d chunks at risk, time to safety %s"
-          .formatted(
-              status.unsafeChunks(),
-              estimate == null ? "unknown" : "about %.0f s".formatted(Math.ceil(estimate)));
-    } else if (status.unavailableChunks() > 0) {
-      return status.unavailableChunks() + " chunks are unavailable";
+  private static String formatHosts(ClusterStatus status) {
+    return status.hostsByCondition().entrySet().stream()
+        .filter(entry ->
+            switch (entry.getKey()) {
+              case ONLINE, OFFLINE -> true;
+              case REMOVED -> false;
+              default -> entry.getValue() > 0;
+            })
+        .map(entry -> "%,d %s".formatted(entry.getValue(), entry.getKey()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String formatRepairMode(ClusterStatus status) {
+    if (status.repairPaused()) {
+      return "paused";
     }
-    return status.complete() ? "no chunk is at risk" : "unknown, because a shard does not answer";
+    return status.repairLimitBytesPerS() > 0
+        ? "limited to " + TextFormat.formatBytes(status.repairLimitBytesPerS()) + "/s"
+        : "enabled";
+  }
+
+  private static String formatSafety(ClusterStatus status) {
+    List<String> findings = new ArrayList<>();
+    if (status.unavailableChunks() > 0) {
+      findings.add("%,d chunks are unavailable".formatted(status.unavailableChunks()));
+    }
+    if (status.unsafeChunks() > 0) {
+      Double estimate = status.estimatedTimeToSafetyS();
+      findings.add(
+          "%,d chunks at risk, time to safety %s"
+              .formatted(
+                  status.unsafeChunks(),
+                  estimate == null ? "unknown" : "about " + TextFormat.formatDuration(estimate)));
+    }
+    if (!status.complete()) {
+      findings.add("unknown for the shards that do not answer");
+    }
+    return findings.isEmpty() ? "no chunk is at risk" : String.join("; ", findings);
   }
 }

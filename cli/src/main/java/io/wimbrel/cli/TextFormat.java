@@ -7,12 +7,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats results for a terminal. */
 final class TextFormat {
   private static final int BAR_WIDTH = 40;
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
 
   private TextFormat() {}
 
@@ -24,7 +27,7 @@ final class TextFormat {
     }
     List<List<String>> rows = new ArrayList<>(List.of(header));
     items.forEach(
-        item -> rows.add(cellExtractor.apply(item).stream().map(TextFormat::escapeText).toList()));
+        item -> rows.add(cellExtractor.apply(item).stream().map(TextFormat::formatCell).toList()));
     String format =
         IntStream.range(0, header.size())
             .mapToObj(column ->
@@ -37,9 +40,34 @@ final class TextFormat {
         .collect(Collectors.joining());
   }
 
-  /** Replaces control characters, so that a file name cannot drive the terminal. */
+  /**
+   * Replaces control and bidirectional control characters, so that a name cannot drive the
+   * terminal.
+   */
   static String escapeText(Object value) {
-    return String.valueOf(value).replaceAll("\\p{Cc}", "?");
+    return CONTROL_CHARACTER.matcher(String.valueOf(value)).replaceAll("?");
+  }
+
+  /** A Long is a count, and gets digit separators; an Integer may be an id, and gets none. */
+  private static String formatCell(Object value) {
+    return switch (value) {
+      case Long count -> "%,d".formatted(count);
+      case List<?> items when items.isEmpty() -> "-";
+      case List<?> items ->
+          items.stream().map(TextFormat::escapeText).collect(Collectors.joining(","));
+      default -> escapeText(value);
+    };
+  }
+
+  static String formatLimitNote(int rowCount, int limit) {
+    return rowCount < limit ? "" : "The list ends at --limit " + limit + ".";
+  }
+
+  static String formatDuration(double seconds) {
+    if (seconds < 120) {
+      return "%.0f s".formatted(Math.ceil(seconds));
+    }
+    return seconds < 7200 ? "%.0f min".formatted(seconds / 60) : "%.0f h".formatted(seconds / 3600);
   }
 
   static String formatEntries(List<HealthQuery.Entry> entries) {

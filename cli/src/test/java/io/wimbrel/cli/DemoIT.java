@@ -28,9 +28,11 @@ class DemoIT {
     assertThat(output.toString())
         .containsSubsequence(
             "Dashboard: http://",
+            "admin.token",
             "Uploaded 2 files",
             "outage detected",
             "Time to safety: ",
-            "every file matches");
+            "every file matches")
+        .doesNotContain("token=");
   }
 }

@@ -16,8 +16,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,12 +65,19 @@ class OperatorIT {
         () -> queryJson("status").get("health_histogram").equals(impact.get("health_histogram")));
 
     assertThat(queryJson("host list --condition offline")).hasSize(12);
+    assertThat(
+            queryJson("host providers")
+                .valueStream()
+                .mapToInt(provider -> provider.at("/hosts_by_condition/offline").asInt())
+                .sum())
+        .isEqualTo(12);
+    assertThat(runCommand("health backup/outage/a/file").output()).contains(hostIds);
     assertThat(queryJson("health").get("health").asInt()).isEqualTo(18);
     assertThat(runCommand("files --limit 1").output()).contains("18", "backup/outage/a/file");
     assertThat(runCommand("explain backup/outage").output())
         .contains("backup/outage/a/file", "paused");
     assertThat(runCommand("status --runbook").output())
-        .contains("1 chunks at risk", "chunks_unsafe", "Add workers");
+        .contains(impact.get("unsafe_chunks") + " chunks at risk", "chunks_unsafe", "Add workers");
     queryJson("repair resume");
     Waits.waitUntil(
         "no chunk needs repair",
@@ -82,6 +89,10 @@ class OperatorIT {
   @Test
   void drainsAndRemovesHosts() {
     List<Integer> hostIds = uploadFile("drain/file").subList(0, 2);
+    queryJson("repair pause");
+    queryJson("host drain " + joinIds(hostIds));
+    assertThat(queryJson("explain backup/drain/file").get("state").asString()).isEqualTo("paused");
+    queryJson("repair resume");
 
     assertThat(queryJson("host drain --wait " + joinIds(hostIds)).get("remaining_pieces").asInt())
         .isZero();
@@ -93,7 +104,9 @@ class OperatorIT {
         .isEqualTo("drain/file");
     runCommand("host drain " + joinIds(IntStream.rangeClosed(1, 45).boxed().toList()))
         .assertFailure(1, "add hosts first");
-    runCommand("host drain 999").assertFailure(2, "host 999 is not registered");
+    for (String action : List.of("drain", "cancel-drain", "release", "remove", "list --hosts")) {
+      runCommand("host " + action + " 999").assertFailure(2, "host 999 is not registered");
+    }
   }
 
   @Test
@@ -130,42 +143,52 @@ class OperatorIT {
   }
 
   @Test
+  void exportsEveryMetricOfAlertRulesAndGrafanaDashboard() throws Exception {
+    // The pause raises an alert, without which wimbrel_cluster_alerts has no series.
+    queryJson("repair pause");
+    Waits.waitUntil(
+        "the pause raises an alert",
+        TIMEOUT,
+        () -> runCommand("status").output().contains("repair_paused"));
+    String metrics = sendRequest("/metrics/cluster", getToken()).body();
+    queryJson("repair resume");
+
+    for (String file : List.of("prometheus/alerts.yml", "grafana/wimbrel.json")) {
+      assertThat(
+              Pattern.compile("wimbrel_\\w+")
+                  .matcher(Files.readString(Path.of("../deploy", file)))
+                  .results())
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
+    }
+  }
+
+  @Test
   @DisabledIfEnvironmentVariable(named = "WIMBREL_NO_BROWSER", matches = "1")
-  void dashboardShowsMarkupInFileNameAsText() throws Exception {
-    String key = "<img src=x onerror=alert(1)>";
-    uploadFile(key);
-    var command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=1500",
-                "--dump-dom",
-                cluster.getAdminUri() + "/#path=backup&token=" + getToken()));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add(1, "--no-sandbox");
+  void dashboardRequiresTokenAndShowsNamesAsText() throws Exception {
+    uploadFile("markup/<img src=x onerror=alert(1)>&a=b#c\u202E+%41");
+    try (var browser = new HeadlessBrowser(directory.resolve("browser"), cluster.getAdminUri())) {
+      browser.submitInput("#token", "wrong");
+      browser.waitForText("#summary", "The token is not valid");
+      browser.submitInput("#token", getToken());
+      browser.waitForText("#figures", "Worst health");
+      browser.waitForText("#providers", "provider-");
+
+      browser.submitInput("#path", "backup/markup/");
+      browser.waitForText(
+          "#browser td .link", "backup/markup/<img src=x onerror=alert(1)>&a=b#c\\u202e+%41");
+      browser.clickElement("#browser td .link");
+      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.clickElement("#browser td .link");
+      browser.waitForText("#hosts", "online");
+      browser.submitInput("#impact-provider", "<img src=x>");
+      browser.waitForText("#impact", "no host has provider '<img src=x>'");
+
+      assertThat(browser.evaluateScript("document.body.innerHTML"))
+          .contains("<canvas")
+          .doesNotContain("<img");
+      assertThat(browser.evaluateScript("location.href")).isEqualTo(cluster.getAdminUri() + "/");
     }
-    Path pageFile = directory.resolve("page.html");
-    Process browser =
-        new ProcessBuilder(command)
-            .redirectOutput(pageFile.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try {
-      assertThat(browser.waitFor(TIMEOUT)).isTrue();
-    } finally {
-      browser.destroyForcibly();
-    }
-    assertThat(Files.readString(pageFile))
-        .contains("backup/&lt;img src=x onerror=alert(1)&gt;", "<canvas", "Worst health")
-        .doesNotContain("<img");
   }
 
   private static List<Integer> uploadFile(String key) {

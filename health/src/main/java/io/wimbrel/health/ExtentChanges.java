@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  */
 final class ExtentChanges implements ListScan.ChunkVisitor {
   private static final int BATCH_SIZE = 128;
+  private static final int PREFETCHED_SIBLING_COUNT = 4;
 
   private final NodeTable nodes;
   private final ChunkStates chunks;
@@ -51,6 +52,9 @@ final class ExtentChanges implements ListScan.ChunkVisitor {
   private void propagateBatch(HealthTree tree, int start, int count) {
     changedExtents.getElements(start, batchNodes, 0, count);
     prefetchAncestors(count, 2);
+    if (change.healthDelta() > 0) {
+      prefetchSiblings(count);
+    }
     for (int i = 0; i < count; i++) {
       int extent = batchNodes[i];
       tree.propagateChange(
@@ -78,6 +82,18 @@ final class ExtentChanges implements ListScan.ChunkVisitor {
     for (int level = 0; level <= levelCount; level++) {
       for (int i = 0; i < count; i++) {
         prefetchedValues[i] = nodes.getParent(prefetchedValues[i]);
+      }
+    }
+  }
+
+  /** A rescan follows a linked list, and usually ends within the first few siblings. */
+  private void prefetchSiblings(int count) {
+    for (int i = 0; i < count; i++) {
+      prefetchedValues[i] = nodes.getFirst(nodes.getParent(batchNodes[i]));
+    }
+    for (int step = 0; step < PREFETCHED_SIBLING_COUNT; step++) {
+      for (int i = 0; i < count; i++) {
+        prefetchedValues[i] = nodes.getNextSibling(prefetchedValues[i]);
       }
     }
   }

@@ -2,17 +2,22 @@ package io.wimbrel.health;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Converts a batch of host states into changes of posting lists, and applies them to the tree. */
 final class HostEventBatch {
   /** Propagating one chunk's change costs about as much as recomputing this many chunks. */
   private static final int PROPAGATION_COST = 32;
+
+  /** More pages would overflow the L2 cache; with fewer, cursors would miss it more often. */
+  private static final int PAGES_PER_PASS = 4;
 
   /** In the order of application. */
   private final Map<StateChange, LongList> listKeysByChange = new LinkedHashMap<>();
@@ -74,9 +79,13 @@ final class HostEventBatch {
             range -> {
               var scan = new ListScan(source, range.getFirstChunkIndex());
               var counter = new StateCounter();
-              for (int page = range.startPage(); page < range.endPage(); page++) {
-                scan.applyChange(change, page, chunks.getPage(page));
-                counter.countPage(chunks.getPage(page));
+              for (int page = range.startPage(); page < range.endPage(); page += PAGES_PER_PASS) {
+                byte[][] pages =
+                    IntStream.range(page, Math.min(page + PAGES_PER_PASS, range.endPage()))
+                        .mapToObj(chunks::getPage)
+                        .toArray(byte[][]::new);
+                scan.applyChange(change, page, pages);
+                Arrays.stream(pages).forEach(counter::countPage);
               }
               return counter;
             }));

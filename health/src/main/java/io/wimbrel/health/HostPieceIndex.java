@@ -69,7 +69,6 @@ final class HostPieceIndex implements AutoCloseable {
     try {
       loader.run();
       flushDelta();
-      delta = new IndexDelta();
       compactAllRuns();
     } finally {
       bulkLoading = false;
@@ -208,11 +207,12 @@ final class HostPieceIndex implements AutoCloseable {
   private void flushDelta() {
     if (delta.getEntryCount() > 0) {
       try (var writer = new RunWriter(allocateRunPath())) {
-        delta.drainEntries(writer);
+        delta.writeEntries(writer);
         runs.add(writer.finishRun());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      delta = new IndexDelta();
       writtenBytes += runs.getLast().getByteCount();
     }
     if (!bulkLoading) {

@@ -67,13 +67,12 @@ final class IndexDelta {
             recordCount, i -> Long.compareUnsigned(records[i], firstRecord) >= 0));
   }
 
-  /** Writes every list to writer, and empties this delta. */
-  void drainEntries(RunWriter writer) throws IOException {
+  /** Writes every list to writer. */
+  void writeEntries(RunWriter writer) throws IOException {
     sortRecords();
     for (int i = 0; i < recordCount; i++) {
       writer.appendEntry(getListKey(i), getEntry(i));
     }
-    recordCount = 0;
   }
 
   private long getListKey(int position) {

@@ -77,12 +77,14 @@ final class ListScan {
   }
 
   /**
-   * Applies change to the states of a page, once for each list that contains a chunk. No earlier
-   * page may have unread entries.
+   * Applies change to the states of consecutive pages, once for each list that contains a chunk. No
+   * page before startPage may have unread entries.
    */
-  void applyChange(StateChange change, int pageIndex, byte[] states) {
+  void applyChange(StateChange change, int startPage, byte[]... pages) {
     for (List<PostingCursor> cursors : lists) {
-      applyList(cursors, change, pageIndex, states);
+      for (int i = 0; i < pages.length; i++) {
+        applyList(cursors, change, startPage + i, pages[i]);
+      }
     }
   }
 

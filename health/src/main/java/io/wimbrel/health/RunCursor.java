@@ -5,6 +5,7 @@ import java.util.function.IntConsumer;
 /** Decodes one list of a run, with one encoded block in memory. */
 final class RunCursor implements PostingCursor {
   private static final int GROUP_SIZE = 4;
+  private static final long LANE_ONES = 0x0001_0001_0001_0001L;
 
   private final IndexRun run;
   private final long listKey;
@@ -48,8 +49,10 @@ final class RunCursor implements PostingCursor {
   void applyChange(StateChange change, int lastEntry, byte[] states) {
     while (entryIndex < entryCount && nextEntry <= lastEntry) {
       boolean hasTombstones = PostingBlock.getShift(block) == 0 || (nextEntry & 1) != 0;
-      if (!hasTombstones && GROUP_SIZE * PostingBlock.getWidth(block) <= PostingBlock.PACKED_BITS) {
-        applyGroups(change, states);
+      if (change.healthDelta() != 0
+          && !hasTombstones
+          && GROUP_SIZE * PostingBlock.getWidth(block) <= PostingBlock.PACKED_BITS) {
+        addToGroups(change.healthDelta(), states);
       }
       while (entryIndex < entryCount && nextEntry <= lastEntry) {
         if ((nextEntry & 1) == 0) {
@@ -65,39 +68,39 @@ final class RunCursor implements PostingCursor {
   }
 
   /**
-   * Applies groups of four entries, whose differences fit one word, until the block or page ends.
-   * The next word is loaded before the stores: where speculative store bypass is disabled, a load
-   * waits until the addresses of all earlier stores are known.
+   * Adds healthDelta for groups of four entries, whose differences fit one word, until the block or
+   * page ends. The next word is loaded before the stores: where speculative store bypass is
+   * disabled, a load waits until the addresses of all earlier stores are known.
    */
-  private void applyGroups(StateChange change, byte[] states) {
+  private void addToGroups(int healthDelta, byte[] states) {
     byte[] bytes = block;
     int width = PostingBlock.getWidth(bytes);
-    int mask = (1 << width) - 1;
-    int initialOffset = (nextEntry >>> 1) & (ChunkStates.PAGE_SIZE - 1);
-    int first = initialOffset;
-    int index = entryIndex;
-    int lastGroupIndex = entryCount - GROUP_SIZE - 1;
-    long word = PostingBlock.getPackedDifferences(bytes, index * width);
-    while (index <= lastGroupIndex) {
-      int second = first + ((int) word & mask);
-      word >>>= width;
-      int third = second + ((int) word & mask);
-      word >>>= width;
-      int fourth = third + ((int) word & mask);
-      if (fourth >= states.length) {
+    long laneMasks = ((1L << width) - 1) * LANE_ONES;
+    int groupBits = GROUP_SIZE * width;
+    int bitOffset = entryIndex * width;
+    int endBitOffset = (entryCount - GROUP_SIZE) * width;
+    int offsetMask = states.length - 1;
+    int initialOffset = (nextEntry >>> 1) & offsetMask;
+    int offset = initialOffset;
+    long word = PostingBlock.getPackedDifferences(bytes, bitOffset);
+    while (bitOffset < endBitOffset) {
+      // The multiplication computes the prefix sums of four 16-bit lanes.
+      long sums = Long.expand(word, laneMasks) * LANE_ONES;
+      int nextOffset = offset + (int) (sums >>> 48);
+      if (nextOffset > offsetMask) {
         break;
       }
-      int next = fourth + ((int) (word >>> width) & mask);
-      index += GROUP_SIZE;
-      word = PostingBlock.getPackedDifferences(bytes, index * width);
-      states[first] = (byte) change.computeState(states[first]);
-      states[second] = (byte) change.computeState(states[second]);
-      states[third] = (byte) change.computeState(states[third]);
-      states[fourth] = (byte) change.computeState(states[fourth]);
-      first = next;
+      bitOffset += groupBits;
+      word = PostingBlock.getPackedDifferences(bytes, bitOffset);
+      // The masks change no offset; they let the compiler omit the bounds checks.
+      states[offset & offsetMask] += (byte) healthDelta;
+      states[(offset + (char) sums) & offsetMask] += (byte) healthDelta;
+      states[(offset + ((int) sums >>> 16)) & offsetMask] += (byte) healthDelta;
+      states[(offset + (char) (sums >>> 32)) & offsetMask] += (byte) healthDelta;
+      offset = nextOffset;
     }
-    entryIndex = index;
-    nextEntry += (first - initialOffset) << 1;
+    entryIndex = width == 0 ? entryIndex : bitOffset / width;
+    nextEntry += (offset - initialOffset) << 1;
   }
 
   private void skipEntry() {

@@ -309,6 +309,11 @@ public final class ShardHealth implements AutoCloseable {
     return search.streamChunks(tree.getFileNode(fileIndex), NO_HEALTH).limit(maxCount).toList();
   }
 
+  /** Lists the chunks that have dataPieces live pieces but are forced unavailable. */
+  public synchronized List<ChunkHealth> listForcedUnavailableChunks() {
+    return exclusions.listRecoverableForcedChunks();
+  }
+
   /** Lists unavailable chunks, least healthy first, after omitting the first skipCount. */
   public synchronized List<ChunkHealth> listUnavailableChunks(long skipCount, int maxCount) {
     return Stream.concat(

@@ -106,6 +106,7 @@ public final class HostControl {
 
   private static void changeHosts(
       ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+    access.fetchHosts(hostIds);
     access.callCluster(
         ClusterServiceGrpc.getUpdateHostsMethod(), createRequest(hostIds, change).build());
   }

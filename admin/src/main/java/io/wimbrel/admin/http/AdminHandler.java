@@ -52,8 +52,9 @@ public final class AdminHandler implements HttpHandler {
       headers.set("Content-Type", response.contentType() + "; charset=utf-8");
       headers.set(
           "Content-Security-Policy",
-          "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
+          "default-src 'self'; img-src 'self' data:; form-action 'none'; frame-ancestors 'none'");
       headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Referrer-Policy", "no-referrer");
       headers.set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(response.status(), body.length);
       exchange.getResponseBody().write(body);

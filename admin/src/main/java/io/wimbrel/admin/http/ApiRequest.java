@@ -26,15 +26,18 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
               access,
               getInteger("max_health", access.getConfig().totalPieces()),
               getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/unavailable-files" ->
+          HealthQuery.listUnavailableFiles(access, getInteger("limit", DEFAULT_LIMIT));
       case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
       case "/api/v1/impact" ->
-          ImpactQuery.computeImpact(
-              access,
-              getValues("host").stream().map(value -> parseInteger("host", value)).toList(),
-              getValues("provider"));
+          ImpactQuery.computeImpact(access, getHostIds(), getValues("provider"));
       case "/api/v1/hosts" ->
           HostQuery.listHosts(
-              access, getValues("condition").stream().map(HostQuery.Condition::parse).toList());
+              access,
+              getValues("condition").stream().map(HostQuery.Condition::parse).toList(),
+              getHostIds(),
+              getValues("provider"));
+      case "/api/v1/providers" -> HostQuery.listProviders(access);
       default ->
           throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
     };
@@ -52,6 +55,10 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
 
   private List<String> getValues(String name) {
     return parameters.getOrDefault(name, List.of());
+  }
+
+  private List<Integer> getHostIds() {
+    return getValues("host").stream().map(value -> parseInteger("host", value)).toList();
   }
 
   private String getText(String name) {

@@ -33,8 +33,14 @@ final class ClusterMetrics {
     addGauge(registry, "stored.bytes", status.storedBytes());
     addGauge(registry, "workers", status.workers());
     addGauge(registry, "repair.paused", status.repairPaused() ? 1 : 0);
-    addGauge(registry, "hosts", status.hostsOnline(), "state", "online");
-    addGauge(registry, "hosts", status.hostsOffline(), "state", "offline");
+    status
+        .hostsByCondition()
+        .forEach((condition, count) ->
+            addGauge(registry, "hosts", count, "state", condition.toString()));
+    addGauge(
+        registry,
+        "time.to.safety.seconds",
+        Objects.requireNonNullElse(status.estimatedTimeToSafetyS(), Double.NaN));
     if (status.complete()) {
       // A sum that omits a shard would look like a counter reset.
       registry
@@ -47,7 +53,7 @@ final class ClusterMetrics {
     return registry.scrape();
   }
 
-  private static void addGauge(MeterRegistry registry, String name, long value, String... tags) {
+  private static void addGauge(MeterRegistry registry, String name, Number value, String... tags) {
     Gauge.builder("wimbrel.cluster." + name, () -> value).tags(tags).register(registry);
   }
 }

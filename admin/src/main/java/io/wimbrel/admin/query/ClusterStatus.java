@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param complete false when a shard did not answer, so that the counts omit its chunks
  * @param unsafeChunks recoverable chunks with fewer than min_upload_pieces live pieces
  * @param degradedChunks recoverable chunks at or below the repair threshold
+ * @param unavailableChunks chunks with fewer than data_pieces live pieces, and undecodable ones
  * @param estimatedTimeToSafetyS null when it is unknown or no repair is progressing
  */
 public record ClusterStatus(
@@ -29,6 +30,7 @@ public record ClusterStatus(
     @Nullable Double estimatedTimeToSafetyS,
     long hostsOnline,
     long hostsOffline,
+    Map<HostQuery.Condition, Long> hostsByCondition,
     int workers,
     boolean repairPaused,
     long repairLimitBytesPerS,

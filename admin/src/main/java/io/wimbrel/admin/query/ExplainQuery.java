@@ -20,7 +20,7 @@ public final class ExplainQuery {
   public record Explanation(
       String path, int health, String state, String reason, long chunksAhead) {}
 
-  record Diagnosis(String state, String reason) {}
+  private record Diagnosis(String state, String reason) {}
 
   private ExplainQuery() {}
 
@@ -36,8 +36,7 @@ public final class ExplainQuery {
             .healthHistogram()
             .countChunks(
                 config.dataPieces(), Math.min(config.repairThreshold(), file.health() - 1));
-    Diagnosis diagnosis =
-        diagnoseChunk(config, status, file.health(), fetchChunkState(access, file), chunksAhead);
+    Diagnosis diagnosis = diagnoseFile(access, status, file, chunksAhead);
     return new Explanation(
         file.path(), file.health(), diagnosis.state(), diagnosis.reason(), chunksAhead);
   }
@@ -64,20 +63,34 @@ public final class ExplainQuery {
     }
   }
 
-  static Diagnosis diagnoseChunk(
-      ClusterConfig config,
-      ClusterStatus status,
-      int health,
-      @Nullable ChunkState state,
-      long chunksAhead) {
+  private static boolean hasDrainingHost(ClusterAccess access, HealthQuery.Result file) {
+    List<Integer> hostIds =
+        file.chunks().stream()
+            .flatMap(chunk -> chunk.pieceHosts().stream())
+            .filter(hostId -> hostId != 0)
+            .toList();
+    return access.fetchHosts(hostIds).stream()
+        .anyMatch(host ->
+            HostQuery.Row.fromRecord(host).conditions().contains(HostQuery.Condition.DRAINING));
+  }
+
+  private static Diagnosis diagnoseFile(
+      ClusterAccess access, ClusterStatus status, HealthQuery.Result file, long chunksAhead) {
+    ClusterConfig config = access.getConfig();
+    int health = file.health();
+    ChunkState state = fetchChunkState(access, file);
     if (health < config.dataPieces()) {
       return new Diagnosis(
           "unavailable",
           "A repair needs %d live pieces. It starts first when enough hosts return."
               .formatted(config.dataPieces()));
+    } else if (file.undecodable()) {
+      return new Diagnosis(
+          "unavailable",
+          "Pieces rebuilt for one of its chunks fail their checksums. Upload the file again.");
     } else if (state == ChunkState.CHUNK_STATE_STARTED) {
       return new Diagnosis("started", "A worker is repairing it now.");
-    } else if (health > config.repairThreshold()) {
+    } else if (health > config.repairThreshold() && !hasDrainingHost(access, file)) {
       return new Diagnosis(
           "healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
     } else if (status.repairPaused()) {
@@ -94,7 +107,7 @@ public final class ExplainQuery {
           "queued", "It is in the upload heap, and starts after less healthy chunks.");
     }
     String reason =
-        "%d less healthy chunks start first; the cluster repairs %.0f chunks/s."
+        "%,d less healthy chunks start first; the cluster repairs %,.0f chunks/s."
             .formatted(chunksAhead, status.repairsPerS());
     List<String> alertNames =
         status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();

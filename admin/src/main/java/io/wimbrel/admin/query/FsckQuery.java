@@ -6,7 +6,7 @@ import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 
-/** Has every shard recount health from its chunk table and compare it with the cache. */
+/** Has every shard compare its cached health and its host piece index with its chunk table. */
 public final class FsckQuery {
   /** Totals over all shards. */
   public record Result(

@@ -2,6 +2,7 @@ package io.wimbrel.admin.query;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,13 @@ public record HealthHistogram(@JsonValue List<Long> counts) {
     return new HealthHistogram(
         IntStream.rangeClosed(0, totalPieces)
             .mapToObj(health -> histograms.stream().mapToLong(counts -> counts.get(health)).sum())
+            .toList());
+  }
+
+  HealthHistogram subtractCounts(Map<Integer, Long> countByHealth) {
+    return new HealthHistogram(
+        IntStream.range(0, counts.size())
+            .mapToObj(health -> counts.get(health) - countByHealth.getOrDefault(health, 0L))
             .toList());
   }
 

@@ -31,11 +31,25 @@ public final class HealthQuery {
    * @param pieceHosts the recorded host by piece index, live or not; 0 where none is stored
    */
   public record Chunk(
-      long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {}
+      long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {
+    /** Lists the hosts of the recorded pieces that are not live. */
+    public List<Integer> listMissingHosts() {
+      return pieceHosts.stream().filter(hostId -> hostId != 0 && !hosts.contains(hostId)).toList();
+    }
+  }
 
-  /** An entry with its least healthy children or chunks. */
+  /**
+   * An entry with its least healthy children or chunks.
+   *
+   * @param undecodable a chunk of this file is unavailable after repeated checksum mismatches
+   */
   public record Result(
-      String path, boolean directory, int health, List<Entry> children, List<Chunk> chunks) {}
+      String path,
+      boolean directory,
+      int health,
+      boolean undecodable,
+      List<Entry> children,
+      List<Chunk> chunks) {}
 
   private HealthQuery() {}
 
@@ -43,11 +57,13 @@ public final class HealthQuery {
   public static Result fetchHealth(ClusterAccess access, String bucketPath, int limit) {
     int totalPieces = access.getConfig().totalPieces();
     if (bucketPath.isEmpty()) {
-      List<Entry> subscribers = listWorstEntries(access, totalPieces, limit, true);
+      List<Entry> subscribers =
+          listWorstEntries(access, createRequest(totalPieces, limit).setSubscribersOnly(true));
       return new Result(
           "",
           true,
           subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(),
+          false,
           subscribers,
           List.of());
     }
@@ -74,22 +90,31 @@ public final class HealthQuery {
         entry.path(),
         entry.directory(),
         entry.health(),
+        response.getUndecodable(),
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
         response.getChunksList().stream().map(HealthQuery::convertChunk).toList());
   }
 
   /** Lists the least healthy files whose health is at most maxHealth. */
   public static List<Entry> listWorstFiles(ClusterAccess access, int maxHealth, int limit) {
-    return listWorstEntries(access, maxHealth, limit, false);
+    return listWorstEntries(access, createRequest(maxHealth, limit));
+  }
+
+  /** Lists the files that have an unavailable chunk, least healthy first. */
+  public static List<Entry> listUnavailableFiles(ClusterAccess access, int limit) {
+    return listWorstEntries(
+        access,
+        createRequest(access.getConfig().dataPieces() - 1, limit).setIncludeUndecodable(true));
+  }
+
+  private static WorstFilesRequest.Builder createRequest(int maxHealth, int limit) {
+    return WorstFilesRequest.newBuilder()
+        .setMaxHealth(maxHealth)
+        .setMaxEntries(requireLimit(limit));
   }
 
   private static List<Entry> listWorstEntries(
-      ClusterAccess access, int maxHealth, int limit, boolean subscribersOnly) {
-    var request =
-        WorstFilesRequest.newBuilder()
-            .setMaxHealth(maxHealth)
-            .setMaxEntries(requireLimit(limit))
-            .setSubscribersOnly(subscribersOnly);
+      ClusterAccess access, WorstFilesRequest.Builder request) {
     List<WorstFiles> responses =
         access.callAllShards(
             ShardHealthServiceGrpc.getListWorstFilesMethod(),
@@ -98,7 +123,7 @@ public final class HealthQuery {
     return mergeEntries(
         access.fetchSnapshot(),
         responses.stream().flatMap(response -> response.getEntriesList().stream()),
-        limit);
+        request.getMaxEntries());
   }
 
   static List<Entry> mergeEntries(

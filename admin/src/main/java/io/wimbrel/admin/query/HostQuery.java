@@ -2,10 +2,15 @@ package io.wimbrel.admin.query;
 
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists hosts with their conditions. The rows contain no secrets. */
@@ -38,7 +43,7 @@ public final class HostQuery {
       return switch (this) {
         case ONLINE -> status.getOnline();
         case OFFLINE -> !status.getOnline();
-        case SLOW -> host.getProbeLatencyMs() >= SLOW_LATENCY_MS;
+        case SLOW -> status.getOnline() && host.getProbeLatencyMs() >= SLOW_LATENCY_MS;
         case FULL -> status.getFull();
         case FAILING_AUDITS -> host.getFailedAuditCount() > 0;
         case QUARANTINED -> status.getQuarantined();
@@ -80,15 +85,81 @@ public final class HostQuery {
     }
   }
 
+  /** The totals of one provider's hosts that are not removed. */
+  public record Provider(
+      String name, int hosts, Map<Condition, Long> hostsByCondition, long onlineFreeBytes) {
+    public long countHosts(Condition condition) {
+      return hostsByCondition.getOrDefault(condition, 0L);
+    }
+  }
+
   private HostQuery() {}
 
-  /** Lists hosts with any of the conditions; with none given, all that are not removed. */
-  public static List<Row> listHosts(ClusterAccess access, Collection<Condition> conditions) {
-    Collection<Condition> filter =
-        conditions.isEmpty() ? List.of(Condition.ONLINE, Condition.OFFLINE) : conditions;
-    return access.fetchSnapshot().getHosts().stream()
+  /**
+   * Lists hosts with any of the conditions. If hostIds or providers are given, it lists only those
+   * hosts. Without conditions and hostIds, it omits removed hosts.
+   */
+  public static List<Row> listHosts(
+      ClusterAccess access,
+      Collection<Condition> conditions,
+      Collection<Integer> hostIds,
+      Collection<String> providers) {
+    Collection<HostRecord> hosts =
+        hostIds.isEmpty() && providers.isEmpty()
+            ? access.fetchSnapshot().getHosts()
+            : selectHosts(access, hostIds, providers);
+    return hosts.stream()
         .map(Row::fromRecord)
-        .filter(row -> !Collections.disjoint(row.conditions(), filter))
+        .filter(row ->
+            conditions.isEmpty()
+                ? hostIds.contains(row.id()) || !row.conditions().contains(Condition.REMOVED)
+                : !Collections.disjoint(row.conditions(), conditions))
         .toList();
+  }
+
+  /** Lists the providers, those with the most offline hosts first. */
+  public static List<Provider> listProviders(ClusterAccess access) {
+    return listHosts(access, List.of(), List.of(), List.of()).stream()
+        .collect(Collectors.groupingBy(Row::provider))
+        .values()
+        .stream()
+        .map(rows ->
+            new Provider(
+                rows.getFirst().provider(),
+                rows.size(),
+                countConditions(rows),
+                rows.stream()
+                    .filter(row -> row.conditions().contains(Condition.ONLINE))
+                    .mapToLong(Row::freeBytes)
+                    .sum()))
+        .sorted(
+            Comparator.comparingLong((Provider provider) -> -provider.countHosts(Condition.OFFLINE))
+                .thenComparing(Provider::name))
+        .toList();
+  }
+
+  /** Returns the host count of every condition. */
+  static Map<Condition, Long> countConditions(List<Row> rows) {
+    Map<Condition, Long> counts = new EnumMap<>(Condition.class);
+    for (Condition condition : Condition.values()) {
+      counts.put(
+          condition, rows.stream().filter(row -> row.conditions().contains(condition)).count());
+    }
+    return counts;
+  }
+
+  /** Returns hostIds and every host of providers, each once. An unknown one is an error. */
+  static List<HostRecord> selectHosts(
+      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
+    List<HostRecord> hosts = new ArrayList<>(access.fetchHosts(hostIds));
+    for (String provider : providers) {
+      if (!hosts.addAll(
+          access.fetchSnapshot().getHosts().stream()
+              .filter(host -> host.getProvider().equalsIgnoreCase(provider))
+              .toList())) {
+        throw new IllegalArgumentException("no host has provider '" + provider + "'");
+      }
+    }
+    return hosts.stream().distinct().toList();
   }
 }

@@ -7,7 +7,6 @@ import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +37,7 @@ public final class ImpactQuery {
   /** Computes the impact of losing hostIds and every host of providers. */
   public static Result computeImpact(
       ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    Set<Integer> selectedIds = selectHosts(access, hostIds, providers);
+    Set<Integer> selectedIds = selectHostIds(access, hostIds, providers);
     var request =
         ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
     List<Impact> impacts =
@@ -76,17 +75,9 @@ public final class ImpactQuery {
             WORST_FILE_COUNT));
   }
 
-  private static Set<Integer> selectHosts(
+  private static Set<Integer> selectHostIds(
       ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    List<HostRecord> hosts = new ArrayList<>(access.fetchHosts(hostIds));
-    for (String provider : providers) {
-      if (!hosts.addAll(
-          access.fetchSnapshot().getHosts().stream()
-              .filter(host -> host.getProvider().equalsIgnoreCase(provider))
-              .toList())) {
-        throw new IllegalArgumentException("no host has provider '" + provider + "'");
-      }
-    }
+    List<HostRecord> hosts = HostQuery.selectHosts(access, hostIds, providers);
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("at least one host or provider is required");
     }

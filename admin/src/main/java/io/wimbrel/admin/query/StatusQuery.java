@@ -8,7 +8,6 @@ import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
-import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerStatus;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the cluster status. A node that does not answer becomes an alert, not an error. */
@@ -33,7 +31,7 @@ public final class StatusQuery {
   public static ClusterStatus fetchStatus(ClusterAccess access) {
     ClusterConfig config = access.getConfig();
     ClusterSnapshot snapshot = access.fetchSnapshot();
-    List<Alert> alerts = new CopyOnWriteArrayList<>();
+    List<Alert> alerts = new ArrayList<>();
     var nodeCalls =
         access.listMetadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
     var schedulerCall =
@@ -56,26 +54,30 @@ public final class StatusQuery {
         HealthHistogram.sumHistograms(
             shards.stream().map(ShardStatus::getHealthHistogramList).toList(),
             config.totalPieces());
-    long unavailableCount = histogram.countChunks(0, config.dataPieces() - 1);
-    long unsafeCount = histogram.countChunks(config.dataPieces(), config.minUploadPieces() - 1);
+    HealthHistogram decodable = histogram;
+    for (ShardStatus shard : shards) {
+      decodable = decodable.subtractCounts(shard.getUndecodableChunksByHealthMap());
+    }
+    long unavailableCount =
+        histogram.countChunks(0, config.totalPieces())
+            - decodable.countChunks(config.dataPieces(), config.totalPieces());
+    long unsafeCount = decodable.countChunks(config.dataPieces(), config.minUploadPieces() - 1);
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(
               "chunks_unavailable",
-              unavailableCount
-                  + " chunks have fewer than "
-                  + config.dataPieces()
-                  + " live pieces"));
+              "%,d chunks cannot be rebuilt from their live pieces".formatted(unavailableCount)));
     }
     if (unsafeCount > 0) {
       alerts.add(
           createAlert(
               "chunks_unsafe",
-              unsafeCount
-                  + " recoverable chunks have fewer than "
-                  + config.minUploadPieces()
-                  + " live pieces"));
+              "%,d recoverable chunks have fewer than %d live pieces"
+                  .formatted(unsafeCount, config.minUploadPieces())));
     }
+    Map<HostQuery.Condition, Long> hostCounts =
+        HostQuery.countConditions(
+            snapshot.getHosts().stream().map(HostQuery.Row::fromRecord).toList());
     boolean complete = shards.size() == config.shardCount();
     Map<String, Long> reads = new TreeMap<>();
     shards.forEach(shard ->
@@ -89,7 +91,7 @@ public final class StatusQuery {
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
         shards.stream().mapToLong(ShardStatus::getStoredBytes).sum(),
         unsafeCount,
-        histogram.countChunks(config.dataPieces(), config.repairThreshold()),
+        decodable.countChunks(config.dataPieces(), config.repairThreshold()),
         scheduler.getQueuedChunks(),
         scheduler.getStartedChunks(),
         scheduler.getBlockedChunks(),
@@ -97,8 +99,9 @@ public final class StatusQuery {
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
         scheduler.getRepairsPerS(),
         complete ? estimateSeconds(unsafeCount, scheduler.getRepairsPerS()) : null,
-        countHosts(snapshot, true),
-        countHosts(snapshot, false),
+        hostCounts.getOrDefault(HostQuery.Condition.ONLINE, 0L),
+        hostCounts.getOrDefault(HostQuery.Condition.OFFLINE, 0L),
+        hostCounts,
         scheduler.getWorkersCount(),
         snapshot.getSettings().getRepairPaused(),
         snapshot.getSettings().getRepairLimitBytesPerS(),
@@ -119,14 +122,21 @@ public final class StatusQuery {
             ClusterAccess::createShardRequest,
             SHARD_TIMEOUT);
     List<ShardStatus> shards = new ArrayList<>();
+    List<Integer> omittedShardIds = new ArrayList<>();
+    String lastError = "";
     for (int shardId = 0; shardId < calls.size(); shardId++) {
       try {
         shards.add(Rpcs.await(calls.get(shardId)));
       } catch (StatusRuntimeException e) {
-        alerts.add(
-            createAlert(
-                "shard_unreachable", "the status omits shard " + shardId + ": " + e.getMessage()));
+        omittedShardIds.add(shardId);
+        lastError = e.getMessage();
       }
+    }
+    if (!omittedShardIds.isEmpty()) {
+      alerts.add(
+          createAlert(
+              "shard_unreachable",
+              "the status omits shards " + omittedShardIds + ": " + lastError));
     }
     return shards;
   }
@@ -156,13 +166,6 @@ public final class StatusQuery {
       return 0.0;
     }
     return repairsPerS > 0 ? chunkCount / repairsPerS : null;
-  }
-
-  private static long countHosts(ClusterSnapshot snapshot, boolean online) {
-    return snapshot.getHosts().stream()
-        .map(HostRecord::getStatus)
-        .filter(status -> !status.getRemoved() && status.getOnline() == online)
-        .count();
   }
 
   private static Alert createAlert(String name, String message) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers health queries. Each holds the shard's lock, so indexes and names agree. */
 final class HealthQueries {
@@ -41,6 +42,9 @@ final class HealthQueries {
       ShardCounters counters = rows.readCounters();
       return ShardStatus.newBuilder()
           .addAllHealthHistogram(Longs.asList(health.getHistogram()))
+          .putAllUndecodableChunksByHealth(
+              health.listForcedUnavailableChunks().stream()
+                  .collect(Collectors.groupingBy(ChunkHealth::health, Collectors.counting())))
           .setFileCount(counters.getFileCount())
           .setRepairedChunks(counters.getRepairedChunks())
           .setHostEventSequence(counters.getHostEventSequence())
@@ -88,6 +92,7 @@ final class HealthQueries {
             .collect(Collectors.toSet());
     return PathHealth.newBuilder()
         .setEntry(describeNode(new NodeHealth(false, index, health.getFileHealth(index))))
+        .setUndecodable(streamUndecodableFiles(health).anyMatch(node -> node.index() == index))
         .addAllChunks(
             NamespaceQueries.readFileChunks(
                 rows, stateMachine.getHostTable(), file, 0, maxEntries, worstChunks::contains))
@@ -103,6 +108,13 @@ final class HealthQueries {
                   .filter(node -> node.health() <= request.getMaxHealth())
                   .toList()
               : health.listWorstFiles(maxEntries, request.getMaxHealth());
+      if (request.getIncludeUndecodable()) {
+        nodes =
+            Stream.concat(nodes.stream(), streamUndecodableFiles(health))
+                .distinct()
+                .limit(maxEntries)
+                .toList();
+      }
       return WorstFiles.newBuilder().addAllEntries(describeNodes(nodes)).build();
     });
   }
@@ -136,6 +148,12 @@ final class HealthQueries {
       }
     }
     return emptyHosts.build();
+  }
+
+  private static Stream<NodeHealth> streamUndecodableFiles(ShardHealth health) {
+    return health.listForcedUnavailableChunks().stream()
+        .map(chunk -> health.getFileIndex(chunk.chunkIndex()))
+        .map(fileIndex -> new NodeHealth(false, fileIndex, health.getFileHealth(fileIndex)));
   }
 
   private List<EntryHealth> describeNodes(List<NodeHealth> nodes) {

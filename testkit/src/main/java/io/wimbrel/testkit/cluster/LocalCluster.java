@@ -239,18 +239,27 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     return URI.create("http://" + new Endpoint(NodeSpec.LOOPBACK, topology.adminPort()));
   }
 
+  /**
+   * Names the token's file, because a token in a URL would stay in logs and the browser history.
+   */
+  public String describeDashboard() {
+    return "%s (sign in with the token in %s)"
+        .formatted(
+            getAdminUri(),
+            Path.of(client.getConfig().credentialsDirectory(), Credentials.ADMIN_TOKEN_FILE));
+  }
+
   /** Returns lines that tell a user how to reach the cluster. They contain no secret. */
   public String describeAccess() {
     return """
     S3 endpoint:  %s (bucket %s)
-    Dashboard:    %s (sign in with the token in %s)
+    Dashboard:    %s
     Environment:  source %s\
     """
         .formatted(
             listGatewayUris().getFirst(),
             DEFAULT_BUCKET,
-            getAdminUri(),
-            Path.of(client.getConfig().credentialsDirectory(), Credentials.ADMIN_TOKEN_FILE),
+            describeDashboard(),
             layout.getEnvironmentFile());
   }
 

@@ -64,9 +64,7 @@ public final class Demo {
         "Starting 3 metadata nodes, 2 schedulers, 2 workers, 1 gateway and %d hosts in %s",
         scenario.hosts().count(), directory);
     try (var cluster = LocalCluster.startTemporary(directory, options)) {
-      printLine(
-          "Dashboard: %s/#token=%s",
-          cluster.getAdminUri(), cluster.getClient().getContext().credentials().getAdminToken());
+      printLine("Dashboard: %s", cluster.describeDashboard());
       List<StoredFile> files =
           new ArrayList<>(
               inputDirectory == null
