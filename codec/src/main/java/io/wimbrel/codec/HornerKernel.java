@@ -28,7 +28,7 @@ final class HornerKernel implements CodingKernel {
       ByteVector.broadcast(SPECIES, (byte) GaloisField.POLYNOMIAL);
 
   /** The length of a table entry. The tables of 10 inputs then take half of a 32 KiB L1 cache. */
-  private static final int BLOCK_BYTES = Math.max(512, STEP_BYTES);
+  private static final int BLOCK_BYTES = 512;
 
   private static final int GROUP_COUNT = 3;
   private static final int MAX_GROUP_SIZE = 4;
@@ -47,34 +47,28 @@ final class HornerKernel implements CodingKernel {
 
   /** One constant segment for all threads: accesses to any other segment keep their checks. */
   private static final MemorySegment TABLES =
-      Arena.global().allocate(OFFSET_MASK + 1L + TABLE_BYTES, 4096);
+      Arena.global().allocate((long) OFFSET_MASK + Character.MAX_VALUE + STEP_BYTES, 4096);
 
   private final CodingKernel fallbackKernel = new ShuffleKernel();
 
   @Override
   public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
-    if (end - start < BLOCK_BYTES
-        || inputs.length > GROUP_COUNT * MAX_GROUP_SIZE
-        || outputs.length == 0) {
+    if (end - start < BLOCK_BYTES || inputs.length > GROUP_COUNT * MAX_GROUP_SIZE) {
       fallbackKernel.multiplyMatrix(matrix, inputs, outputs, start, end);
       return;
     }
     int slot = acquireSlot();
     try {
       int slotOffset = slot * SLOT_BYTES;
-      int[] entryOffsets = computeEntryOffsets(matrix, outputs.length, inputs.length, slotOffset);
+      char[] entryOffsets = computeEntryOffsets(matrix, outputs.length, inputs.length);
       for (int position = start; position < end; position += BLOCK_BYTES) {
-        if ((position - start) % RowPrefetcher.WINDOW_BYTES == 0) {
-          RowPrefetcher.prefetchRange(
-              inputs, outputs[0], position, Math.min(position + RowPrefetcher.WINDOW_BYTES, end));
-        }
         // The last block overlaps its predecessor.
         int blockStart = Math.min(position, end - BLOCK_BYTES);
         for (int group = 0; group < GROUP_COUNT; group++) {
           fillTable(inputs, group, blockStart, slotOffset + group * TABLE_BYTES);
         }
         for (int row = 0; row < outputs.length; row++) {
-          evaluateRow(entryOffsets, row * ENTRIES_PER_ROW, outputs[row], blockStart);
+          evaluateRow(slotOffset, entryOffsets, row * ENTRIES_PER_ROW, outputs[row], blockStart);
         }
       }
     } finally {
@@ -92,10 +86,11 @@ final class HornerKernel implements CodingKernel {
     return slot;
   }
 
-  /** Returns the table entry to add for each row, bit (highest first) and group. */
-  private static int[] computeEntryOffsets(
-      byte[] matrix, int rowCount, int columnCount, int slotOffset) {
-    int[] entryOffsets = new int[rowCount * ENTRIES_PER_ROW];
+  /**
+   * Returns the offset in a slot of the table entry for each row, bit (highest first) and group.
+   */
+  private static char[] computeEntryOffsets(byte[] matrix, int rowCount, int columnCount) {
+    char[] entryOffsets = new char[rowCount * ENTRIES_PER_ROW];
     int index = 0;
     for (int row = 0; row < rowCount; row++) {
       for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
@@ -107,7 +102,7 @@ final class HornerKernel implements CodingKernel {
               subset |= ((matrix[row * columnCount + column] >> bit) & 1) << member;
             }
           }
-          entryOffsets[index++] = slotOffset + group * TABLE_BYTES + subset * BLOCK_BYTES;
+          entryOffsets[index++] = (char) (group * TABLE_BYTES + subset * BLOCK_BYTES);
         }
       }
     }
@@ -164,16 +159,32 @@ final class HornerKernel implements CodingKernel {
   }
 
   private static void evaluateRow(
-      int[] entryOffsets, int firstIndex, byte[] output, int blockStart) {
+      int slotOffset, char[] entryOffsets, int firstIndex, byte[] output, int blockStart) {
     for (int position = 0; position < BLOCK_BYTES; position += STEP_BYTES) {
-      ByteVector sum0 = ByteVector.zero(SPECIES);
-      ByteVector sum1 = ByteVector.zero(SPECIES);
-      ByteVector sum2 = ByteVector.zero(SPECIES);
-      ByteVector sum3 = ByteVector.zero(SPECIES);
-      for (int index = 0; index < ENTRIES_PER_ROW; index += GROUP_COUNT) {
-        long entry0 = (entryOffsets[firstIndex + index] + position) & OFFSET_MASK;
-        long entry1 = (entryOffsets[firstIndex + index + 1] + position) & OFFSET_MASK;
-        long entry2 = (entryOffsets[firstIndex + index + 2] + position) & OFFSET_MASK;
+      long offset = (slotOffset + position) & OFFSET_MASK;
+      long entry0 = offset + entryOffsets[firstIndex];
+      long entry1 = offset + entryOffsets[firstIndex + 1];
+      long entry2 = offset + entryOffsets[firstIndex + 2];
+      ByteVector sum0 =
+          fromMemorySegment(SPECIES, TABLES, entry0, ORDER)
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry1, ORDER))
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry2, ORDER));
+      ByteVector sum1 =
+          fromMemorySegment(SPECIES, TABLES, entry0 + LANE_COUNT, ORDER)
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry1 + LANE_COUNT, ORDER))
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry2 + LANE_COUNT, ORDER));
+      ByteVector sum2 =
+          fromMemorySegment(SPECIES, TABLES, entry0 + 2L * LANE_COUNT, ORDER)
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry1 + 2L * LANE_COUNT, ORDER))
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry2 + 2L * LANE_COUNT, ORDER));
+      ByteVector sum3 =
+          fromMemorySegment(SPECIES, TABLES, entry0 + 3L * LANE_COUNT, ORDER)
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry1 + 3L * LANE_COUNT, ORDER))
+              .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry2 + 3L * LANE_COUNT, ORDER));
+      for (int index = GROUP_COUNT; index < ENTRIES_PER_ROW; index += GROUP_COUNT) {
+        entry0 = offset + entryOffsets[firstIndex + index];
+        entry1 = offset + entryOffsets[firstIndex + index + 1];
+        entry2 = offset + entryOffsets[firstIndex + index + 2];
         sum0 =
             fromMemorySegment(SPECIES, TABLES, entry0, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, TABLES, entry1, ORDER))
