@@ -2,6 +2,7 @@ package io.wimbrel.benchmarks.repair;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
@@ -68,28 +69,48 @@ public final class RepairBenchmark {
     NamespaceLoader loader = new NamespaceLoader(client, chunkBytes, EventSink.DISABLED, log);
     List<Subscriber> subscribers = loader.createSubscribers("repair", SUBSCRIBER_COUNT);
     List<RepairBenchmarkResult.Round> rounds = new ArrayList<>();
+    RepairBenchmarkResult.Round restartRound = null;
     for (int round = 1; round <= options.rounds(); round++) {
       log.accept(
           "Round %d of %d: loading %d chunks".formatted(round, options.rounds(), options.chunks()));
       client.setRepairPaused(true);
-      rounds.add(
-          runPasses(
-              new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)))));
+      var checker =
+          new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)));
+      rounds.add(runPasses(checker, () -> {}));
+      Integer workerAgeS = options.workerAgeS();
+      if (round == options.rounds() && workerAgeS != null) {
+        removeRebuiltPieces(checker);
+        restartRound = runPasses(checker, () -> restartWorkers(workerAgeS));
+      }
     }
     return RepairBenchmarkResult.summarizeRounds(
-        options, rounds, roofline, verified && client.countMismatches() == 0);
+        options, rounds, restartRound, roofline, verified && client.countMismatches() == 0);
+  }
+
+  private void removeRebuiltPieces(RebuiltPieceChecker checker) {
+    client.setRepairPaused(true);
+    PieceRemover.removePieces(client, checker.listRebuiltPieces());
+  }
+
+  /** Returns ageS seconds after launching the new processes, whether or not they are ready. */
+  private void restartWorkers(int ageS) {
+    log.accept("Restarting the workers");
+    List<NodeSpec> workers = cluster.getProcesses().listNodes(Role.WORKER);
+    cluster.getProcesses().stopNodes(workers);
+    cluster.getProcesses().launchNodes(workers);
+    Waits.sleepFor(Duration.ofSeconds(ageS));
   }
 
   /** Repeated passes lengthen a round without more disk space. */
-  private RepairBenchmarkResult.Round runPasses(RebuiltPieceChecker checker) {
+  private RepairBenchmarkResult.Round runPasses(RebuiltPieceChecker checker, Runnable passSetup) {
     double repairCount = (double) options.chunks() * options.passes();
     Map<String, Double> cpuMsPerChunk = new TreeMap<>();
     List<Double> passRates = new ArrayList<>();
+    List<Long> chunksBySecond = List.of();
     double durationS = 0;
     for (int pass = 1; pass <= options.passes(); pass++) {
       if (pass > 1) {
-        client.setRepairPaused(true);
-        PieceRemover.removePieces(client, checker.listRebuiltPieces());
+        removeRebuiltPieces(checker);
       }
       long degradedCount = countDegradedChunks();
       if (degradedCount != options.chunks()) {
@@ -97,11 +118,12 @@ public final class RepairBenchmark {
             "expected %d degraded chunks before repair resumes, but found %d"
                 .formatted(options.chunks(), degradedCount));
       }
+      passSetup.run();
       log.accept("Pass %d of %d: repairing".formatted(pass, options.passes()));
       Map<String, Double> initialCpuSeconds = readCpuSeconds();
       long startNanos = System.nanoTime();
       client.setRepairPaused(false);
-      awaitRepair(startNanos);
+      chunksBySecond = awaitRepair(startNanos);
       double passDurationS = (System.nanoTime() - startNanos) / 1e9;
       readCpuSeconds()
           .forEach((role, seconds) ->
@@ -116,13 +138,18 @@ public final class RepairBenchmark {
     }
     double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
     return new RepairBenchmarkResult.Round(
-        durationS, repairCount / durationS, totalCpuMs, cpuMsPerChunk, passRates);
+        durationS, repairCount / durationS, totalCpuMs, cpuMsPerChunk, passRates, chunksBySecond);
   }
 
-  /** A poll costs the measured processes CPU time, so polls are frequent only near the end. */
-  private void awaitRepair(long startNanos) {
+  /**
+   * Returns the chunks repaired in each whole second, interpolated between polls. A poll costs the
+   * measured processes CPU time, so polls are frequent only near the end.
+   */
+  private List<Long> awaitRepair(long startNanos) {
+    var timeline = new ProgressTimeline();
     for (long remaining = options.chunks(); remaining > 0; remaining = countDegradedChunks()) {
       long elapsedMs = (System.nanoTime() - startNanos) / 1_000_000;
+      timeline.addSample(elapsedMs, options.chunks() - remaining);
       if (elapsedMs > REPAIR_TIMEOUT.toMillis()) {
         throw new IllegalStateException(
             "%d chunks were still degraded after %d s"
@@ -131,6 +158,7 @@ public final class RepairBenchmark {
       long remainingMs = elapsedMs * remaining / Math.max(1, options.chunks() - remaining);
       Waits.sleepFor(Duration.ofMillis(Math.clamp(remainingMs / 4, 20, 200)));
     }
+    return timeline.getCountsBySecond();
   }
 
   private Map<String, Double> readCpuSeconds() {

@@ -1,6 +1,7 @@
 package io.wimbrel.benchmarks.repair;
 
 import io.wimbrel.codec.ErasureScheme;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workload of the repair benchmark.
@@ -8,6 +9,8 @@ import io.wimbrel.codec.ErasureScheme;
  * @param chunks chunks in each round; 0 selects about 6 GiB of pieces, and at most 150,000 chunks
  * @param passes repairs of each chunk; 0 selects about 3,000 repairs in a round, and at most 8
  *     passes
+ * @param workerAgeS seconds from restarting the workers until repair resumes in an additional
+ *     round, or null for no such round
  */
 public record RepairBenchmarkOptions(
     int dataPieces,
@@ -17,7 +20,8 @@ public record RepairBenchmarkOptions(
     int hosts,
     int chunks,
     int rounds,
-    int passes) {
+    int passes,
+    @Nullable Integer workerAgeS) {
   private static final long DEFAULT_ROUND_BYTES = 6L << 30;
   private static final int MAX_DEFAULT_CHUNKS = 150_000;
   private static final int DEFAULT_ROUND_REPAIRS = 3000;
@@ -32,6 +36,9 @@ public record RepairBenchmarkOptions(
     requireRange("--chunks", chunks, 0, 1_000_000);
     requireRange("--rounds", rounds, 1, 100);
     requireRange("--passes", passes, 0, 1000);
+    if (workerAgeS != null) {
+      requireRange("--worker-age-s", workerAgeS, 0, 600);
+    }
     if (chunks == 0) {
       chunks = Math.clamp(DEFAULT_ROUND_BYTES / totalPieces / pieceBytes, 1, MAX_DEFAULT_CHUNKS);
     }

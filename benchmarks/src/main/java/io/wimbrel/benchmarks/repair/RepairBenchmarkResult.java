@@ -3,11 +3,13 @@ package io.wimbrel.benchmarks.repair;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rates of the last round, and every round. The first round includes JIT compilation.
  *
  * @param verified every rebuilt piece decoded to the original content, and fsck found no mismatch
+ * @param restartRound the last round repeated, with the workers restarted before each pass
  */
 public record RepairBenchmarkResult(
     double rebuiltMibPerS,
@@ -17,18 +19,21 @@ public record RepairBenchmarkResult(
     RepairRoofline.Result roofline,
     boolean verified,
     RepairBenchmarkOptions options,
-    List<Round> rounds) {
+    List<Round> rounds,
+    @Nullable Round restartRound) {
   /** The totals of a round's passes, each from resuming repair until the last commit. */
   public record Round(
       double durationS,
       double chunksPerS,
       double cpuMsPerChunk,
       Map<String, Double> cpuMsPerChunkByRole,
-      List<Double> chunksPerSByPass) {}
+      List<Double> chunksPerSByPass,
+      List<Long> lastPassChunksBySecond) {}
 
   static RepairBenchmarkResult summarizeRounds(
       RepairBenchmarkOptions options,
       List<Round> rounds,
+      @Nullable Round restartRound,
       RepairRoofline.Result roofline,
       boolean verified) {
     Round last = rounds.getLast();
@@ -41,6 +46,7 @@ public record RepairBenchmarkResult(
         roofline,
         verified,
         options,
-        rounds);
+        rounds,
+        restartRound);
   }
 }

@@ -58,12 +58,27 @@ public final class RepairBenchCommand implements Callable<Integer> {
       description = "Repairs of each chunk in a round; 0 selects about 3,000 repairs in all.")
   private int passes;
 
+  @Option(
+      names = "--worker-age-s",
+      paramLabel = "S",
+      description =
+          "Repeat the last round with workers that were launched S seconds before each pass.")
+  private @Nullable Integer workerAgeS;
+
   @Override
   public Integer call() throws IOException {
     int lostCount = Objects.requireNonNullElse(lostPieces, Math.min(8, totalPieces - dataPieces));
     var options =
         new RepairBenchmarkOptions(
-            dataPieces, totalPieces, lostCount, pieceBytes, hosts, chunks, rounds, passes);
+            dataPieces,
+            totalPieces,
+            lostCount,
+            pieceBytes,
+            hosts,
+            chunks,
+            rounds,
+            passes,
+            workerAgeS);
     Path directory = Files.createTempDirectory("wimbrel-bench-repair");
     output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
     RepairBenchmarkResult result =
@@ -87,6 +102,18 @@ public final class RepairBenchCommand implements Callable<Integer> {
               round.chunksPerS(),
               round.cpuMsPerChunk()));
       appendCpuTimes(text, round.cpuMsPerChunkByRole());
+    }
+    RepairBenchmarkResult.Round restartRound = result.restartRound();
+    if (restartRound != null) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "Restarted workers: %,.0f chunks/s, %.0f%% of the last round, by second %s; CPU ms per chunk: %.3f",
+              restartRound.chunksPerS(),
+              100 * restartRound.chunksPerS() / result.chunksPerS(),
+              restartRound.lastPassChunksBySecond(),
+              restartRound.cpuMsPerChunk()));
+      appendCpuTimes(text, restartRound.cpuMsPerChunkByRole());
     }
     text.append(
         String.format(
