@@ -11,7 +11,7 @@ import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.MembershipChange;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -72,8 +72,7 @@ public final class MembershipClient {
   }
 
   private boolean isFinal(ReplicaPlacement placement, ClusterSurvey survey) {
-    List<Long> chunkCounts =
-        List.copyOf(new TreeMap<>(ShardSizes.fetchChunkCounts(context)).values());
+    Map<Integer, Long> chunkCounts = ShardSizes.fetchChunkCounts(context);
     return placement.retiringNodes().isEmpty()
         && chunkCounts.size() == context.config().shardCount()
         && PlacementPlanner.planPlacement(placement, survey, chunkCounts).equals(placement);

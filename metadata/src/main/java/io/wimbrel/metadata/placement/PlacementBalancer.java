@@ -12,6 +12,7 @@ import io.wimbrel.protocol.v1.MembershipChange;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -93,8 +94,9 @@ public final class PlacementBalancer implements AutoCloseable {
         && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
       return;
     }
-    measureShards();
-    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, getShardChunkCounts());
+    Map<Integer, Long> chunkCounts = ShardSizes.fetchChunkCounts(context);
+    chunkCounts.forEach(shardChunkCounts::set);
+    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, chunkCounts);
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));
@@ -103,11 +105,6 @@ public final class PlacementBalancer implements AutoCloseable {
       surveyedVersion = stored.version();
       nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
     }
-  }
-
-  /** A shard that does not answer keeps its previous count. */
-  private void measureShards() {
-    ShardSizes.fetchChunkCounts(context).forEach(shardChunkCounts::set);
   }
 
   private static void logChanges(ReplicaPlacement current, ReplicaPlacement next) {

@@ -35,13 +35,13 @@ final class PlacementPlanner {
 
   private final ReplicaPlacement current;
   private final ClusterSurvey survey;
-  private final List<Long> shardChunkCounts;
+  private final Map<Integer, Long> shardChunkCounts;
   private final List<Endpoint> activeNodes;
   private final List<List<Endpoint>> groups = new ArrayList<>();
   private final Map<Endpoint, Integer> incomingCounts = new HashMap<>();
 
   private PlacementPlanner(
-      ReplicaPlacement current, ClusterSurvey survey, List<Long> shardChunkCounts) {
+      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts) {
     this.current = current;
     this.survey = survey;
     this.shardChunkCounts = shardChunkCounts;
@@ -55,12 +55,17 @@ final class PlacementPlanner {
     }
   }
 
-  /** Returns the next placement, with the version of current. It equals current when done. */
+  /**
+   * Returns the next placement, with the version of current. It equals current when done.
+   * shardChunkCounts omits shards of unknown size, which suspends balancing.
+   */
   static ReplicaPlacement planPlacement(
-      ReplicaPlacement current, ClusterSurvey survey, List<Long> shardChunkCounts) {
+      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts) {
     var planner = new PlacementPlanner(current, survey, shardChunkCounts);
     planner.placeRequiredReplicas();
-    if (current.retiringNodes().isEmpty() && survey.respondents().containsAll(current.nodes())) {
+    if (current.retiringNodes().isEmpty()
+        && MetadataGroups.countGroups(shardChunkCounts.size()) == survey.groups().size()
+        && survey.respondents().containsAll(current.nodes())) {
       planner.balanceReplicas();
       if (IntStream.range(0, planner.groups.size()).allMatch(planner::isComplete)) {
         planner.balanceLeaders();
@@ -208,6 +213,7 @@ final class PlacementPlanner {
   private long getWeight(int groupIndex) {
     return groupIndex == MetadataGroups.CLUSTER_GROUP_INDEX
         ? BASE_WEIGHT_CHUNKS
-        : BASE_WEIGHT_CHUNKS + shardChunkCounts.get(MetadataGroups.getShardId(groupIndex));
+        : BASE_WEIGHT_CHUNKS
+            + shardChunkCounts.getOrDefault(MetadataGroups.getShardId(groupIndex), 0L);
   }
 }

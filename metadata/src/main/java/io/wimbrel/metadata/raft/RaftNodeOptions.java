@@ -18,7 +18,13 @@ final class RaftNodeOptions extends NodeOptions {
 
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
 
+  private static final int SNAPSHOT_BLOCK_BYTES = 1 << 20;
+
   static {
+    // The library grows a snapshot read buffer by this size, copying it each time; its default is 1
+    // KiB.
+    System.getProperties()
+        .putIfAbsent("jraft.byte_buf.size", Integer.toString(SNAPSHOT_BLOCK_BYTES));
     // These pools are shared by all groups; by default each keeps a thread or more per core.
     for (String pool :
         List.of(
@@ -72,7 +78,7 @@ final class RaftNodeOptions extends NodeOptions {
     options.setDisruptorBufferSize(MAX_PENDING_COMMANDS);
     options.setMaxReplicatorInflightMsgs(16);
     options.setMaxAppendBufferSize(4 << 20);
-    options.setMaxByteCountPerRpc(1 << 20);
+    options.setMaxByteCountPerRpc(SNAPSHOT_BLOCK_BYTES);
     // A follower filled by uncommitted entries would refuse the entry that commits them.
     options.setMaxLogsInMemoryBytes(2L * MAX_PENDING_BYTES);
   }

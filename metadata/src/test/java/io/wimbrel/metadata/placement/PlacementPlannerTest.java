@@ -10,10 +10,13 @@ import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.MembershipChange;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -70,11 +73,14 @@ class PlacementPlannerTest {
     ReplicaPlacement placement = createPlacement(16);
     var survey =
         new ClusterSurvey(Set.copyOf(NODES.subList(1, 16)), createSurvey(placement, 48).groups());
-    assertThat(PlacementPlanner.planPlacement(placement, survey, SKEWED_CHUNK_COUNTS).groups())
+    assertThat(
+            PlacementPlanner.planPlacement(placement, survey, indexByShard(SKEWED_CHUNK_COUNTS))
+                .groups())
         .isEqualTo(IntStream.range(0, 49).mapToObj(placement::getGroupNodes).toList());
 
     ReplicaPlacement retiring = changeMembers(placement, List.of(), NODES.subList(0, 1));
-    ReplicaPlacement next = PlacementPlanner.planPlacement(retiring, survey, SKEWED_CHUNK_COUNTS);
+    ReplicaPlacement next =
+        PlacementPlanner.planPlacement(retiring, survey, indexByShard(SKEWED_CHUNK_COUNTS));
     assertThat(next.groups()).noneMatch(nodes -> nodes.contains(NODES.getFirst()));
     assertThat(next.retiringNodes()).containsExactly(NODES.getFirst());
   }
@@ -101,12 +107,27 @@ class PlacementPlannerTest {
         .hasMessageContaining("at least 3 metadata nodes must remain");
   }
 
+  @Test
+  void shardOfUnknownSizeStopsBalancing() {
+    ReplicaPlacement placement = planUntilStable(createPlacement(16), SKEWED_CHUNK_COUNTS);
+    Map<Integer, Long> chunkCounts = new HashMap<>(indexByShard(SKEWED_CHUNK_COUNTS));
+    chunkCounts.remove(0);
+    assertThat(PlacementPlanner.planPlacement(placement, createSurvey(placement, 48), chunkCounts))
+        .isEqualTo(placement);
+  }
+
+  private static Map<Integer, Long> indexByShard(List<Long> chunkCounts) {
+    return IntStream.range(0, chunkCounts.size())
+        .boxed()
+        .collect(Collectors.toMap(shardId -> shardId, chunkCounts::get));
+  }
+
   private ReplicaPlacement planUntilStable(ReplicaPlacement initial, List<Long> chunkCounts) {
     ReplicaPlacement current = initial;
     for (int step = 0; step < 100; step++) {
       ReplicaPlacement next =
           PlacementPlanner.planPlacement(
-              current, createSurvey(current, chunkCounts.size()), chunkCounts);
+              current, createSurvey(current, chunkCounts.size()), indexByShard(chunkCounts));
       if (next.equals(current)) {
         return next;
       }
