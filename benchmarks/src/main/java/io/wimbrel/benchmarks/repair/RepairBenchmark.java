@@ -69,27 +69,25 @@ public final class RepairBenchmark {
     NamespaceLoader loader = new NamespaceLoader(client, chunkBytes, EventSink.DISABLED, log);
     List<Subscriber> subscribers = loader.createSubscribers("repair", SUBSCRIBER_COUNT);
     List<RepairBenchmarkResult.Round> rounds = new ArrayList<>();
-    RepairBenchmarkResult.Round restartRound = null;
     for (int round = 1; round <= options.rounds(); round++) {
-      log.accept(
-          "Round %d of %d: loading %d chunks".formatted(round, options.rounds(), options.chunks()));
-      client.setRepairPaused(true);
-      var checker =
-          new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)));
-      rounds.add(runPasses(checker, () -> {}));
-      Integer workerAgeS = options.workerAgeS();
-      if (round == options.rounds() && workerAgeS != null) {
-        removeRebuiltPieces(checker);
-        restartRound = runPasses(checker, () -> restartWorkers(workerAgeS));
-      }
+      rounds.add(runPasses(loadChunks(loader, subscribers, round), () -> {}));
     }
+    Integer workerAgeS = options.workerAgeS();
+    RepairBenchmarkResult.Round restartRound =
+        workerAgeS == null
+            ? null
+            : runPasses(
+                loadChunks(loader, subscribers, options.rounds() + 1),
+                () -> restartWorkers(workerAgeS));
     return RepairBenchmarkResult.summarizeRounds(
         options, rounds, restartRound, roofline, verified && client.countMismatches() == 0);
   }
 
-  private void removeRebuiltPieces(RebuiltPieceChecker checker) {
+  private RebuiltPieceChecker loadChunks(
+      NamespaceLoader loader, List<Subscriber> subscribers, int round) {
+    log.accept("Round %d: loading %d chunks".formatted(round, options.chunks()));
     client.setRepairPaused(true);
-    PieceRemover.removePieces(client, checker.listRebuiltPieces());
+    return new RebuiltPieceChecker(client, loader.loadFiles(subscribers, planFiles(round)));
   }
 
   /** Returns ageS seconds after launching the new processes, whether or not they are ready. */
@@ -110,7 +108,8 @@ public final class RepairBenchmark {
     double durationS = 0;
     for (int pass = 1; pass <= options.passes(); pass++) {
       if (pass > 1) {
-        removeRebuiltPieces(checker);
+        client.setRepairPaused(true);
+        PieceRemover.removePieces(client, checker.listRebuiltPieces());
       }
       long degradedCount = countDegradedChunks();
       if (degradedCount != options.chunks()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The rates of the last round, and every round. The first round includes JIT compilation.
  *
  * @param verified every rebuilt piece decoded to the original content, and fsck found no mismatch
- * @param restartRound the last round repeated, with the workers restarted before each pass
+ * @param restartRound an additional round, with the workers restarted before each pass
  */
 public record RepairBenchmarkResult(
     double rebuiltMibPerS,

@@ -61,8 +61,7 @@ public final class RepairBenchCommand implements Callable<Integer> {
   @Option(
       names = "--worker-age-s",
       paramLabel = "S",
-      description =
-          "Repeat the last round with workers that were launched S seconds before each pass.")
+      description = "Add a round with workers that were launched S seconds before each pass.")
   private @Nullable Integer workerAgeS;
 
   @Override
