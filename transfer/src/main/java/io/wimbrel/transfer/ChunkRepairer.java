@@ -14,4 +14,7 @@ public interface ChunkRepairer {
 
   /** Returns the most memory held while rebuilding rebuiltPieceCount pieces of a chunk. */
   long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount);
+
+  /** See {@link io.wimbrel.transfer.host.HostClient#setLongBatching}. */
+  default void setLongBatching(boolean enabled) {}
 }

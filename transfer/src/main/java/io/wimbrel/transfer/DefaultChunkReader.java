@@ -38,7 +38,12 @@ final class DefaultChunkReader implements ChunkReader {
         new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
     ChunkRange range = new ChunkRange(offset, offset + length, codec.getFormat().payloadBytes());
     return Futures.runCancellable(owner ->
-        new PieceDownload(context, TransferPolicy.CLIENT_READ, chunk, range, () -> {})
+        new PieceDownload(
+                context,
+                TransferPolicy.selectReadPolicy(codec.getFormat().getSealedBytes()),
+                chunk,
+                range,
+                () -> {})
             .requireMemory(reconstructionMemory)
             .startOperation(owner)
             .thenApplyAsync(

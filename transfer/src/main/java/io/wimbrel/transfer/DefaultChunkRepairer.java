@@ -21,6 +21,11 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   }
 
   @Override
+  public void setLongBatching(boolean enabled) {
+    context.client().setLongBatching(enabled);
+  }
+
+  @Override
   public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return context.estimateMemoryBytes(
         chunkLength, context.scheme().dataPieces() + rebuiltPieceCount + SPARE_PIECE_COUNT);

@@ -18,6 +18,11 @@ final class HostTable {
   private final LinkEstimate.FleetMean readMean = new LinkEstimate.FleetMean();
   private final LinkEstimate.FleetMean writeMean = new LinkEstimate.FleetMean();
   private final Map<String, Integer> providerIds = new HashMap<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // A window holds the hosts of this table.
+  private final ThreadLocal<PlacementWindow> placementWindows =
+      ThreadLocal.withInitial(PlacementWindow::new);
+
   private volatile Int2ObjectMap<TrackedHost> hostsById = new Int2ObjectOpenHashMap<>();
   private volatile PlacementPool placementPool;
 
@@ -47,6 +52,10 @@ final class HostTable {
     }
     hostsById = updated;
     placementPool = new PlacementPool(writableHosts, config);
+  }
+
+  ThreadLocal<PlacementWindow> getPlacementWindows() {
+    return placementWindows;
   }
 
   Collection<TrackedHost> listHosts() {

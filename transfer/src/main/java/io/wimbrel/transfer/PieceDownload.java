@@ -44,6 +44,8 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** A direct read may take this much longer than twice the fastest degraded read. */
   private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  static final boolean NOSRC = Boolean.getBoolean("k.nosrc");
+  static final int EXTRA = Integer.getInteger("k.extra", 0);
   private final StoredChunk chunk;
   private final PieceFormat format;
   private final @Nullable ChunkRange range;
@@ -63,6 +65,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long transportErrorMask;
   private long retriedMask;
   private boolean started;
+  private boolean hedging;
   private @Nullable Supplier<CompletableFuture<?>> reconstructionMemory;
   private boolean awaitingMemory;
 
@@ -100,7 +103,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   @Override
   @Nullable Result advanceOperation(long nowNanos) {
-    if (!started && range != null && prefersDirectRead(nowNanos)) {
+    if (!started && range != null && !expectsSilentHosts() && prefersDirectRead(nowNanos)) {
       for (int index : PieceMasks.toIndexes(directMask)) {
         requestRange(index, range, nowNanos);
       }
@@ -121,8 +124,14 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       if (!acquireMemory()) {
         return null;
       }
-      requestFastestPieces(missingCount, nowNanos);
+      requestFastestPieces(
+          missingCount,
+          range == null && !hedging
+              ? EXTRA
+              : hedging || expectsSilentHosts() ? policy.sparePieceCount() : 0,
+          nowNanos);
     }
+    hedging = true;
     return pendingRequests.isEmpty() ? createResult(false) : null;
   }
 
@@ -148,6 +157,10 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       reconstructionMemory = null;
     }
     return !awaitingMemory;
+  }
+
+  private boolean expectsSilentHosts() {
+    return policy.sparePieceCount() > 0 && context.suspects().isOutageSuspected();
   }
 
   private boolean coversRange(long pieceMask) {
@@ -185,20 +198,34 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     return hosts[index].predictNanos(Direction.READ, format.getSealedBytes(), nowNanos);
   }
 
+  /** Favors a host whose batch is sent soon, because joining it costs no flush. */
+  private long predictBatchedNanos(int index, long batchDelayNanos, long nowNanos) {
+    TrackedHost host = hosts[index];
+    // The prediction is from durations that included earlier waits for a batch.
+    long serviceNanos = predictNanos(index, nowNanos) - 2 * batchDelayNanos;
+    return host.getBatchWaitNanos(batchDelayNanos, nowNanos)
+        + Math.max(host.getProbeLatencyNanos(), serviceNanos);
+  }
+
   /** Requests pieceCount reliable pieces or, when too few remain, every remaining piece. */
-  private void requestFastestPieces(int pieceCount, long nowNanos) {
+  private void requestFastestPieces(int pieceCount, int extraCount, long nowNanos) {
     // Each key holds a rank above a piece index of 8 bits.
     long[] keys = new long[Long.bitCount(candidateMask)];
     int reliableCount = 0;
+    long batchDelayNanos = NOSRC ? 0 : context.client().getBatchDelayNanos();
     for (int index : PieceMasks.toIndexes(candidateMask)) {
       if (isReliable(index)) {
         // A piece of the range needs no decoding. The jitter spreads load among equal hosts.
-        long rank = predictNanos(index, nowNanos) / (containsIndex(directMask, index) ? 2 : 1);
+        long rank =
+            predictBatchedNanos(index, batchDelayNanos, nowNanos)
+                / (containsIndex(directMask, index) ? 2 : 1);
         keys[reliableCount++] = ((rank + ThreadLocalRandom.current().nextInt(1024)) << 8) | index;
       }
     }
     Arrays.sort(keys, 0, reliableCount);
-    for (int position = 0; position < Math.min(pieceCount, reliableCount); position++) {
+    for (int position = 0;
+        position < Math.min(pieceCount + extraCount, reliableCount);
+        position++) {
       requestPiece((int) (keys[position] & 0xff), true, nowNanos);
     }
     if (reliableCount < pieceCount) {
@@ -212,6 +239,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     candidateMask &= ~(1L << index);
     PieceRequest request =
         beginRequest(index, hosts[index], format.getSealedBytes(), reliable, nowNanos);
+    request.host.recordBatchedRead(request.batchDelayNanos, nowNanos);
     trackResponse(
         request,
         sendRead(request, 0),
@@ -283,6 +311,11 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   private Result createResult(boolean sufficient) {
     long unresolvedMask = transportErrorMask & chunk.liveMask() & ~(wholeMask | badMask);
+    for (int index : PieceMasks.toIndexes(unresolvedMask)) {
+      if (!hosts[index].isOnline()) {
+        unresolvedMask &= ~(1L << index);
+      }
+    }
     return new Result(
         sufficient,
         pieces,

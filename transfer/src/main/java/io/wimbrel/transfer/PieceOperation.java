@@ -35,6 +35,8 @@ abstract class PieceOperation<R> {
   /** Bounds the wait for a host that the cluster marks offline while a request is pending. */
   private static final long STATUS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long OFFLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   final TransferContext context;
   final TransferPolicy policy;
   final List<PieceRequest> pendingRequests = new ArrayList<>();
@@ -172,11 +174,17 @@ abstract class PieceOperation<R> {
   }
 
   private void submitEvent(Runnable event) {
-    events.add(event);
-    if (eventCount.getAndIncrement() == 0) {
-      do {
-        runEvent(events.remove());
-      } while (eventCount.decrementAndGet() > 0);
+    if (eventCount.compareAndSet(0, 1)) {
+      runEvent(event);
+    } else {
+      events.add(event);
+      if (eventCount.getAndIncrement() > 0) {
+        return;
+      }
+      runEvent(events.remove());
+    }
+    while (eventCount.decrementAndGet() > 0) {
+      runEvent(events.remove());
     }
   }
 
@@ -262,11 +270,14 @@ abstract class PieceOperation<R> {
         delayNanos = Math.min(delayNanos, Math.max(0, getHedgeDelayNanos(request) - ageNanos));
       } else if (getAbandonDelayNanos(request) > ageNanos) {
         delayNanos = Math.min(delayNanos, getAbandonDelayNanos(request) - ageNanos);
+      } else if (!policy.awaitsOfflineHosts()) {
+        delayNanos = Math.min(delayNanos, STATUS_CHECK_INTERVAL_NANOS);
       }
     }
     if (delayNanos != Long.MAX_VALUE
         && (timer == null || delayNanos < timerDeadlineNanos - nowNanos)) {
-      scheduleTimer(nowNanos, Math.min(delayNanos, STATUS_CHECK_INTERVAL_NANOS), true);
+      long checkDelayNanos = STATUS_CHECK_INTERVAL_NANOS + context.client().getBatchDelayNanos();
+      scheduleTimer(nowNanos, Math.min(delayNanos, checkDelayNanos), true);
     }
   }
 
@@ -298,6 +309,22 @@ abstract class PieceOperation<R> {
         context.suspects().suspectHost(request.host, request.startNanos);
       }
     }
+    if (!policy.awaitsOfflineHosts()) {
+      expireOfflineRequests(nowNanos);
+    }
+  }
+
+  /** Keeps a transfer that cannot succeed from holding its slot until its requests time out. */
+  private void expireOfflineRequests(long nowNanos) {
+    List<PieceRequest> expired =
+        pendingRequests.stream()
+            .filter(request ->
+                !request.host.isOnline()
+                    && nowNanos - request.startNanos
+                        >= request.batchDelayNanos + OFFLINE_TIMEOUT_NANOS)
+            .toList();
+    withdrawRequests(expired::contains);
+    expired.forEach(request -> handleFailure(request, HostException.Code.TIMEOUT, nowNanos));
   }
 
   private void cancelTimer() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses distinct hosts for the pieces of one chunk. Not thread-safe. */
 final class Placement {
   private static final int MAX_SAMPLE_COUNT = 32;
+  private static final int MAX_WINDOW_SAMPLE_COUNT = 8;
 
   private final PlacementPool pool;
   private final int sealedBytes;
@@ -24,6 +25,8 @@ final class Placement {
   private final IntArrayList providerIds = new IntArrayList(32);
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
+  private @Nullable ThreadLocal<PlacementWindow> windows;
+  private long maxReuseNanos;
   private long overwritableMask;
   private long deferredMask;
 
@@ -38,6 +41,14 @@ final class Placement {
     this.sealedBytes = sealedBytes;
     this.choiceCount = choiceCount;
     this.typicalWriteNanos = typicalWriteNanos;
+  }
+
+  /**
+   * Prefers the hosts that the calling thread chose for other chunks, up to a predicted duration.
+   */
+  void reuseHosts(ThreadLocal<PlacementWindow> newWindows, long maxPredictedNanos) {
+    maxReuseNanos = maxPredictedNanos;
+    windows = newWindows;
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -106,12 +117,37 @@ final class Placement {
   }
 
   private @Nullable TrackedHost findHost(long nowNanos) {
-    TrackedHost host = pool.isEmpty() ? null : sampleHosts(nowNanos);
+    if (pool.isEmpty()) {
+      return null;
+    }
+    TrackedHost host = windows == null ? null : sampleWindow(windows.get(), nowNanos);
+    if (host == null) {
+      host = sampleHosts(nowNanos);
+    }
     if (host == null) {
       host = scanProviders(true, nowNanos);
     }
     // Local observations only rank hosts: an isolated process must not conclude that none exists.
     return host != null ? host : scanProviders(false, nowNanos);
+  }
+
+  private @Nullable TrackedHost sampleWindow(PlacementWindow window, long nowNanos) {
+    for (int sample = 0; sample < MAX_WINDOW_SAMPLE_COUNT; sample++) {
+      TrackedHost host =
+          window.sampleHost(
+              sealedBytes,
+              reused ->
+                  reused.predictNanos(Direction.WRITE, sealedBytes, nowNanos) <= maxReuseNanos,
+              () -> sampleHosts(nowNanos));
+      if (host != null && isPreferred(host, nowNanos)) {
+        return host;
+      }
+    }
+    return null;
+  }
+
+  private boolean isPreferred(TrackedHost host, long nowNanos) {
+    return isEligible(host, true, nowNanos) && countProviderPieces(host) < pool.getProviderCap();
   }
 
   private @Nullable TrackedHost sampleHosts(long nowNanos) {
@@ -122,7 +158,7 @@ final class Placement {
         sample < MAX_SAMPLE_COUNT && comparedCount < choiceCount && bestNanos > typicalWriteNanos;
         sample++) {
       TrackedHost host = pool.sampleHost();
-      if (isEligible(host, true, nowNanos) && countProviderPieces(host) < pool.getProviderCap()) {
+      if (isPreferred(host, nowNanos)) {
         comparedCount++;
         long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);
         if (predictedNanos < bestNanos) {

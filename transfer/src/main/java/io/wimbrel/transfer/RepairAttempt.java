@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
 final class RepairAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairAttempt.class);
 
+  static final int TARGET = Integer.getInteger("k.target", 30);
+  static final boolean NO_WINDOW = Boolean.getBoolean("k.nowindow");
   private final TransferContext context;
   private final RepairRequest request;
   private final Runnable progressListener;
@@ -74,7 +76,13 @@ final class RepairAttempt {
             ? ChunkRange.ofPiece(
                 Long.numberOfTrailingZeros(targetMask), chunk.codec().getFormat().payloadBytes())
             : null;
-    return new PieceDownload(context, TransferPolicy.REPAIR, chunk, copiedRange, progressListener)
+    // A chunk in the lowest quarter of the range at risk could be lost while it waits for a batch.
+    int dataPieces = context.scheme().dataPieces();
+    boolean urgent =
+        4 * (Long.bitCount(liveMask) - dataPieces)
+            <= context.config().minUploadPieces() - dataPieces;
+    TransferPolicy policy = urgent ? TransferPolicy.URGENT_REPAIR : TransferPolicy.REPAIR;
+    return new PieceDownload(context, policy, chunk, copiedRange, progressListener)
         .startOperation(owner)
         .whenComplete((_, _) -> downloadEndNanos = System.nanoTime())
         .thenComposeAsync(
@@ -90,6 +98,9 @@ final class RepairAttempt {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     long targetMask = getTargetMask();
+    for (int i = TARGET; i < 30; i++) {
+      targetMask &= ~Long.highestOneBit(targetMask);
+    }
     byte[][] pieces = download.pieces();
     if (Long.bitCount(download.wholeMask()) < context.scheme().dataPieces()) {
       targetMask &= download.wholeMask();
@@ -122,6 +133,11 @@ final class RepairAttempt {
             /* cachedMask= */ 0,
             requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
+    long batchDelayNanos = context.client().getBatchDelayNanos();
+    if (!NO_WINDOW && batchDelayNanos > 0) {
+      // The bound keeps writes from queueing at a slow host.
+      placement.reuseHosts(context.hosts().getPlacementWindows(), 2 * batchDelayNanos);
+    }
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(chunk.codec(), pieces))

@@ -3,8 +3,10 @@ package io.wimbrel.transfer;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
@@ -19,13 +21,23 @@ final class SuspectMonitor {
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REPORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int MIN_OUTAGE_HOST_COUNT = 5;
+
   private final HostClient client;
   private final EvidenceReporter reporter;
   private final Map<TrackedHost, Long> reportTimesNanos = new ConcurrentHashMap<>();
+  private final Set<TrackedHost> reportedHosts = new HashSet<>();
+
+  private volatile boolean outageSuspected;
 
   SuspectMonitor(HostClient client, EvidenceReporter reporter) {
     this.client = client;
     this.reporter = reporter;
+  }
+
+  /** Returns whether several hosts have been reported as silent, and are not yet marked offline. */
+  boolean isOutageSuspected() {
+    return outageSuspected;
   }
 
   /** Marks host suspect unless it has answered any request since requestTimeNanos. */
@@ -48,12 +60,15 @@ final class SuspectMonitor {
       }
       if (!host.isSuspect()) {
         reportTimesNanos.remove(host, reportTimeNanos);
+        reportedHosts.remove(host);
       } else if (nowNanos - reportTimeNanos >= 0) {
         hostIds.add(host.getHostId());
+        reportedHosts.add(host);
         reportTimesNanos.put(host, nowNanos + REPEAT_INTERVAL_NANOS);
         probeHost(host);
       }
     });
+    outageSuspected = reportedHosts.size() >= MIN_OUTAGE_HOST_COUNT;
     if (!hostIds.isEmpty()) {
       reporter.reportSuspectHosts(hostIds);
     }

@@ -13,6 +13,7 @@ final class TrackedHost {
   private volatile HostRecord record;
   private volatile int providerId;
   private volatile boolean suspect;
+  private volatile long batchEndNanos = System.nanoTime();
   private volatile long responseTimeNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
   private volatile long writeRefusalExpiryNanos = System.nanoTime();
 
@@ -54,6 +55,19 @@ final class TrackedHost {
 
   long predictNanos(Direction direction, int byteCount, long nowNanos) {
     return getLink(direction).predictNanos(byteCount, getProbeLatencyNanos(), nowNanos);
+  }
+
+  /** Returns the expected wait of a read for its flush, when a new batch waits batchDelayNanos. */
+  long getBatchWaitNanos(long batchDelayNanos, long nowNanos) {
+    long remainingNanos = batchEndNanos - nowNanos;
+    return remainingNanos > 0 ? Math.min(remainingNanos, batchDelayNanos) : batchDelayNanos;
+  }
+
+  /** Records a read, which opens a batch unless one is waiting. */
+  void recordBatchedRead(long batchDelayNanos, long nowNanos) {
+    if (batchDelayNanos > 0 && nowNanos - batchEndNanos >= 0) {
+      batchEndNanos = nowNanos + batchDelayNanos - batchDelayNanos / 8;
+    }
   }
 
   /** Returns whether the host has answered nothing since a request failed or became overdue. */

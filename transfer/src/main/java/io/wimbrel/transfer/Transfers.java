@@ -108,10 +108,6 @@ public final class Transfers implements AutoCloseable {
     return new DefaultPieceVerifier(context);
   }
 
-  public HostClient getHostClient() {
-    return context.client();
-  }
-
   synchronized void updateHosts(Collection<HostRecord> hosts) {
     context.hosts().updateHosts(hosts);
   }

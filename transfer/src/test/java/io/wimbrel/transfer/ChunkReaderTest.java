@@ -120,6 +120,24 @@ class ChunkReaderTest {
   }
 
   @Test
+  void requestsSparePiecesOnlyUntilAnOutageIsDetected() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.injectFault(record, 0, 5, Fault.SILENT);
+    assertThat(fixture.readChunk(record)).isEqualTo(plaintext);
+    await().until(() -> fixture.suspectHostIds.size() == 5);
+    assertThat(countRequestsOfRead()).isEqualTo(14);
+
+    fixture.takeOffline(record, 0, 5);
+    await().until(() -> countRequestsOfRead() == 10);
+  }
+
+  private int countRequestsOfRead() {
+    fixture.hosts.readCount.set(0);
+    assertThat(fixture.readChunk(record)).isEqualTo(plaintext);
+    return fixture.hosts.readCount.get();
+  }
+
+  @Test
   void readsWhenTwentyHostsNeverAnswer() {
     fixture.hosts.timeoutsEnabled = false;
     fixture.injectFault(record, 0, 20, Fault.STALLED);

@@ -103,6 +103,21 @@ class ChunkRepairerTest {
   }
 
   @Test
+  void failsWithoutTimeoutWhenTheTenthSourceIsMarkedOffline() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.takeOffline(record, 0, 20);
+    fixture.injectFault(record, 20, 21, Fault.SILENT);
+    CompletableFuture<RepairResult> repair = fixture.startRepair(record);
+    await().until(() -> fixture.suspectHostIds.contains(record.getHostIds(20)));
+    assertThat(repair).isNotDone();
+
+    fixture.takeOffline(record, 20, 21);
+    assertThat(repair.join().outcome()).isEqualTo(Outcome.TOO_FEW_SOURCES);
+    assertThat(repair.join().transportErrorMask()).isZero();
+    assertThat(fixture.hosts.pendingTransfers).isEmpty();
+  }
+
+  @Test
   void replacesPiecesFoundCorruptDuringDownload() {
     fixture.takeOffline(record, 0, 20);
     fixture.hosts.faults.remove(record.getHostIds(0));

@@ -2,7 +2,10 @@ package io.wimbrel.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -44,6 +47,25 @@ class PlacementTest {
   void weightsHostsByFreeSpace() {
     addHosts(100, hostId -> "provider-" + hostId, hostId -> hostId <= 50 ? 3000 : 1000);
     assertThat(countChoicesOfFirstFiftyHosts(1)).isBetween(7200L, 7800L);
+  }
+
+  @Test
+  void reusedHostsAreFewAtATimeAndKeepTheirWeights() {
+    addHosts(2000, hostId -> "provider-" + hostId, hostId -> hostId <= 1000 ? 3000 : 1000);
+    List<Integer> hostIds = new ArrayList<>();
+    for (int chunk = 0; chunk < 20_000; chunk++) {
+      Placement placement = table.createPlacement(PIECE_BYTES, 1);
+      placement.reuseHosts(table.getPlacementWindows(), Long.MAX_VALUE);
+      List<Integer> chosen =
+          IntStream.range(0, 10)
+              .mapToObj(index -> placement.chooseHost(index, System.nanoTime()).getHostId())
+              .toList();
+      assertThat(Set.copyOf(chosen)).hasSize(10);
+      hostIds.addAll(chosen);
+    }
+    assertThat(Set.copyOf(hostIds.subList(0, 1000))).hasSizeLessThan(100);
+    assertThat(hostIds.stream().filter(hostId -> hostId <= 1000).count())
+        .isBetween(143_000L, 157_000L);
   }
 
   @Test

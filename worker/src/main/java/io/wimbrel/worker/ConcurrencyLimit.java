@@ -3,34 +3,64 @@ package io.wimbrel.worker;
 import java.time.Duration;
 
 /**
- * Adapts the number of concurrent repairs so that a repair spends about as long in queues as it
- * would take without them. That keeps the bottleneck busy, and bounds the wait of a newly granted
- * chunk. The limit at most doubles or halves in one repair duration.
+ * Adapts the number of concurrent repairs so that a repair spends about twice as long in queues as
+ * it would take without them. That keeps the bottleneck busy, and bounds the wait of a newly
+ * granted chunk. Completed repairs at most double or halve the limit in one repair duration.
+ *
+ * <p>A <em>small</em> repair costs mostly per request, and less in larger batches. A shortage of
+ * CPU delays it as congestion does, but a lower limit would deepen that shortage
+ * (journal/sustained-operation.md).
  */
 final class ConcurrencyLimit {
-  static final int MINIMUM = 8;
-  static final int MAXIMUM = 4000;
+  /** How a repair affects the limit. */
+  enum RepairKind {
+    LARGE,
+    /** Does not lower the limit below its initial value. */
+    SMALL,
+    /** A small repair of a chunk at risk, which also accepts the longest queue delay. */
+    SMALL_AT_RISK
+  }
 
+  static final int MINIMUM = 8;
+  static final int MAXIMUM = Integer.getInteger("k.max", 8000);
   private static final int INITIAL = 256;
+  private static final int INITIAL_AT_RISK = Integer.getInteger("k.init", 3000);
+  private static final int TARGET_DELAY_FACTOR = Integer.getInteger("k.qf", 2);
   private static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TARGET_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private double limit = INITIAL;
+  private long lastQueueDelayNanos;
 
   int getLimit() {
     return (int) limit;
   }
 
+  /** Lets a backlog of small chunks at risk fill the batches before its first repair completes. */
+  void recordStart(RepairKind kind) {
+    if (kind == RepairKind.SMALL_AT_RISK
+        && limit < INITIAL_AT_RISK
+        && lastQueueDelayNanos < MAX_TARGET_DELAY_NANOS / 2) {
+      limit++;
+    }
+  }
+
   /** Records a repair that started as one of startConcurrency and took durationNanos in all. */
-  void recordRepair(int startConcurrency, long durationNanos, long queueDelayNanos) {
-    double targetNanos =
-        (double)
-            Math.clamp(
-                durationNanos - queueDelayNanos, MIN_TARGET_DELAY_NANOS, MAX_TARGET_DELAY_NANOS);
-    double change = Math.max(-0.5, 1 - queueDelayNanos / targetNanos);
+  void recordRepair(
+      RepairKind kind, int startConcurrency, long durationNanos, long queueDelayNanos) {
+    lastQueueDelayNanos = queueDelayNanos;
+    long targetNanos =
+        kind == RepairKind.SMALL_AT_RISK
+            ? MAX_TARGET_DELAY_NANOS
+            : Math.clamp(
+                TARGET_DELAY_FACTOR * (durationNanos - queueDelayNanos),
+                MIN_TARGET_DELAY_NANOS,
+                MAX_TARGET_DELAY_NANOS);
+    double change = Math.max(-0.5, 1 - (double) queueDelayNanos / targetNanos);
     // A repair that started at a much different concurrency says nothing about the current limit.
     if (change > 0 ? limit < 2.0 * startConcurrency : limit > 0.5 * startConcurrency) {
-      limit = Math.clamp(limit + change, MINIMUM, MAXIMUM);
+      double minimum = kind == RepairKind.LARGE ? MINIMUM : Math.min(limit, INITIAL);
+      limit = Math.clamp(limit + change, minimum, MAXIMUM);
     }
   }
 }

@@ -89,6 +89,9 @@ final class RepairExecutor {
       return;
     }
     environment.events().recordEvent(() -> createBegunEvent(batch, response));
+    if (response.getClientsReading()) {
+      slots.recordClientRead(environment.getTimeNanos());
+    }
     for (int i = 0; i < batch.size(); i++) {
       BegunRepair begun = response.getRepairs(i);
       if (begun.hasRecord()) {
@@ -124,8 +127,7 @@ final class RepairExecutor {
     WorkerOperations operations = environment.operations();
     int rebuiltCount =
         record.getHostIdsCount() - Long.bitCount(begun.getLiveMask() & ~begun.getDrainingMask());
-    slots.resizeReservation(
-        repair, operations.estimateMemoryBytes(record.getLength(), rebuiltCount));
+    slots.recordStart(repair, operations.estimateMemoryBytes(record.getLength(), rebuiltCount));
     var request =
         new RepairRequest(
             repair.grant.getShardId(),

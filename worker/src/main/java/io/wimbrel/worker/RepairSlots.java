@@ -9,14 +9,20 @@ final class RepairSlots {
   private static final long TRIAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double FAILURE_WEIGHT = 0.1;
 
+  private static final long SMALL_REPAIR_BYTES = Long.getLong("k.small", 128) << 10;
+
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final long maxRepairBytes;
+  private final int safeHealth;
+  private final CpuThrottle throttle;
   private long freeBytes;
   private int usedCount;
   private double failureFraction;
   private long lastFailureNanos;
 
-  RepairSlots(int memoryMib, long maxRepairBytes) {
+  RepairSlots(int memoryMib, long maxRepairBytes, int safeHealth, CpuThrottle throttle) {
+    this.throttle = throttle;
+    this.safeHealth = safeHealth;
     this.maxRepairBytes = Math.max(1, maxRepairBytes);
     freeBytes = (long) memoryMib << 20;
     if (maxRepairBytes > freeBytes) {
@@ -33,7 +39,10 @@ final class RepairSlots {
     if (isFailing()) {
       return usedCount == 0 && nowNanos - lastFailureNanos >= TRIAL_INTERVAL_NANOS ? 1 : 0;
     }
-    return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, getLimit() - usedCount));
+    return Math.clamp(
+        freeBytes / maxRepairBytes,
+        0,
+        Math.clamp(getLimit() - usedCount, 0, throttle.getAllowedCount(nowNanos)));
   }
 
   int getLimit() {
@@ -47,10 +56,22 @@ final class RepairSlots {
 
   void acquireSlot(ActiveRepair repair) {
     repair.startConcurrency = ++usedCount;
+    throttle.recordGrant();
     resizeReservation(repair, maxRepairBytes);
   }
 
-  void resizeReservation(ActiveRepair repair, long bytes) {
+  /** Records that the repair's record was read, and that its transfer needs memoryBytes. */
+  void recordStart(ActiveRepair repair, long memoryBytes) {
+    resizeReservation(repair, memoryBytes);
+    concurrency.recordStart(classifyRepair(repair));
+    throttle.recordStart(classifyRepair(repair));
+  }
+
+  void recordClientRead(long nowNanos) {
+    throttle.recordClientRead(nowNanos);
+  }
+
+  private void resizeReservation(ActiveRepair repair, long bytes) {
     long newBytes = Math.min(bytes, maxRepairBytes);
     freeBytes += repair.reservedBytes - newBytes;
     repair.reservedBytes = newBytes;
@@ -79,8 +100,18 @@ final class RepairSlots {
 
   void recordCommit(ActiveRepair repair, long nowNanos) {
     concurrency.recordRepair(
+        classifyRepair(repair),
         repair.startConcurrency,
         nowNanos - repair.grantedNanos,
         repair.getQueueDelayNanos(nowNanos));
+  }
+
+  private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
+    if (repair.reservedBytes > SMALL_REPAIR_BYTES) {
+      return ConcurrencyLimit.RepairKind.LARGE;
+    }
+    return repair.grant.getHealth() < safeHealth
+        ? ConcurrencyLimit.RepairKind.SMALL_AT_RISK
+        : ConcurrencyLimit.RepairKind.SMALL;
   }
 }

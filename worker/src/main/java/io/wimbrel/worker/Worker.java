@@ -31,6 +31,7 @@ public final class Worker {
   private final WorkerEnvironment environment;
   private final long workerId;
   private final String name;
+  private final CpuThrottle throttle;
   private final RepairSlots slots;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
@@ -51,7 +52,10 @@ public final class Worker {
         environment
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
-    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes);
+    throttle = new CpuThrottle(environment.getTimeNanos());
+    slots =
+        new RepairSlots(
+            config.workerMemoryMib(), maxRepairBytes, config.minUploadPieces(), throttle);
     executor = new RepairExecutor(environment, slots, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
@@ -69,6 +73,8 @@ public final class Worker {
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
+    throttle.updateRate(nowNanos, environment.operations()::measureCpuLoad);
+    environment.operations().setLongBatching(throttle.isActive(nowNanos));
     executor.runStep(nowNanos);
     collectResults();
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
@@ -90,7 +96,8 @@ public final class Worker {
     }
     int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
-    if (freeCount >= BatchLimits.computeFullSize(activeCount) || 4 * freeCount > activeCount) {
+    if (freeCount >= BatchLimits.computeFullSize(activeCount)
+        || (4 * freeCount > activeCount && !throttle.isActive(environment.getTimeNanos()))) {
       return 0;
     }
     return freeCount > 0 || !unacknowledgedResults.isEmpty()

@@ -1,5 +1,6 @@
 package io.wimbrel.worker;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Node;
@@ -21,6 +22,7 @@ import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Transfers;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -84,6 +86,19 @@ public final class WorkerNode implements Node {
   }
 
   private final class Operations implements WorkerOperations {
+    private final OperatingSystemMXBean system =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    @Override
+    public CpuLoad measureCpuLoad() {
+      return new CpuLoad(system.getCpuLoad(), system.getProcessCpuLoad());
+    }
+
+    @Override
+    public void setLongBatching(boolean enabled) {
+      repairer.setLongBatching(enabled);
+    }
+
     @Override
     public void pollGrants(
         String schedulerAddress,

@@ -39,4 +39,15 @@ public interface WorkerOperations {
 
   /** As {@link io.wimbrel.transfer.ChunkRepairer#estimateRepairMemoryBytes}. */
   long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount);
+
+  /** The busy fractions of the machine's CPU time: in all, and in this process. */
+  record CpuLoad(double machine, double process) {}
+
+  /** Returns the load since the previous call. */
+  default CpuLoad measureCpuLoad() {
+    return new CpuLoad(0, 0);
+  }
+
+  /** See {@link io.wimbrel.transfer.host.HostClient#setLongBatching}. */
+  default void setLongBatching(boolean enabled) {}
 }

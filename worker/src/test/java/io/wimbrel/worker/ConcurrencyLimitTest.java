@@ -2,6 +2,7 @@ package io.wimbrel.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.worker.ConcurrencyLimit.RepairKind;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
@@ -23,9 +24,23 @@ class ConcurrencyLimitTest {
       int concurrency = startConcurrencies.remove();
       long durationNanos =
           Math.max(SERVICE_NANOS, SERVICE_NANOS * concurrency / saturatingConcurrency);
-      limit.recordRepair(concurrency, durationNanos, durationNanos - SERVICE_NANOS);
+      limit.recordRepair(
+          RepairKind.LARGE, concurrency, durationNanos, durationNanos - SERVICE_NANOS);
     }
     assertThat(limit.getLimit()).isBetween(saturatingConcurrency, 3 * saturatingConcurrency);
+  }
+
+  @Test
+  void delayThatConcurrencyDoesNotCauseLeavesSmallRepairsTheirInitialLimit() {
+    var limit = new ConcurrencyLimit();
+    int initialLimit = limit.getLimit();
+    for (int i = 0; i < 10_000; i++) {
+      limit.recordRepair(RepairKind.SMALL, limit.getLimit(), SERVICE_NANOS, SERVICE_NANOS);
+    }
+    assertThat(limit.getLimit()).isEqualTo(initialLimit);
+    limit.recordRepair(RepairKind.SMALL_AT_RISK, initialLimit, SERVICE_NANOS, SERVICE_NANOS / 2);
+    limit.recordRepair(RepairKind.SMALL_AT_RISK, initialLimit, SERVICE_NANOS, SERVICE_NANOS / 2);
+    assertThat(limit.getLimit()).isGreaterThan(initialLimit);
   }
 
   @Test
@@ -33,7 +48,7 @@ class ConcurrencyLimitTest {
     var limit = new ConcurrencyLimit();
     int initialLimit = limit.getLimit();
     for (int i = 0; i < 10_000; i++) {
-      limit.recordRepair(3, SERVICE_NANOS, 0);
+      limit.recordRepair(RepairKind.LARGE, 3, SERVICE_NANOS, 0);
     }
     assertThat(limit.getLimit()).isEqualTo(initialLimit);
   }

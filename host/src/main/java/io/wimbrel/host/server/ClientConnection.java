@@ -9,6 +9,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
+import io.wimbrel.protocol.piece.FrameWriter;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,7 +42,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private final FrameCodec codec;
   private final Map<Long, Exchange> exchanges = new HashMap<>();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
-  private final Runnable flushTask = this::flushResponses;
+  private final FrameWriter writer;
 
   /** Memory reserved for the frame that is being received. */
   private int frameReservation;
@@ -49,7 +50,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private boolean authenticated;
   private boolean receivedBytes;
   private boolean decoding;
-  private boolean flushNeeded;
+
   private @Nullable Future<?> stallCheck;
 
   ClientConnection(
@@ -63,6 +64,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     this.memory = memory;
     this.stallTimeout = stallTimeout;
     codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
+    writer = new FrameWriter(channel, codec);
   }
 
   @Override
@@ -159,15 +161,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       ReferenceCountUtil.release(region);
       return;
     }
-    var _ =
-        channel.write(codec.encodeFrame(channel.alloc(), response, payload), channel.voidPromise());
+    if (!writer.isFlushNeeded() && !decoding) {
+      channel.eventLoop().execute(writer::flushFrames);
+    }
+    writer.writeFrame(response, payload);
     if (region != null) {
-      var _ = channel.write(region, channel.voidPromise());
+      writer.writeRegion(region);
     }
-    if (!flushNeeded && !decoding) {
-      channel.eventLoop().execute(flushTask);
-    }
-    flushNeeded = true;
   }
 
   /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
@@ -211,14 +211,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       closeAfterError(e);
     }
     decoding = false;
-    flushResponses();
-  }
-
-  private void flushResponses() {
-    if (flushNeeded) {
-      flushNeeded = false;
-      channel.flush();
-    }
+    writer.flushFrames();
   }
 
   private void closeIfStalled() {

@@ -3,7 +3,6 @@ package io.wimbrel.host.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
@@ -78,11 +77,11 @@ class PieceServerTest implements FrameCodec.Listener {
         Unpooled.wrappedBuffer(
             codec.encodeHello(),
             codec.encodeFrame(
-                ByteBufAllocator.DEFAULT,
+                Unpooled.buffer(),
                 new Frame(Frame.Type.CANCEL, false, 1, Frame.NO_KEY, 0, 0, 0),
                 Frame.NO_PAYLOAD),
             codec.encodeFrame(
-                ByteBufAllocator.DEFAULT,
+                Unpooled.buffer(),
                 new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, 1000),
                 new byte[1000]));
     stream.readBytes(socket.getOutputStream(), stream.readableBytes() - omittedBytes).release();

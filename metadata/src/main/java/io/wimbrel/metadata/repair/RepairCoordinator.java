@@ -124,6 +124,7 @@ public final class RepairCoordinator {
         });
     HostTable hosts = shard.getHostTable();
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
+    response.setClientsReading(shard.hasRecentFileRead());
     repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
     return response.build();
   }

@@ -57,9 +57,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
     respondWithQuery(
         request.getHeader(),
         observer,
-        rows ->
-            NamespaceQueries.getFile(
-                rows, getReplica(request.getHeader()).getHostTable(), request));
+        rows -> {
+          ShardReplica replica = getReplica(request.getHeader());
+          replica.recordFileRead();
+          return NamespaceQueries.getFile(rows, replica.getHostTable(), request);
+        });
   }
 
   @Override

@@ -74,6 +74,9 @@ public interface Shard {
   /** Returns the applied epoch that piece writes must carry. Needs no lock. */
   long getWriteEpoch();
 
+  /** Returns whether a client requested a file within the last second. Needs no lock. */
+  boolean hasRecentFileRead();
+
   /** Starts a higher write epoch and returns it. Epochs are not consecutive. */
   CompletableFuture<Long> advanceWriteEpoch();
 

@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -64,6 +65,7 @@ public final class ShardReplica implements Shard {
   private static final Duration SINGLE_PUT_IDLE_TIMEOUT = Duration.ofDays(1);
   private static final int MAX_EXPIRIES_PER_CALL = 1000;
 
+  private volatile long fileReadExpiryNanos = System.nanoTime();
   private final ShardStateMachine stateMachine;
   private final ReplicatedLog<ShardResult> log;
   private final ClusterSource cluster;
@@ -123,6 +125,15 @@ public final class ShardReplica implements Shard {
   @Override
   public HostTable getHostTable() {
     return stateMachine.getHostTable();
+  }
+
+  void recordFileRead() {
+    fileReadExpiryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+  }
+
+  @Override
+  public boolean hasRecentFileRead() {
+    return fileReadExpiryNanos - System.nanoTime() > 0;
   }
 
   @Override

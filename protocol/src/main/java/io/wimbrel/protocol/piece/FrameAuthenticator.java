@@ -9,14 +9,19 @@ import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.crypto.macs.SipHash128;
+import org.bouncycastle.crypto.params.KeyParameter;
 
 /**
- * Computes the tags of one session. A tag is the AES-GCM tag of the payload, with the header as
- * associated data. The ciphertext is discarded: pieces are already sealed, and the JDK computes a
- * tag faster over plaintext than over associated data (journal/piece-protocol.md).
+ * Computes the tags of one session (journal/piece-protocol.md). A short frame has a SipHash tag,
+ * which costs less than initializing AES-GCM. A longer one has the AES-GCM tag of its payload, with
+ * the header as associated data. The ciphertext is discarded: pieces are already sealed, and the
+ * JDK computes a tag faster over plaintext than over associated data.
  */
 final class FrameAuthenticator {
   static final int TAG_BYTES = 16;
+  private static final int MAX_SHORT_PAYLOAD_BYTES = Integer.getInteger("k.sip", 512);
+  private static final int SHORT_KEY_BYTES = 16;
 
   /** Fits the L1 cache, and makes enough calls for the JIT to compile the cipher early. */
   private static final int STEP_BYTES = 12 << 10;
@@ -26,6 +31,7 @@ final class FrameAuthenticator {
 
   private final SecretKeySpec sessionKey;
   private final Cipher cipher;
+  private final SipHash128 shortFrameMac = new SipHash128();
 
   FrameAuthenticator(ByteString secretKey, byte[] clientHello, byte[] hostHello) {
     try {
@@ -33,6 +39,10 @@ final class FrameAuthenticator {
       mac.init(new SecretKeySpec(secretKey.toByteArray(), "HmacSHA256"));
       mac.update(clientHello);
       sessionKey = new SecretKeySpec(mac.doFinal(hostHello), "AES");
+      mac.update(clientHello);
+      mac.update(hostHello);
+      mac.update((byte) 1);
+      shortFrameMac.init(new KeyParameter(mac.doFinal(), 0, SHORT_KEY_BYTES));
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot derive the session key", e);
@@ -41,12 +51,24 @@ final class FrameAuthenticator {
 
   /** The payload of a DATA frame is not covered: the reader authenticates the sealed piece. */
   byte[] computeTag(Frame frame, byte[] header, byte[] payload) {
+    int length = frame.type() == Frame.Type.DATA ? 0 : payload.length;
+    if (length > MAX_SHORT_PAYLOAD_BYTES) {
+      return computeLongTag(frame, header, payload);
+    }
+    byte[] tag = new byte[TAG_BYTES];
+    shortFrameMac.update(header, 0, Frame.HEADER_BYTES);
+    shortFrameMac.update(payload, 0, length);
+    shortFrameMac.doFinal(tag, 0);
+    return tag;
+  }
+
+  private byte[] computeLongTag(Frame frame, byte[] header, byte[] payload) {
+    int length = payload.length;
     byte[] nonce =
         ByteBuffer.allocate(12)
             .putInt(frame.type().isResponse() ? 1 : 0)
             .putLong(frame.sequence())
             .array();
-    int length = frame.type() == Frame.Type.DATA ? 0 : payload.length;
     byte[] scratch = SCRATCH.get();
     try {
       cipher.init(Cipher.ENCRYPT_MODE, sessionKey, new GCMParameterSpec(8 * TAG_BYTES, nonce));

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.PieceBuffers;
@@ -20,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameCodec {
   private static final int MAGIC = 0x57425050;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int NONCE_BYTES = 16;
   private static final int HELLO_BYTES = 8 + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
-  private static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
+  static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
 
   /** The end of the connection that a codec serves. */
   public enum Side {
@@ -91,14 +90,15 @@ public final class FrameCodec {
     return frame != null && admission == Admission.DEFER;
   }
 
-  /** Encodes a frame. For DATA, content may be empty, and the caller then sends the payload. */
-  public ByteBuf encodeFrame(ByteBufAllocator allocator, Frame header, byte[] content) {
+  /**
+   * Appends a frame to target, and returns target. For DATA, content may be empty, and the caller
+   * then sends the payload.
+   */
+  public ByteBuf encodeFrame(ByteBuf target, Frame header, byte[] content) {
     ByteBuffer encoded = ByteBuffer.allocate(PREFIX_BYTES);
     header.encodeHeader(encoded);
     encoded.put(requireNonNull(authenticator).computeTag(header, encoded.array(), content));
-    return SendBuffer.allocateBuffer(allocator, PREFIX_BYTES + content.length)
-        .writeBytes(encoded.array())
-        .writeBytes(content);
+    return target.writeBytes(encoded.array()).writeBytes(content);
   }
 
   /**

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,8 +43,7 @@ final class FrameSession implements FrameCodec.Listener {
     for (Received frame : frames) {
       ByteBuf encoded =
           (frame.frame.type().isResponse() ? host : client)
-              .encodeFrame(
-                  UnpooledByteBufAllocator.DEFAULT, frame.frame, frame.payload.toByteArray());
+              .encodeFrame(Unpooled.buffer(), frame.frame, frame.payload.toByteArray());
       stream.writeBytes(encoded);
       encoded.release();
     }

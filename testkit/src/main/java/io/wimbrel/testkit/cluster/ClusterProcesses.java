@@ -115,9 +115,7 @@ public final class ClusterProcesses implements ProcessControl {
             .redirectErrorStream(true)
             .redirectOutput(
                 ProcessBuilder.Redirect.appendTo(layout.getLogFile(node.name()).toFile()));
-    if (node.role() == Role.WORKER) {
-      JavaCommands.lowerPriority(builder);
-    }
+
     if (detached) {
       JavaCommands.detachCommand(builder);
     }

@@ -30,11 +30,6 @@ public final class JavaCommands {
     return builder;
   }
 
-  /** Gives the process CPU time after the processes that serve clients. */
-  static void lowerPriority(ProcessBuilder builder) {
-    builder.command().addFirst("nice");
-  }
-
   /** Moves the process to its own session, where signals from the terminal do not reach it. */
   static void detachCommand(ProcessBuilder builder) {
     builder.command().addFirst("setsid");

@@ -20,7 +20,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
-  private static final int PACING_TICK_MS = 4;
+  private static final int PACING_TICK_MS = Integer.getInteger("k.tick", 4);
+
+  /** A larger request costs more than its flush. */
+  private static final int MAX_PACED_BYTES = 32 << 10;
 
   private final EventLoop eventLoop;
   private final NetworkInterceptors interceptors;
@@ -88,10 +91,10 @@ final class CallDispatcher {
         HostConnection connection = getConnection(call.host);
         timeouts.addCall(call);
         connection.enqueueCall(call);
-        if (call.request.type() == Frame.Type.PROBE) {
+        if (!isPaced(call.request)) {
           connection.sendQueuedCalls();
         } else {
-          pacer.addConnection(connection);
+          pacer.addConnection(connection, !call.deferrable);
         }
       }
     }
@@ -101,6 +104,12 @@ final class CallDispatcher {
       // A scheduled task, unlike an executed one, lets the loop read responses first.
       var _ = eventLoop.schedule(this::dispatchCalls, 0, TimeUnit.NANOSECONDS);
     }
+  }
+
+  private static boolean isPaced(Frame request) {
+    long byteCount =
+        request.type() == Frame.Type.READ ? request.secondArgument() : request.payloadLength();
+    return request.background() && byteCount <= MAX_PACED_BYTES;
   }
 
   private HostConnection getConnection(HostRecord host) {
@@ -121,7 +130,7 @@ final class CallDispatcher {
     HostConnection connection = call.connection;
     if (connection != null) {
       connection.withdrawCall(call);
-      pacer.addConnection(connection);
+      pacer.addConnection(connection, !call.deferrable);
     }
   }
 
@@ -132,6 +141,10 @@ final class CallDispatcher {
       withdrawCall(call);
     }
     flushConnections();
+  }
+
+  void setLongBatching(boolean enabled) {
+    pacer.setLongBatching(enabled);
   }
 
   long getBatchDelayNanos() {

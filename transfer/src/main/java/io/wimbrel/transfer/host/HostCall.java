@@ -23,6 +23,9 @@ final class HostCall<T> extends CompletableFuture<T> {
 
   byte[] payload;
 
+  /** The call waits for a large batch. Set before it is submitted. */
+  boolean deferrable;
+
   /** 0 until the request is sent. */
   long sequence;
 

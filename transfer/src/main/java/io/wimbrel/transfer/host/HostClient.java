@@ -13,6 +13,8 @@ public interface HostClient extends AutoCloseable {
   /** Hosts serve CLIENT requests before BACKGROUND requests. */
   enum Priority {
     CLIENT,
+    /** As BACKGROUND, but it does not wait for a large batch. */
+    URGENT_BACKGROUND,
     BACKGROUND
   }
 
@@ -48,6 +50,9 @@ public interface HostClient extends AutoCloseable {
   default long getBatchDelayNanos() {
     return 0;
   }
+
+  /** Makes background requests wait longer for their batches, which saves CPU time at both ends. */
+  default void setLongBatching(boolean enabled) {}
 
   @Override
   void close();

@@ -18,13 +18,14 @@ import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
+import io.wimbrel.protocol.piece.FrameWriter;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,13 +52,14 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
   private final FrameCodec codec;
   private final Queue<HostCall<?>> clientCalls = new ArrayDeque<>(2);
   private final Queue<HostCall<?>> backgroundCalls = new ArrayDeque<>(2);
-  private final Map<Long, HostCall<?>> sentCalls = new HashMap<>();
+  private final Long2ObjectMap<HostCall<?>> sentCalls = new Long2ObjectOpenHashMap<>();
   private @Nullable Channel channel;
+  private @Nullable FrameWriter writer;
   private long lastSequence;
   private int callCount;
   private boolean awaitingResponse;
   private long silenceStartNanos;
-  private boolean flushNeeded;
+
   private boolean sending;
   private boolean closed;
 
@@ -100,6 +102,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
                   } else if (!closed) {
                     ChannelFuture connecting = bootstrap.connect(address);
                     channel = connecting.channel();
+                    writer = new FrameWriter(channel, codec);
                     connecting.addListener(result -> {
                       if (!result.isSuccess()) {
                         close(HostException.Code.UNREACHABLE, result.cause().toString());
@@ -144,12 +147,9 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
     sending = true;
     do {
       while (!closed && target.isWritable() && hasQueuedCalls()) {
-        writeCall(target, (clientCalls.isEmpty() ? backgroundCalls : clientCalls).remove());
+        writeCall((clientCalls.isEmpty() ? backgroundCalls : clientCalls).remove());
       }
-      if (flushNeeded) {
-        flushNeeded = false;
-        target.flush();
-      }
+      requireNonNull(writer).flushFrames();
     } while (!closed && target.isWritable() && hasQueuedCalls());
     sending = false;
   }
@@ -177,7 +177,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
     return !clientCalls.isEmpty() || !backgroundCalls.isEmpty();
   }
 
-  private void writeCall(Channel target, HostCall<?> call) {
+  private void writeCall(HostCall<?> call) {
     if (call.isDone()) {
       return;
     }
@@ -185,28 +185,19 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
       // A host buffers no payload until one frame has proved that the client holds the key.
       writeCancel(0);
     }
-    ByteBuf encoded =
-        codec.encodeFrame(target.alloc(), call.request.withSequence(++lastSequence), call.payload);
-    if (call.isDone()) {
+    Frame frame = call.request.withSequence(++lastSequence);
+    if (!requireNonNull(writer).writeFrame(frame, call.payload, call::isDone)) {
       // The caller cancelled during the copy, and may already have reused the payload array.
-      encoded.release();
       return;
     }
     call.sequence = lastSequence;
     call.payload = Frame.NO_PAYLOAD;
     sentCalls.put(lastSequence, call);
-    writeBuffer(target, encoded);
   }
 
   private void writeCancel(long sequence) {
-    Channel target = requireNonNull(channel);
     var frame = new Frame(Frame.Type.CANCEL, false, ++lastSequence, Frame.NO_KEY, sequence, 0, 0);
-    writeBuffer(target, codec.encodeFrame(target.alloc(), frame, Frame.NO_PAYLOAD));
-  }
-
-  private void writeBuffer(Channel target, ByteBuf buffer) {
-    flushNeeded = true;
-    var _ = target.write(buffer, target.voidPromise());
+    requireNonNull(writer).writeFrame(frame, Frame.NO_PAYLOAD);
   }
 
   private void releaseCall(HostCall<?> call) {

@@ -48,8 +48,14 @@ public final class NettyHostClient implements InventoryClient {
   public CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
     var request =
-        new Frame(Frame.Type.READ, priority == Priority.BACKGROUND, 0, key, offset, length, 0);
-    return startCall(host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+        new Frame(Frame.Type.READ, priority != Priority.CLIENT, 0, key, offset, length, 0);
+    CallDispatcher dispatcher = getDispatcher(host);
+    var call =
+        new HostCall<>(
+            dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+    call.deferrable = priority == Priority.BACKGROUND;
+    dispatcher.submitCall(call);
+    return call;
   }
 
   @Override
@@ -64,7 +70,7 @@ public final class NettyHostClient implements InventoryClient {
     var request =
         new Frame(
             Frame.Type.WRITE,
-            priority == Priority.BACKGROUND,
+            priority != Priority.CLIENT,
             0,
             key,
             epoch,
@@ -129,6 +135,11 @@ public final class NettyHostClient implements InventoryClient {
   }
 
   @Override
+  public void setLongBatching(boolean enabled) {
+    dispatchers.forEach(dispatcher -> dispatcher.setLongBatching(enabled));
+  }
+
+  @Override
   public void close() {
     dispatchers.forEach(CallDispatcher::close);
   }
@@ -149,14 +160,17 @@ public final class NettyHostClient implements InventoryClient {
         host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
   }
 
+  private CallDispatcher getDispatcher(HostRecord host) {
+    return dispatchers.get(Math.floorMod(host.getIdentity().hashCode(), dispatchers.size()));
+  }
+
   private <T> CompletableFuture<T> startCall(
       HostRecord host,
       Frame request,
       byte[] payload,
       Duration timeout,
       HostCall.ResponseDecoder<T> decoder) {
-    CallDispatcher dispatcher =
-        dispatchers.get(Math.floorMod(host.getIdentity().hashCode(), dispatchers.size()));
+    CallDispatcher dispatcher = getDispatcher(host);
     var call = new HostCall<>(dispatcher, host, request, payload, timeout, decoder);
     dispatcher.submitCall(call);
     return call;

@@ -15,15 +15,27 @@ class FlushPacerTest {
   @Test
   void flushesBurstAtOnceAndThenInOrderAtFixedRate() {
     long startNanos = TimeUnit.HOURS.toNanos(1);
-    IntStream.range(0, FlushPacer.BURST_FLUSH_COUNT).forEach(pacer::addConnection);
-    List.of(-1, -2, -1, -3).forEach(pacer::addConnection);
+    IntStream.range(0, FlushPacer.BURST_FLUSH_COUNT).forEach(this::addRead);
+    List.of(-1, -2, -1, -3).forEach(this::addRead);
 
     pacer.flushDueConnections(startNanos, flushed::add);
     assertThat(flushed).hasSize(FlushPacer.BURST_FLUSH_COUNT);
-    assertThat(pacer.getDelayNanos()).isEqualTo(3 * FlushPacer.FLUSH_INTERVAL_NANOS);
+    assertThat(pacer.getDelayNanos()).isEqualTo(4 * FlushPacer.FLUSH_INTERVAL_NANOS);
 
     flushed.clear();
     pacer.flushDueConnections(startNanos + 2 * FlushPacer.FLUSH_INTERVAL_NANOS, flushed::add);
     assertThat(flushed).containsExactly(-1, -2);
+  }
+
+  @Test
+  void expeditedConnectionsOvertakeOthersWithoutStarvingThem() {
+    IntStream.range(0, 5).forEach(this::addRead);
+    List.of(4, 10, 11).forEach(connection -> pacer.addConnection(connection, true));
+    pacer.flushDueConnections(0, flushed::add);
+    assertThat(flushed).containsExactly(0, 1, 2, 4, 3, 10, 11);
+  }
+
+  private void addRead(int connection) {
+    pacer.addConnection(connection, false);
   }
 }

@@ -1,0 +1,80 @@
+package io.wimbrel.worker;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * Limits the rate of small repairs so that a machine that the worker shares with other processes
+ * keeps idle CPU time for client reads (journal/restore-latency.md). It is active only while
+ * clients read and no chunk at risk is being started.
+ */
+final class CpuThrottle {
+  private static final double MIN_REPAIRS_PER_S = 250;
+  private static final double TARGET_LOAD = Integer.getInteger("k.load", 70) / 100.0;
+
+  /** Other processes that use this fraction of the CPU time make the machine a shared one. */
+  private static final double MIN_OTHER_LOAD = 0.2;
+
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long CLIENT_ACTIVITY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final double MAX_BURST_S = 0.2;
+
+  private long clientReadNanos;
+  private long sampleNanos;
+  private long refillNanos;
+  private boolean deferrable;
+  private boolean machineShared;
+  private double repairsPerS = MIN_REPAIRS_PER_S;
+  private double tokenCount;
+  private int startedCount;
+
+  CpuThrottle(long nowNanos) {
+    clientReadNanos = nowNanos - CLIENT_ACTIVITY_NANOS;
+    sampleNanos = nowNanos;
+    refillNanos = nowNanos;
+  }
+
+  void recordClientRead(long nowNanos) {
+    clientReadNanos = nowNanos;
+  }
+
+  void recordGrant() {
+    tokenCount = Math.max(0, tokenCount - 1);
+    startedCount++;
+  }
+
+  /** Chunks are granted worst first, so the last one represents those that wait. */
+  void recordStart(ConcurrencyLimit.RepairKind kind) {
+    deferrable = kind == ConcurrencyLimit.RepairKind.SMALL;
+  }
+
+  boolean isActive(long nowNanos) {
+    return TARGET_LOAD < 1
+        && deferrable
+        && machineShared
+        && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
+  }
+
+  /** Returns how many repairs may start now. */
+  int getAllowedCount(long nowNanos) {
+    tokenCount =
+        Math.min(
+            MAX_BURST_S * repairsPerS, tokenCount + (nowNanos - refillNanos) / 1e9 * repairsPerS);
+    refillNanos = nowNanos;
+    return isActive(nowNanos) ? (int) tokenCount : Integer.MAX_VALUE;
+  }
+
+  /** Moves the rate toward the target load, when a sample is due. */
+  void updateRate(long nowNanos, Supplier<WorkerOperations.CpuLoad> loadSampler) {
+    long elapsedNanos = nowNanos - sampleNanos;
+    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+      return;
+    }
+    WorkerOperations.CpuLoad load = loadSampler.get();
+    machineShared = load.machine() - load.process() >= MIN_OTHER_LOAD;
+    double usedPerS = Math.min(repairsPerS, 1.5 * startedCount * 1e9 / elapsedNanos);
+    repairsPerS = Math.max(MIN_REPAIRS_PER_S, usedPerS * (1 + TARGET_LOAD - load.machine()));
+    sampleNanos = nowNanos;
+    startedCount = 0;
+  }
+}
