@@ -44,8 +44,6 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** A direct read may take this much longer than twice the fastest degraded read. */
   private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  static final boolean NOSRC = Boolean.getBoolean("k.nosrc");
-  static final int EXTRA = Integer.getInteger("k.extra", 0);
   private final StoredChunk chunk;
   private final PieceFormat format;
   private final @Nullable ChunkRange range;
@@ -125,11 +123,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         return null;
       }
       requestFastestPieces(
-          missingCount,
-          range == null && !hedging
-              ? EXTRA
-              : hedging || expectsSilentHosts() ? policy.sparePieceCount() : 0,
-          nowNanos);
+          missingCount, hedging || expectsSilentHosts() ? policy.sparePieceCount() : 0, nowNanos);
     }
     hedging = true;
     return pendingRequests.isEmpty() ? createResult(false) : null;
@@ -212,7 +206,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     // Each key holds a rank above a piece index of 8 bits.
     long[] keys = new long[Long.bitCount(candidateMask)];
     int reliableCount = 0;
-    long batchDelayNanos = NOSRC ? 0 : context.client().getBatchDelayNanos();
+    long batchDelayNanos = context.client().getBatchDelayNanos();
     for (int index : PieceMasks.toIndexes(candidateMask)) {
       if (isReliable(index)) {
         // A piece of the range needs no decoding. The jitter spreads load among equal hosts.

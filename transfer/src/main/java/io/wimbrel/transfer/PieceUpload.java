@@ -47,7 +47,6 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   private static final int MAX_REFUSAL_COUNT = 256;
   private static final long MIN_ABANDON_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  static final int EARLY = Integer.getInteger("k.early", 0);
   private final Plan plan;
   private final Placement placement;
   private final Runnable progressListener;
@@ -126,11 +125,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     boolean useful =
         PieceMasks.containsIndex(remainingMask, request.pieceIndex)
             || (remainingMask & exhaustedMask) != 0;
-    if (EARLY > 0
-        && policy.equals(TransferPolicy.REPAIR)
-        && storedPieces.size() >= plan.requiredCount() + EARLY - 26) {
-      return false;
-    }
+
     return useful
         && (!request.overdue
             || storedPieces.size() < plan.requiredCount()

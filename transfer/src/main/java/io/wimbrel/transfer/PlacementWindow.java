@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * pieces (journal/request-batching.md). Not thread-safe.
  */
 final class PlacementWindow {
-  static final int SLOT_COUNT = Integer.getInteger("k.slots", 48);
-  static final int BYTES_PER_HOST = Integer.getInteger("k.wbytes", 32) << 10;
+  static final int SLOT_COUNT = 48;
+  static final int BYTES_PER_HOST = 32 << 10;
 
   private final @Nullable TrackedHost[] hosts = new TrackedHost[SLOT_COUNT];
   private final int[] remainingBytes = new int[SLOT_COUNT];

@@ -19,8 +19,6 @@ import org.slf4j.LoggerFactory;
 final class RepairAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairAttempt.class);
 
-  static final int TARGET = Integer.getInteger("k.target", 30);
-  static final boolean NO_WINDOW = Boolean.getBoolean("k.nowindow");
   private final TransferContext context;
   private final RepairRequest request;
   private final Runnable progressListener;
@@ -98,9 +96,7 @@ final class RepairAttempt {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     long targetMask = getTargetMask();
-    for (int i = TARGET; i < 30; i++) {
-      targetMask &= ~Long.highestOneBit(targetMask);
-    }
+
     byte[][] pieces = download.pieces();
     if (Long.bitCount(download.wholeMask()) < context.scheme().dataPieces()) {
       targetMask &= download.wholeMask();
@@ -134,7 +130,7 @@ final class RepairAttempt {
             requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
     long batchDelayNanos = context.client().getBatchDelayNanos();
-    if (!NO_WINDOW && batchDelayNanos > 0) {
+    if (batchDelayNanos > 0) {
       // The bound keeps writes from queueing at a slow host.
       placement.reuseHosts(context.hosts().getPlacementWindows(), 2 * batchDelayNanos);
     }

@@ -25,21 +25,14 @@ record TransferPolicy(
 
   /** With 8% of the hosts silent, 14 requests yield 10 pieces in 99.6% of the reads. */
   private static final TransferPolicy SMALL_CLIENT_READ =
-      new TransferPolicy(Priority.CLIENT, 4, 2, 1, true, Integer.getInteger("k.spare", 4));
+      new TransferPolicy(Priority.CLIENT, 4, 2, 1, true, 4);
 
   /** Larger spare pieces would take bandwidth from the ones that are needed. */
   private static final int MAX_SPARE_PIECE_BYTES = 8 << 10;
 
   static final TransferPolicy CLIENT_WRITE =
       new TransferPolicy(Priority.CLIENT, 100, 3, 3, true, 0);
-  static final TransferPolicy REPAIR =
-      new TransferPolicy(
-          Priority.BACKGROUND,
-          400,
-          Integer.getInteger("k.hedge", 3),
-          Integer.getInteger("k.choice", 4),
-          false,
-          0);
+  static final TransferPolicy REPAIR = new TransferPolicy(Priority.BACKGROUND, 400, 3, 4, false, 0);
 
   static final TransferPolicy URGENT_REPAIR =
       new TransferPolicy(Priority.URGENT_BACKGROUND, 400, 3, 4, false, 0);

@@ -22,10 +22,10 @@ final class ConcurrencyLimit {
   }
 
   static final int MINIMUM = 8;
-  static final int MAXIMUM = Integer.getInteger("k.max", 8000);
+  static final int MAXIMUM = 8000;
   private static final int INITIAL = 256;
-  private static final int INITIAL_AT_RISK = Integer.getInteger("k.init", 3000);
-  private static final int TARGET_DELAY_FACTOR = Integer.getInteger("k.qf", 2);
+  private static final int INITIAL_AT_RISK = 3000;
+  private static final int TARGET_DELAY_FACTOR = 2;
   private static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TARGET_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  */
 final class CpuThrottle {
   private static final double MIN_REPAIRS_PER_S = 250;
-  private static final double TARGET_LOAD = Integer.getInteger("k.load", 70) / 100.0;
+  private static final double TARGET_LOAD = 0.7;
 
   /** Other processes that use this fraction of the CPU time make the machine a shared one. */
   private static final double MIN_OTHER_LOAD = 0.2;
@@ -49,10 +49,7 @@ final class CpuThrottle {
   }
 
   boolean isActive(long nowNanos) {
-    return TARGET_LOAD < 1
-        && deferrable
-        && machineShared
-        && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
+    return deferrable && machineShared && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
   }
 
   /** Returns how many repairs may start now. */

@@ -9,7 +9,7 @@ final class RepairSlots {
   private static final long TRIAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double FAILURE_WEIGHT = 0.1;
 
-  private static final long SMALL_REPAIR_BYTES = Long.getLong("k.small", 128) << 10;
+  private static final long SMALL_REPAIR_BYTES = 128 << 10;
 
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final long maxRepairBytes;

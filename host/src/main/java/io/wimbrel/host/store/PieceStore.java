@@ -35,8 +35,7 @@ public final class PieceStore implements AutoCloseable {
   private static final long HOUSEKEEPING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Background writes wait this long after a small batch, so that more of them share an fsync. */
-  private static final long BACKGROUND_DELAY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("k.sync", 24));
+  private static final long BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
 
   private static final int SMALL_BATCH_BYTES = 256 << 10;
 

@@ -20,7 +20,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
  */
 final class FrameAuthenticator {
   static final int TAG_BYTES = 16;
-  private static final int MAX_SHORT_PAYLOAD_BYTES = Integer.getInteger("k.sip", 512);
+  private static final int MAX_SHORT_PAYLOAD_BYTES = 512;
   private static final int SHORT_KEY_BYTES = 16;
 
   /** Fits the L1 cache, and makes enough calls for the JIT to compile the cipher early. */

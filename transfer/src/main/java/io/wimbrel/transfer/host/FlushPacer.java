@@ -14,8 +14,7 @@ import java.util.function.Consumer;
  * @param <C> the connection type
  */
 final class FlushPacer<C> {
-  static final long FLUSH_INTERVAL_NANOS =
-      TimeUnit.SECONDS.toNanos(1) / Integer.getInteger("k.flush", 3000);
+  static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 3000;
 
   private static final long LONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 1000;
 
@@ -26,7 +25,7 @@ final class FlushPacer<C> {
    * Expedited calls go to few hosts, so this fraction of the flushes gives them a much shorter
    * wait.
    */
-  static final int FLUSHES_PER_EXPEDITED_FLUSH = Integer.getInteger("k.wshare", 4);
+  static final int FLUSHES_PER_EXPEDITED_FLUSH = 4;
 
   private final SequencedSet<C> deferredConnections = new LinkedHashSet<>();
   private final SequencedSet<C> expeditedConnections = new LinkedHashSet<>();
@@ -43,7 +42,7 @@ final class FlushPacer<C> {
     intervalNanos = enabled ? LONG_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS;
   }
 
-  /** Queues connection, unless it already waits. */
+  /** Queues connection, unless it already waits. Expedited connections have their own queue. */
   void addConnection(C connection, boolean expedited) {
     (expedited ? expeditedConnections : deferredConnections).add(connection);
   }
