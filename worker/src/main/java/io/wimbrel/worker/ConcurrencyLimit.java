@@ -3,9 +3,9 @@ package io.wimbrel.worker;
 import java.time.Duration;
 
 /**
- * Adapts the number of concurrent repairs so that a repair spends about twice as long in queues as
- * it would take without them. That keeps the bottleneck busy, and bounds the wait of a newly
- * granted chunk. Completed repairs at most double or halve the limit in one repair duration.
+ * Adapts the number of concurrent repairs so that a repair spends about as long in queues as it
+ * would take without them. That keeps the bottleneck busy, and bounds the wait of a newly granted
+ * chunk. Completed repairs at most double or halve the limit in one repair duration.
  *
  * <p>A <em>small</em> repair costs mostly per request, and less in larger batches. A shortage of
  * CPU delays it as congestion does, but a lower limit would deepen that shortage
@@ -15,6 +15,8 @@ final class ConcurrencyLimit {
   /** How a repair affects the limit. */
   enum RepairKind {
     LARGE,
+    /** Accepts twice the queue delay, which fills more of the hosts' bandwidth. */
+    LARGE_AT_RISK,
     /** Does not lower the limit below its initial value. */
     SMALL,
     /** A small repair of a chunk at risk, which also accepts the longest queue delay. */
@@ -25,7 +27,7 @@ final class ConcurrencyLimit {
   static final int MAXIMUM = 8000;
   private static final int INITIAL = 256;
   private static final int INITIAL_AT_RISK = 3000;
-  private static final int TARGET_DELAY_FACTOR = 2;
+
   private static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(300).toNanos();
   private static final long MAX_TARGET_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -49,17 +51,21 @@ final class ConcurrencyLimit {
   void recordRepair(
       RepairKind kind, int startConcurrency, long durationNanos, long queueDelayNanos) {
     lastQueueDelayNanos = queueDelayNanos;
-    long targetNanos =
-        kind == RepairKind.SMALL_AT_RISK
-            ? MAX_TARGET_DELAY_NANOS
-            : Math.clamp(
-                TARGET_DELAY_FACTOR * (durationNanos - queueDelayNanos),
-                MIN_TARGET_DELAY_NANOS,
-                MAX_TARGET_DELAY_NANOS);
+    long serviceNanos = durationNanos - queueDelayNanos;
+    long acceptedNanos =
+        switch (kind) {
+          case LARGE, SMALL -> serviceNanos;
+          case LARGE_AT_RISK -> 2 * serviceNanos;
+          case SMALL_AT_RISK -> MAX_TARGET_DELAY_NANOS;
+        };
+    long targetNanos = Math.clamp(acceptedNanos, MIN_TARGET_DELAY_NANOS, MAX_TARGET_DELAY_NANOS);
     double change = Math.max(-0.5, 1 - (double) queueDelayNanos / targetNanos);
     // A repair that started at a much different concurrency says nothing about the current limit.
     if (change > 0 ? limit < 2.0 * startConcurrency : limit > 0.5 * startConcurrency) {
-      double minimum = kind == RepairKind.LARGE ? MINIMUM : Math.min(limit, INITIAL);
+      double minimum =
+          kind == RepairKind.LARGE || kind == RepairKind.LARGE_AT_RISK
+              ? MINIMUM
+              : Math.min(limit, INITIAL);
       limit = Math.clamp(limit + change, minimum, MAXIMUM);
     }
   }

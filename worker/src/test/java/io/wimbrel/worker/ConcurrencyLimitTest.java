@@ -14,7 +14,7 @@ class ConcurrencyLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 100, 700})
-  void convergesToAboutThreeTimesTheSaturatingConcurrency(int saturatingConcurrency) {
+  void convergesToAboutTwiceTheSaturatingConcurrency(int saturatingConcurrency) {
     var limit = new ConcurrencyLimit();
     var startConcurrencies = new ArrayDeque<Integer>();
     for (int i = 0; i < 100_000; i++) {
@@ -27,7 +27,7 @@ class ConcurrencyLimitTest {
       limit.recordRepair(
           RepairKind.LARGE, concurrency, durationNanos, durationNanos - SERVICE_NANOS);
     }
-    assertThat(limit.getLimit()).isBetween(2 * saturatingConcurrency, 4 * saturatingConcurrency);
+    assertThat(limit.getLimit()).isBetween(saturatingConcurrency, 3 * saturatingConcurrency);
   }
 
   @Test
