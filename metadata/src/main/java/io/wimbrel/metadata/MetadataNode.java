@@ -63,7 +63,7 @@ public final class MetadataNode implements Node {
     validateLayout(context);
     membership = new MembershipFile(context);
     view = resources.addResource(ClusterView.start(context.metadata()));
-    hostClient = NettyHostClient.open(context);
+    hostClient = NettyHostClient.open(context, view);
     Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
     raft = new RaftRuntime(context, alerts);
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));

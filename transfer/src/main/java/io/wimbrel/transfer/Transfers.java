@@ -56,7 +56,7 @@ public final class Transfers implements AutoCloseable {
   }
 
   public static Transfers open(NodeContext node, ClusterView view) {
-    return open(node, view, NettyHostClient.open(node));
+    return open(node, view, NettyHostClient.open(node, view));
   }
 
   /** Opens the data path over client, which it closes with itself. */

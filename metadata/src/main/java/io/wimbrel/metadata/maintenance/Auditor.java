@@ -80,6 +80,9 @@ final class Auditor {
       if (remainingHostIds.isEmpty()) {
         return;
       }
+      unansweredVisitCounts
+          .keySet()
+          .removeIf((int hostId) -> context.cluster().getSnapshot().findHost(hostId) == null);
       roundStartNanos = nowNanos;
       sampledInventories = List.of();
       samples = List.of();

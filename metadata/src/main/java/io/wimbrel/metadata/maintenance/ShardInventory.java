@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
@@ -133,6 +134,8 @@ final class ShardInventory implements ShardListener {
           hostId,
           new Attempt(new HostVersion(host), empty || pass.hasCompletedHost(hostId), endNanos));
     }
+    ClusterSnapshot snapshot = context.cluster().getSnapshot();
+    state.attempts.keySet().removeIf(hostId -> snapshot.findHost(hostId) == null);
     long pauseNanos = PAUSE_FACTOR * (endNanos - startNanos);
     state.reconcileTimeNanos = endNanos + Math.min(pauseNanos, RETRY_DELAY.toNanos());
     if (searchAll) {

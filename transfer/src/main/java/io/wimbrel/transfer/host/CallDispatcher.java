@@ -6,13 +6,13 @@ import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /**
  * The connections and timeouts of one event loop. It takes all submitted calls before it flushes,
@@ -55,10 +55,16 @@ final class CallDispatcher {
   /** Fails all calls and closes all connections. Thread-safe. */
   void close() {
     closed = true;
+    closeConnections(_ -> true, "the client is closed");
+  }
+
+  /** Closes the connections to the selected hosts, and fails their calls. Thread-safe. */
+  void closeConnections(Predicate<HostRecord> selected, String cause) {
     executeTask(() ->
-        List.copyOf(connections.values())
-            .forEach(connection ->
-                connection.close(HostException.Code.UNREACHABLE, "the client is closed")));
+        connections.values().stream()
+            .filter(connection -> selected.test(connection.getHost()))
+            .toList()
+            .forEach(connection -> connection.close(HostException.Code.UNREACHABLE, cause)));
   }
 
   private void executeTask(Runnable task) {

@@ -70,6 +70,10 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
     codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
   }
 
+  HostRecord getHost() {
+    return host;
+  }
+
   boolean hasAddress(String address) {
     return host.getAddress().equals(address);
   }

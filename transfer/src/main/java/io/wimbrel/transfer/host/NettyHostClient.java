@@ -3,6 +3,8 @@ package io.wimbrel.transfer.host;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -13,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /** The piece protocol over one connection per host. Open one per process. */
 public final class NettyHostClient implements InventoryClient {
@@ -27,6 +31,28 @@ public final class NettyHostClient implements InventoryClient {
 
   public static NettyHostClient open(NodeContext context) {
     return new NettyHostClient(context.transport().getEventLoopGroup(), context.interceptors());
+  }
+
+  /** Opens a client that closes its connection to a host when the host's record expires. */
+  public static NettyHostClient open(NodeContext context, ClusterView view) {
+    NettyHostClient client = open(context);
+    var expiryVersion = new AtomicLong();
+    view.addListener(snapshot -> {
+      if (expiryVersion.getAndSet(snapshot.getHostExpiryVersion())
+          != snapshot.getHostExpiryVersion()) {
+        client.closeExpiredConnections(snapshot);
+      }
+    });
+    return client;
+  }
+
+  private void closeExpiredConnections(ClusterSnapshot snapshot) {
+    Predicate<HostRecord> expired =
+        host ->
+            host.getVersion() <= snapshot.getVersion()
+                && snapshot.findHost(host.getStatus().getHostId()) == null;
+    dispatchers.forEach(
+        dispatcher -> dispatcher.closeConnections(expired, "the host's record has expired"));
   }
 
   @Override

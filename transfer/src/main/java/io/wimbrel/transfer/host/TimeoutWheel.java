@@ -10,8 +10,8 @@ final class TimeoutWheel {
   static final long TICK_NANOS = 1L << TICK_SHIFT;
   private static final int SLOT_COUNT = 1024;
 
-  private final List<List<HostCall<?>>> slots =
-      Stream.<List<HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
+  private final List<ArrayList<HostCall<?>>> slots =
+      Stream.<ArrayList<HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
   private final long originNanos = System.nanoTime();
   private long nextTick;
   private int callCount;
@@ -49,7 +49,10 @@ final class TimeoutWheel {
     for (nextTick = Math.max(nextTick, currentTick - SLOT_COUNT);
         nextTick < currentTick;
         nextTick++) {
-      for (HostCall<?> call : slots.get((int) (nextTick % SLOT_COUNT))) {
+      ArrayList<HostCall<?>> slot = slots.get((int) (nextTick % SLOT_COUNT));
+      // Otherwise every slot would grow to the largest burst.
+      slot.trimToSize();
+      for (HostCall<?> call : slot) {
         if (toTick(call.deadlineNanos) < currentTick) {
           expired.add(call);
         }
