@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceBuffers {
   private static final int MIN_POOLED_BYTES = 32 * 1024;
-  private static final long MAX_POOL_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** Nonempty stacks by buffer length, least recently used first. */
   private static final SequencedMap<Integer, Deque<byte[]>> FREE_BUFFERS =
       new LinkedHashMap<>(16, 0.75f, true);
 
+  private static long maxPoolBytes = Runtime.getRuntime().maxMemory() / 4;
   private static long pooledBytes;
 
   private PieceBuffers() {}
+
+  /** Replaces the default limit of a quarter of the heap. */
+  public static synchronized void setMaxPoolBytes(long byteCount) {
+    maxPoolBytes = byteCount;
+  }
 
   /** Returns a buffer with undefined content. */
   public static byte[] acquireBuffer(int length) {
@@ -48,7 +53,7 @@ public final class PieceBuffers {
   private static synchronized void addFreeBuffer(byte[] buffer) {
     FREE_BUFFERS.computeIfAbsent(buffer.length, _ -> new ArrayDeque<>()).push(buffer);
     pooledBytes += buffer.length;
-    shrinkPool(MAX_POOL_BYTES);
+    shrinkPool(maxPoolBytes);
   }
 
   private static void shrinkPool(long maxBytes) {

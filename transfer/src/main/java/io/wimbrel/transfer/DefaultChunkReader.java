@@ -110,7 +110,7 @@ final class DefaultChunkReader implements ChunkReader {
       }
       position += byteCount;
     }
-    context.releasePieces(chunk.codec(), download.pieces());
+    context.releasePieces(download.pieces());
     return plaintext;
   }
 }

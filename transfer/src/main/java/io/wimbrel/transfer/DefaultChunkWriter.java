@@ -94,7 +94,7 @@ final class DefaultChunkWriter implements ChunkWriter {
     return new PieceUpload(context, options.policy(), plan, placement, () -> {})
         .startOperation(owner)
         .thenApply(upload -> {
-          context.releasePieces(codec, pieces);
+          context.releasePieces(pieces);
           if (upload.storedPieces().size() < options.requiredCount()) {
             throw new TransferException(
                 TransferException.Code.TOO_FEW_TARGETS,

@@ -111,7 +111,7 @@ final class RepairAttempt {
       }
     }
     chunk.codec().sealPieces(pieces, targetMask);
-    context.releasePieces(chunk.codec(), pieces, ~targetMask);
+    context.releasePieces(pieces, ~targetMask);
     // Slow targets are awaited only until the chunk is above the repair threshold.
     int requiredCount =
         Math.max(
@@ -136,7 +136,7 @@ final class RepairAttempt {
     }
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)
-        .whenComplete((_, _) -> context.releasePieces(chunk.codec(), pieces))
+        .whenComplete((_, _) -> context.releasePieces(pieces))
         .thenCompose(this::finishUpload);
   }
 

@@ -40,20 +40,18 @@ record TransferContext(
   }
 
   /** Removes the buffers in pieceMask from pieces. Nothing else may refer to them. */
-  void releasePieces(ChunkCodec codec, byte[][] pieces, long pieceMask) {
-    boolean fullLength = codec.getFormat().payloadBytes() == config.pieceBytes();
+  void releasePieces(byte[][] pieces, long pieceMask) {
+
     for (int index = 0; index < pieces.length; index++) {
       if (pieces[index] != null && PieceMasks.containsIndex(pieceMask, index)) {
-        if (fullLength) {
-          PieceBuffers.releaseBuffer(pieces[index]);
-        }
+        PieceBuffers.releaseBuffer(pieces[index]);
         pieces[index] = null;
       }
     }
   }
 
-  void releasePieces(ChunkCodec codec, byte[][] pieces) {
-    releasePieces(codec, pieces, scheme.getAllPiecesMask());
+  void releasePieces(byte[][] pieces) {
+    releasePieces(pieces, scheme.getAllPiecesMask());
   }
 
   /** Returns the memory of pieceCount buffers and their requests. */

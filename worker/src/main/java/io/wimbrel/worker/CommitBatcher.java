@@ -61,12 +61,12 @@ final class CommitBatcher {
   }
 
   /** A small batch waits longer while an earlier one is unanswered, so batches grow with load. */
-  void sendDueBatches(long nowNanos, int activeCount) {
+  void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
     for (var iterator = batchesByShard.values().iterator(); iterator.hasNext(); ) {
       Batch batch = iterator.next();
       int shardId = batch.request().getShardId();
       long delayNanos =
-          BatchLimits.computeDelayNanos(activeCount)
+          BatchLimits.computeDelayNanos(activeCount, activeBytes)
               + PENDING_DELAY_NANOS * pendingCountsByShard.get(shardId);
       if (batch.repairs().size() >= BatchLimits.computeFullSize(activeCount) / 2
           || nowNanos - batch.createdNanos() >= delayNanos) {

@@ -31,6 +31,7 @@ final class RepairExecutor {
   private final RepairSlots slots;
   private final CommitBatcher commits;
   private final Consumer<GrantResult> resultHandler;
+  private long activeBytes;
   private long nextStallCheckNanos;
 
   RepairExecutor(
@@ -44,6 +45,11 @@ final class RepairExecutor {
 
   int getActiveCount() {
     return repairs.size();
+  }
+
+  /** Returns the memory reserved by running transfers. */
+  long getActiveBytes() {
+    return activeBytes;
   }
 
   boolean hasUnsentCommits() {
@@ -72,7 +78,7 @@ final class RepairExecutor {
   }
 
   void runStep(long nowNanos) {
-    commits.sendDueBatches(nowNanos, repairs.size());
+    commits.sendDueBatches(nowNanos, repairs.size(), activeBytes);
     if (nowNanos - nextStallCheckNanos >= 0) {
       nextStallCheckNanos = nowNanos + STALL_CHECK_INTERVAL_NANOS;
       repairs.forEach(repair -> repair.cancelIfStalled(nowNanos, STALL_TIMEOUT_NANOS));
@@ -128,6 +134,7 @@ final class RepairExecutor {
     int rebuiltCount =
         record.getHostIdsCount() - Long.bitCount(begun.getLiveMask() & ~begun.getDrainingMask());
     slots.recordStart(repair, operations.estimateMemoryBytes(record.getLength(), rebuiltCount));
+    activeBytes += repair.reservedBytes;
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
@@ -145,6 +152,7 @@ final class RepairExecutor {
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
+    activeBytes -= repair.reservedBytes;
     repair.recordTransferEnd(result, nowNanos);
     slots.recordTransfer(result, nowNanos);
     if (result == null) {

@@ -101,7 +101,7 @@ public final class Worker {
       return 0;
     }
     return freeCount > 0 || !unacknowledgedResults.isEmpty()
-        ? BatchLimits.computeDelayNanos(activeCount)
+        ? BatchLimits.computeDelayNanos(activeCount, executor.getActiveBytes())
         : HEARTBEAT_NANOS;
   }
 

@@ -1,6 +1,7 @@
 package io.wimbrel.worker;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Node;
@@ -50,6 +51,8 @@ public final class WorkerNode implements Node {
     try {
       ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
       view.awaitSnapshot();
+      // The whole memory budget consists of piece buffers.
+      PieceBuffers.setMaxPoolBytes((long) context.config().workerMemoryMib() << 20);
       Transfers transfers = resources.addResource(Transfers.open(context, view).startWarmup());
       return new WorkerNode(context, view, transfers.getRepairer(), resources).startLoop();
     } catch (RuntimeException e) {

@@ -10,14 +10,9 @@ import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceMasks;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,9 +25,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * Measures the CPU time of each unavoidable stage of a repair in isolation, with blocking system
- * calls and one chunk's buffers. The sum is a lower bound for {@link RepairBenchmark}: it has no
- * request authentication, log records, scheduling or commits.
+ * Measures the CPU time of each unavoidable stage of a repair in isolation, on one thread and with
+ * one chunk's buffers. The sum is a lower bound for {@link RepairBenchmark}: it has no request
+ * authentication, log records, scheduling or commits.
  */
 public final class RepairRoofline {
   /** The CPU time of one repair, in total and by stage. */
@@ -84,42 +79,32 @@ public final class RepairRoofline {
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        ServerSocketChannel server =
-            ServerSocketChannel.open()
-                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        SocketChannel sender = SocketChannel.open(server.getLocalAddress());
-        SocketChannel receiver = server.accept()) {
+        var connections = new LoopbackConnections()) {
       for (int index = 0; index < trialPieces; index++) {
         file.write(piece.clear());
       }
       file.force(false);
-      Thread receiverThread = Thread.ofPlatform().daemon().start(() -> discardInput(receiver));
-      List<Thread> threads = List.of(Thread.currentThread(), receiverThread);
+      int connectionCount = LoopbackConnections.CONNECTION_COUNT;
+      int trialSteps = trialPieces / connectionCount;
       measureStage(
           "download",
-          options.dataPieces(),
-          trialPieces,
-          threads,
-          index -> {
-            for (long sent = 0; sent < pieceBytes; ) {
-              sent += file.transferTo((long) index * pieceBytes + sent, pieceBytes - sent, sender);
-            }
-          });
+          (double) options.dataPieces() / connectionCount,
+          trialSteps,
+          step ->
+              connections.transferMessages(
+                  pieceBytes,
+                  (index, offset, socket) ->
+                      file.transferTo(
+                          (long) (step * connectionCount + index) * pieceBytes + offset,
+                          pieceBytes - offset,
+                          socket)));
       measureStage(
-          "upload", options.lostPieces(), trialPieces, threads, _ -> sender.write(piece.clear()));
-    }
-  }
-
-  private void discardInput(SocketChannel receiver) {
-    ByteBuffer buffer = ByteBuffer.allocateDirect(options.pieceBytes());
-    try {
-      while (receiver.read(buffer) >= 0) {
-        buffer.clear();
-      }
-    } catch (IOException e) {
-      if (receiver.isOpen()) {
-        throw new UncheckedIOException(e);
-      }
+          "upload",
+          (double) options.lostPieces() / connectionCount,
+          trialSteps,
+          _ ->
+              connections.transferMessages(
+                  pieceBytes, (_, offset, socket) -> socket.write(piece.position(offset))));
     }
   }
 
@@ -131,12 +116,11 @@ public final class RepairRoofline {
         new ChunkCodecFactory(scheme, new byte[32]).createCodec(1, new byte[0], plaintext.length);
     byte[][] pieces = codec.encodePieces(plaintext);
     long targetMask = ((1L << options.lostPieces()) - 1) << options.dataPieces();
-    List<Thread> threads = List.of(Thread.currentThread());
+
     measureStage(
         "decode_and_checksum",
         1,
         Math.ceilDiv(trialPieces, options.dataPieces()),
-        threads,
         _ -> {
           for (int index : PieceMasks.toIndexes(targetMask)) {
             PieceBuffers.releaseBuffer(pieces[index]);
@@ -148,7 +132,6 @@ public final class RepairRoofline {
         "decrypt_and_encrypt",
         (options.dataPieces() + options.lostPieces()) / 2.0,
         trialPieces,
-        threads,
         _ -> {
           codec.getCipher().sealPiece(0, pieces[0]);
           pieces[0] = Objects.requireNonNull(codec.getCipher().openPiece(0, pieces[0]));
@@ -165,7 +148,6 @@ public final class RepairRoofline {
           "write_and_sync",
           (double) options.lostPieces() * options.pieceBytes() / SYNC_BYTES,
           TRIAL_BYTES / SYNC_BYTES,
-          List.of(Thread.currentThread()),
           _ -> {
             file.write(batch.flip());
             file.force(false);
@@ -190,25 +172,21 @@ public final class RepairRoofline {
     }
   }
 
-  /** Records the CPU time of threads in the cheapest trial. */
-  private void measureStage(
-      String name, double stepsPerChunk, int trialSteps, List<Thread> threads, Step step)
+  /** Records the CPU time of the cheapest trial. */
+  private void measureStage(String name, double stepsPerChunk, int trialSteps, Step step)
       throws IOException, ChecksumMismatchException {
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-      long startNanos = readCpuNanos(threads);
+      long startNanos = readCpuNanos();
       for (int iteration = 0; iteration < trialSteps; iteration++) {
         step.runStep(iteration);
       }
       stages.merge(
-          name, (readCpuNanos(threads) - startNanos) / 1e6 / trialSteps * stepsPerChunk, Math::min);
+          name, (readCpuNanos() - startNanos) / 1e6 / trialSteps * stepsPerChunk, Math::min);
     }
   }
 
-  private static long readCpuNanos(List<Thread> threads) {
-    return threads.stream()
-        .mapToLong(
-            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
-        .sum();
+  private static long readCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   private static byte[] createRandomBytes(int length) {
