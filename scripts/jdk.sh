@@ -24,6 +24,10 @@ run_wimbrel() {
       # Other commands code no pieces and end before the optimizing compiler could pay off.
       mapfile -t options < <(grep -v -e '^#' -e jdk.incubator.vector "$1")
       options+=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC)
+      # See docs/deployment.md. A stale archive is ignored; its warning would corrupt --json output.
+      if [[ -f ${1%/*}/commands.jsa ]]; then
+        options+=("-XX:SharedArchiveFile=${1%/*}/commands.jsa" -Xlog:disable)
+      fi
       ;;
   esac
   CLASSPATH=$2 exec "$JAVA_HOME/bin/java" "${options[@]}" io.wimbrel.cli.Main "${@:3}"

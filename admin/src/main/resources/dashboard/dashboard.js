@@ -9,6 +9,7 @@ const MAX_SAMPLE_COUNT = 900;
 const MAX_ROW_COUNT = 100;
 const CHART_HEIGHT = 210;
 const COLORS = { unavailable: "#6b1d8a", unsafe: "#c62828", degraded: "#b26a00", healthy: "#2e7d46" };
+const LEVEL_LABELS = { unsafe: "at risk", degraded: "to repair" };
 const CONDITIONS = ["offline", "slow", "full", "failing_audits", "quarantined", "draining"];
 const ATTENTION_FILTER = CONDITIONS.map((name) => `condition=${name}`).join("&");
 
@@ -23,10 +24,11 @@ let hostFilter = ATTENTION_FILTER;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+const formatChunks = (count) => `${formatCount(count)} ${count === 1 ? "chunk" : "chunks"}`;
 
 function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log2(Math.max(1, byteCount)) / 10);
-  return `${(byteCount / 1024 ** exponent).toFixed(1)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
+  return `${(byteCount / 1024 ** exponent).toFixed(Math.min(1, exponent))} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
 }
 
 function formatDuration(seconds) {
@@ -63,7 +65,8 @@ function createBadge(text, level = classifyHealth(text)) {
 }
 
 const createName = (name) => createElement("bdi", { title: name }, escapeName(name));
-const createLink = (label, onclick) => createElement("button", { className: "link", onclick }, escapeName(label));
+const abbreviateName = (name) => name.replace(/^(.{60}).{2,}(.{60})$/su, "$1…$2");
+const createLink = (label, onclick) => createElement("button", { className: "link", title: label, onclick }, abbreviateName(escapeName(label)));
 const createPathLink = (path, label = path) => createLink(label, () => browsePath(path));
 const createLimitNote = (rowCount) => (rowCount < MAX_ROW_COUNT ? "" : createElement("p", {}, `Only the first ${MAX_ROW_COUNT} are shown.`));
 
@@ -137,7 +140,8 @@ function refreshBrowser() {
     const heading = createElement("p", {}, createBadge(entry.health), " ", createRootLink(), " › ", ...links);
     if (!explanation) return [heading, createEntryTable(entry.children)];
     const reason = createElement("p", {}, createElement("b", {}, explanation.state.replace("_", " ")), `: ${explanation.reason}`);
-    const table = createTable(["Health", "Offset", "Live pieces", "Hosts of missing pieces"], entry.chunks.map(createChunkRow));
+    const rows = entry.chunks.toSorted((first, second) => first.health - second.health).map(createChunkRow);
+    const table = createTable(["Health", "Offset", "Live pieces", "Hosts of missing pieces"], rows);
     return [heading, reason, table, createLimitNote(entry.chunks.length)];
   };
   return refreshPanel("browser", fetchBrowsedPath(), createChildren, createRootLink);
@@ -196,8 +200,8 @@ function createAlertList(alerts) {
 
 function createSummary(status) {
   const findings = [
-    status.unavailable_chunks > 0 && createBadge(`${formatCount(status.unavailable_chunks)} chunks are unavailable`, "unavailable"),
-    status.unsafe_chunks > 0 && createBadge(`${formatCount(status.unsafe_chunks)} chunks are at risk`, "unsafe"),
+    status.unavailable_chunks > 0 && createBadge(`${formatChunks(status.unavailable_chunks)} unavailable`, "unavailable"),
+    status.unsafe_chunks > 0 && createBadge(`${formatChunks(status.unsafe_chunks)} at risk`, "unsafe"),
     !status.complete && createBadge("A shard does not answer", "degraded"),
   ].filter(Boolean);
   return findings.length === 0 ? [createBadge("No chunk is at risk", "healthy")] : findings.flatMap((badge) => [" ", badge]);
@@ -212,19 +216,20 @@ function createChart(id, options) {
 }
 
 function createCharts() {
-  const bars = Object.entries(COLORS).map(([label, fill]) => ({ label, fill, width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } }));
+  const listPowersOfTen = (maximum) => Array.from({ length: Math.log10(maximum) + 1 }, (_, exponent) => 10 ** exponent);
+  const bars = Object.entries(COLORS).map(([level, fill]) => ({ label: LEVEL_LABELS[level] ?? level, fill, width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } }));
   return {
     histogram: createChart("histogram", {
       scales: {
         x: { time: false, range: (_, minimum, maximum) => [minimum - 0.5, maximum + 0.5] },
         y: { distr: 3, range: (_, minimum, maximum) => [0.5, 2 * (maximum ?? 5)] },
       },
-      axes: [{}, { size: 80, splits: () => Array.from({ length: 10 }, (_, exponent) => 10 ** exponent), filter: (_, splits) => splits }],
+      axes: [{}, { size: 80, splits: (chart) => listPowersOfTen(chart.scales.y.max), filter: (_, splits) => splits }],
       series: [{ label: "live pieces" }, ...bars],
     }),
     backlog: createChart("backlog", {
       scales: { y: { range: (_, minimum, maximum) => [0, Math.max(10, maximum * 1.1)] } },
-      series: [{}, { label: "to repair", stroke: COLORS.degraded, width: 2 }, { label: "at risk", stroke: COLORS.unsafe, width: 2 }],
+      series: [{}, { label: LEVEL_LABELS.degraded, stroke: COLORS.degraded, width: 2 }, { label: LEVEL_LABELS.unsafe, stroke: COLORS.unsafe, width: 2 }],
     }),
   };
 }
@@ -305,10 +310,10 @@ getElement("impact-form").onsubmit = (event) => {
     createElement(
       "p",
       {},
-      `Losing ${impact.hosts} hosts leaves ${formatCount(impact.unavailable_chunks)} chunks unavailable, ${formatCount(impact.unsafe_chunks)} at risk `,
+      `Losing ${impact.hosts} hosts leaves ${formatChunks(impact.unavailable_chunks)} unavailable, ${formatCount(impact.unsafe_chunks)} at risk `,
       `and ${formatCount(impact.degraded_chunks)} to repair, which transfers about ${formatBytes(impact.estimated_repair_bytes)}.`,
     ),
-    createElement("p", {}, ...impact.health_histogram.flatMap((count, health) => (count > 0 ? [createBadge(health), ` ${formatCount(count)} chunks `] : []))),
+    createElement("p", {}, ...impact.health_histogram.flatMap((count, health) => (count > 0 ? createElement("span", { className: "count" }, createBadge(health), ` ${formatChunks(count)}`) : []))),
     createEntryTable(impact.worst_files),
   ]);
 };

@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import io.wimbrel.admin.query.HealthQuery;
+import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,7 +35,9 @@ final class HealthCommand extends ClientCommand implements Runnable {
         + TextFormat.formatEntries(result.children())
         + TextFormat.formatTable(
             List.of("OFFSET", "HEALTH", "HOSTS OF MISSING PIECES", "HOSTS OF LIVE PIECES"),
-            result.chunks(),
+            result.chunks().stream()
+                .sorted(Comparator.comparingInt(HealthQuery.Chunk::health))
+                .toList(),
             chunk ->
                 List.of(chunk.offset(), chunk.health(), chunk.listMissingHosts(), chunk.hosts()))
         + TextFormat.formatLimitNote(result.children().size() + result.chunks().size(), limit);

@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
+
 import io.wimbrel.admin.query.ImpactQuery;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,11 +29,11 @@ final class ImpactCommand extends ClientCommand implements Runnable {
   }
 
   private static String formatResult(ImpactQuery.Result result) {
-    return "Losing %,d hosts (%,d pieces) leaves %,d chunks unavailable, %,d at risk and %,d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
+    return "Losing %s (%s) leaves %s unavailable, %,d at risk and %,d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
         .formatted(
-            result.hosts(),
-            result.pieces(),
-            result.unavailableChunks(),
+            formatCount(result.hosts(), "host"),
+            formatCount(result.pieces(), "piece"),
+            formatCount(result.unavailableChunks(), "chunk"),
             result.unsafeChunks(),
             result.degradedChunks(),
             TextFormat.formatBytes(result.estimatedRepairBytes()),

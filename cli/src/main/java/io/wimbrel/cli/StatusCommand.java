@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterStatus;
@@ -56,9 +58,9 @@ final class StatusCommand extends ClientCommand implements Runnable {
     var text = new StringBuilder();
     text.append("Safety:  ").append(formatSafety(status)).append('\n');
     text.append(
-        "Data:    %,d files, %s, worst health %s%n"
+        "Data:    %s, %s, worst health %s%n"
             .formatted(
-                status.files(),
+                formatCount(status.files(), "file"),
                 TextFormat.formatBytes(status.storedBytes()),
                 Objects.toString(status.worstHealth(), "none")));
     text.append("Hosts:   ").append(formatHosts(status)).append('\n');
@@ -71,12 +73,12 @@ final class StatusCommand extends ClientCommand implements Runnable {
                 status.blockedChunks(),
                 status.unavailableChunks()));
     text.append(
-        "Repair:  %s, %,.0f chunks/s, %,d repaired, %,d workers%n%n"
+        "Repair:  %s, %,.0f chunks/s, %,d repaired, %s%n%n"
             .formatted(
                 formatRepairMode(status),
                 status.repairsPerS(),
                 status.repairedChunks(),
-                status.workers()));
+                formatCount(status.workers(), "worker")));
     text.append(TextFormat.formatHistogram(status.healthHistogram())).append('\n');
     text.append(
         TextFormat.formatTable(
@@ -118,14 +120,14 @@ final class StatusCommand extends ClientCommand implements Runnable {
   private static String formatSafety(ClusterStatus status) {
     List<String> findings = new ArrayList<>();
     if (status.unavailableChunks() > 0) {
-      findings.add("%,d chunks are unavailable".formatted(status.unavailableChunks()));
+      findings.add(formatCount(status.unavailableChunks(), "chunk") + " unavailable");
     }
     if (status.unsafeChunks() > 0) {
       Double estimate = status.estimatedTimeToSafetyS();
       findings.add(
-          "%,d chunks at risk, time to safety %s"
+          "%s at risk, time to safety %s"
               .formatted(
-                  status.unsafeChunks(),
+                  formatCount(status.unsafeChunks(), "chunk"),
                   estimate == null ? "unknown" : "about " + TextFormat.formatDuration(estimate)));
     }
     if (!status.complete()) {

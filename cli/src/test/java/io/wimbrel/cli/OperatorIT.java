@@ -77,7 +77,11 @@ class OperatorIT {
     assertThat(runCommand("explain backup/outage").output())
         .contains("backup/outage/a/file", "paused");
     assertThat(runCommand("status --runbook").output())
-        .contains(impact.get("unsafe_chunks") + " chunks at risk", "chunks_unsafe", "Add workers");
+        .contains(
+            "Safety:  " + impact.get("unsafe_chunks") + " chunk",
+            "at risk",
+            "chunks_unsafe",
+            "Add workers");
     queryJson("repair resume");
     Waits.waitUntil(
         "no chunk needs repair",

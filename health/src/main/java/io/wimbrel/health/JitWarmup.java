@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 final class JitWarmup {
   private static final int MIN_SHARD_CHUNKS = 1 << 21;
-  private static final int CHUNK_COUNT = 3 * ChunkStates.PAGE_SIZE;
+  private static final int CHUNK_COUNT = 5 * ChunkStates.PAGE_SIZE;
   private static final int HOST_COUNT = 400;
   private static final int DIRECTORY_COUNT = 8000;
   private static final int ROUND_COUNT = 30;
@@ -64,6 +64,8 @@ final class JitWarmup {
   }
 
   private static int runRound(ShardHealth health, int firstHostId) {
+    // Every task of a large shard but the first starts its cursors within a block, as this does.
+    health.listHostChunks(firstHostId, CHUNK_COUNT / 2, 1);
     int selectedCount = 0;
     for (int hostCount : new int[] {1, HOST_COUNT / 3}) {
       setHostsOnline(health, firstHostId, hostCount, false);
@@ -89,10 +91,13 @@ final class JitWarmup {
   }
 
   private static ChunkPieces generatePieces(int seed) {
-    int step = HOST_COUNT / 4;
-    int hostId = 1 + new SplittableRandom(seed).nextInt(step);
-    return new ChunkPieces(
-        new int[] {hostId, hostId + step, hostId + 2 * step, hostId + 3 * step}, 0, 0);
+    int step = HOST_COUNT / OPTIONS.totalPieces();
+    var random = new SplittableRandom(seed);
+    int[] hostIds = new int[OPTIONS.totalPieces()];
+    for (int i = random.nextInt(2); i < hostIds.length; i++) {
+      hostIds[i] = 1 + i * step + random.nextInt(step);
+    }
+    return new ChunkPieces(hostIds, 0, 0);
   }
 
   private static void setHostsOnline(

@@ -97,17 +97,21 @@ final class ListScan {
     int lastEntry = PostingCursor.getLastEntry(pageIndex);
     RunCursor oldestRun = cursors.getLast() instanceof RunCursor cursor ? cursor : null;
     newerEntries.count = 0;
-    for (int i = 0; i < cursors.size() - (oldestRun == null ? 0 : 1); i++) {
-      cursors.get(i).readEntries(lastEntry, newerEntries);
+    for (int i = oldestRun == null ? 0 : 1; i < cursors.size(); i++) {
+      cursors.get(cursors.size() - 1 - i).readEntries(lastEntry, newerEntries);
     }
     int[] saved = savedStates.reserveEntries(newerEntries.count);
     computeNewerStates(change, states, saved);
     if (oldestRun != null) {
       oldestRun.applyChange(change, lastEntry, states);
     }
-    // The newest entry of a chunk is first in the buffer, so it is stored last.
+    storeNewerStates(saved, states);
+  }
+
+  /** The newest entry of a chunk is last in the buffer, so its state remains. */
+  private void storeNewerStates(int[] saved, byte[] states) {
     int[] entries = newerEntries.entries;
-    for (int i = newerEntries.count - 1; i >= 0; i--) {
+    for (int i = 0; i < newerEntries.count; i++) {
       states[(entries[i] >>> 1) & (ChunkStates.PAGE_SIZE - 1)] = (byte) saved[i];
     }
   }

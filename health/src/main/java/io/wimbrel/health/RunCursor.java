@@ -99,7 +99,8 @@ final class RunCursor implements PostingCursor {
       states[(offset + (char) (sums >>> 32)) & offsetMask] += (byte) healthDelta;
       offset = nextOffset;
     }
-    entryIndex = width == 0 ? entryIndex : bitOffset / width;
+    // A block of one entry has width 0.
+    entryIndex = bitOffset / Math.max(1, width);
     nextEntry += (offset - initialOffset) << 1;
   }
 

@@ -31,7 +31,9 @@ public final class ClusterAccess {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeContext context;
-  private ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
+
+  /** Any earlier snapshot is a valid base for an update, so concurrent queries need no lock. */
+  private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
 
   public ClusterAccess(NodeContext context) {
     this.context = context;
@@ -42,13 +44,16 @@ public final class ClusterAccess {
   }
 
   /** Returns the cluster group's current state, read linearizably. */
-  public synchronized ClusterSnapshot fetchSnapshot() {
+  public ClusterSnapshot fetchSnapshot() {
+    ClusterSnapshot base = snapshot;
     var request =
         PollClusterRequest.newBuilder()
-            .setKnownVersion(snapshot.getVersion())
+            .setKnownVersion(base.getVersion())
             .setReturnImmediately(true);
-    snapshot = snapshot.applyUpdate(Rpcs.await(context.metadata().pollCluster(request.build())));
-    return snapshot;
+    ClusterSnapshot current =
+        base.applyUpdate(Rpcs.await(context.metadata().pollCluster(request.build())));
+    snapshot = current;
+    return current;
   }
 
   public Subscriber fetchSubscriber(String name) {

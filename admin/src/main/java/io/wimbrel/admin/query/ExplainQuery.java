@@ -1,5 +1,7 @@
 package io.wimbrel.admin.query;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
+
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -107,8 +109,11 @@ public final class ExplainQuery {
           "queued", "It is in the upload heap, and starts after less healthy chunks.");
     }
     String reason =
-        "%,d less healthy chunks start first; the cluster repairs %,.0f chunks/s."
-            .formatted(chunksAhead, status.repairsPerS());
+        "It waits for %s, among %,d of equal health. The cluster repairs %,.0f chunks/s."
+            .formatted(
+                formatCount(chunksAhead, "less healthy chunk"),
+                status.healthHistogram().countChunks(health, health),
+                status.repairsPerS());
     List<String> alertNames =
         status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();
     return new Diagnosis(

@@ -1,5 +1,7 @@
 package io.wimbrel.admin.query;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
+
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -66,14 +68,15 @@ public final class StatusQuery {
       alerts.add(
           createAlert(
               "chunks_unavailable",
-              "%,d chunks cannot be rebuilt from their live pieces".formatted(unavailableCount)));
+              "%s cannot be rebuilt".formatted(formatCount(unavailableCount, "chunk"))));
     }
     if (unsafeCount > 0) {
       alerts.add(
           createAlert(
               "chunks_unsafe",
-              "%,d recoverable chunks have fewer than %d live pieces"
-                  .formatted(unsafeCount, config.minUploadPieces())));
+              "%s with fewer than %d live pieces"
+                  .formatted(
+                      formatCount(unsafeCount, "recoverable chunk"), config.minUploadPieces())));
     }
     Map<HostQuery.Condition, Long> hostCounts =
         HostQuery.countConditions(

@@ -71,10 +71,6 @@ public final class HealthBenchmark {
     double loadMs = measureMillis(this::loadShards);
     List<Long> initialHistogram = sumHistograms();
 
-    progress.accept("Writing checkpoints");
-    double checkpointMs =
-        measureMillis(() -> forEachShard(CORE_COUNT, BenchmarkShard::writeCheckpoint));
-
     progress.accept("Taking single hosts offline, then " + options.offlineHosts() + " at once");
     var singleHostSamples = new ArrayList<Double>();
     for (int hostId : hostIds.reversed().subList(0, SINGLE_HOST_SAMPLES)) {
@@ -107,6 +103,11 @@ public final class HealthBenchmark {
     preparePageCache();
     double returnMs = measureMillis(() -> setHostsOnline(offlineHostIds, true));
     compareHistogram(initialHistogram);
+
+    // A checkpoint empties the deltas, so it comes after the measurements that should include them.
+    progress.accept("Writing checkpoints");
+    double checkpointMs =
+        measureMillis(() -> forEachShard(CORE_COUNT, BenchmarkShard::writeCheckpoint));
     double reopenMs =
         measureMillis(() -> forEachShard(CORE_COUNT, BenchmarkShard::reopenCheckpoint));
     setHostsOnline(offlineHostIds, false);

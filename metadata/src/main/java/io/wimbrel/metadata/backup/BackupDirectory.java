@@ -5,6 +5,7 @@ import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -65,6 +66,14 @@ public record BackupDirectory(Path path) {
   Path createLockFile() throws IOException {
     DurableFiles.createDirectories(path);
     Path file = path.resolve("backup.lock");
-    return Files.exists(file) ? file : Files.write(file, new byte[0]);
+    if (!Files.exists(file)) {
+      Files.write(file, new byte[0]);
+      // A file that root's manual backup owned would deny the lock to the nodes' user.
+      if (Files.getAttribute(file, "unix:uid").equals(0)) {
+        Files.setAttribute(
+            file, "unix:uid", Files.getAttribute(path, "unix:uid"), LinkOption.NOFOLLOW_LINKS);
+      }
+    }
+    return file;
   }
 }
