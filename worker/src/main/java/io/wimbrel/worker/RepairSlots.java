@@ -107,11 +107,10 @@ final class RepairSlots {
   }
 
   private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
+    boolean atRisk = repair.grant.getHealth() < safeHealth;
     if (repair.reservedBytes > SMALL_REPAIR_BYTES) {
-      return ConcurrencyLimit.RepairKind.LARGE;
+      return atRisk ? ConcurrencyLimit.RepairKind.LARGE_AT_RISK : ConcurrencyLimit.RepairKind.LARGE;
     }
-    return repair.grant.getHealth() < safeHealth
-        ? ConcurrencyLimit.RepairKind.SMALL_AT_RISK
-        : ConcurrencyLimit.RepairKind.SMALL;
+    return atRisk ? ConcurrencyLimit.RepairKind.SMALL_AT_RISK : ConcurrencyLimit.RepairKind.SMALL;
   }
 }

@@ -108,6 +108,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     if (frame.type() == Frame.Type.CANCEL || frameReservation > 0) {
       return FrameCodec.Admission.ACCEPT;
     }
+    if (!channel.isWritable()) {
+      writer.flushFrames();
+    }
     if (exchanges.size() >= MAX_OPEN_EXCHANGES || !channel.isWritable()) {
       var _ = channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
       return FrameCodec.Admission.DEFER;

@@ -53,6 +53,7 @@ public final class RepairCoordinator {
   private final LongSupplier clock;
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
+  private final ClientActivity clientActivity;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
   private boolean hostsChanged;
   private long lastCommitNanos;
@@ -66,6 +67,7 @@ public final class RepairCoordinator {
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
     lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
+    clientActivity = new ClientActivity(clock.getAsLong());
     shard.addListener(new Listener());
   }
 
@@ -124,7 +126,8 @@ public final class RepairCoordinator {
         });
     HostTable hosts = shard.getHostTable();
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
-    response.setClientsReading(shard.hasRecentFileRead());
+    response.setClientsReading(
+        clientActivity.sampleReads(shard.getFileReadCount(), clock.getAsLong()));
     repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
     return response.build();
   }

@@ -74,8 +74,8 @@ public interface Shard {
   /** Returns the applied epoch that piece writes must carry. Needs no lock. */
   long getWriteEpoch();
 
-  /** Returns whether a client requested a file within the last second. Needs no lock. */
-  boolean hasRecentFileRead();
+  /** Returns how many file requests of clients this replica has answered. Needs no lock. */
+  long getFileReadCount();
 
   /** Starts a higher write epoch and returns it. Epochs are not consecutive. */
   CompletableFuture<Long> advanceWriteEpoch();

@@ -43,8 +43,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class ShardReplica implements Shard {
   private static final Duration SINGLE_PUT_IDLE_TIMEOUT = Duration.ofDays(1);
   private static final int MAX_EXPIRIES_PER_CALL = 1000;
 
-  private volatile long fileReadExpiryNanos = System.nanoTime();
+  private final AtomicLong fileReadCount = new AtomicLong();
   private final ShardStateMachine stateMachine;
   private final ReplicatedLog<ShardResult> log;
   private final ClusterSource cluster;
@@ -128,12 +128,12 @@ public final class ShardReplica implements Shard {
   }
 
   void recordFileRead() {
-    fileReadExpiryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+    fileReadCount.incrementAndGet();
   }
 
   @Override
-  public boolean hasRecentFileRead() {
-    return fileReadExpiryNanos - System.nanoTime() > 0;
+  public long getFileReadCount() {
+    return fileReadCount.get();
   }
 
   @Override

@@ -127,6 +127,15 @@ class RepairCoordinatorTest {
   }
 
   @Test
+  void onlyReadsBetweenCloseSamplesCountAsClientActivity() {
+    var activity = new ClientActivity(0);
+    assertThat(activity.sampleReads(5, 0)).isFalse();
+    assertThat(activity.sampleReads(5, 1000)).isFalse();
+    assertThat(activity.sampleReads(6, 2000)).isTrue();
+    assertThat(activity.sampleReads(7, Duration.ofMinutes(1).toNanos())).isFalse();
+  }
+
+  @Test
   void unreadablePieceOnAnAcceptingHostUnblocksTheChunk() {
     fixture.putFile("a", 1, 1, 2, 3, 4);
     fixture.updateHosts(status -> status.setFull(true), 3, 4, 5, 6);
