@@ -32,6 +32,7 @@ public final class DrainMeasurement {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_INTERVAL_S = 5;
+  private static final int EARLIER_GRANTS_S = 2;
   private static final int MAX_QUEUED_CHUNKS = 1000;
   private static final int MAX_READS_PER_REPAIR = 4;
   private static final List<Role> ROLES =
@@ -85,7 +86,7 @@ public final class DrainMeasurement {
    * Waits until nothing needs repair or maxDuration has passed. slotCount is summed over workers.
    */
   public SchedulerBenchmarkResult measureDrain(long slotCount, Duration maxDuration) {
-    long overtakenCount = sampleUntilDrained(maxDuration);
+    long overtakenCount = sampleUntilDrained(slotCount, maxDuration);
     Map<Role, ProcessUsage> usage = readUsage();
     Sample last = samples.getLast();
     long repairedChunks = last.repairedChunks() - samples.getFirst().repairedChunks();
@@ -156,15 +157,23 @@ public final class DrainMeasurement {
   }
 
   /** Returns the most chunks that a healthier chunk's commit overtook. */
-  private long sampleUntilDrained(Duration maxDuration) {
+  private long sampleUntilDrained(long slotCount, Duration maxDuration) {
     Sample lastProgress = takeSample();
     Sample lastLogged = lastProgress;
-    var order = new PriorityOrderCheck(lastProgress.histogram(), config.dataPieces());
+    var order =
+        new PriorityOrderCheck(
+            lastProgress.histogram(),
+            config.dataPieces(),
+            detectionSeconds == null ? 0 : slotCount);
+    double earlierGrantsEndSeconds = lastProgress.timeSeconds() + EARLIER_GRANTS_S;
     while (countWaiting(samples.getLast()) > 0 && getElapsedSeconds() < maxDuration.toSeconds()) {
       Waits.sleepFor(SAMPLE_INTERVAL);
       sampleScheduler();
       Sample sample = takeSample();
       order.addSample(sample.histogram());
+      if (sample.timeSeconds() >= earlierGrantsEndSeconds) {
+        order.endEarlierGrants(sample.histogram());
+      }
       if (sample.repairedChunks() > lastProgress.repairedChunks()) {
         lastProgress = sample;
       } else if (sample.timeSeconds() - lastProgress.timeSeconds() > STALL_TIMEOUT.toSeconds()) {

@@ -10,10 +10,13 @@ import java.util.Arrays;
 final class PriorityOrderCheck {
   private final long[] initialHistogram;
   private final int dataPieces;
+  private long earlierGrantCount;
   private int highestRepairedHealth;
   private long maxOvertakenCount;
 
-  PriorityOrderCheck(long[] initialHistogram, int dataPieces) {
+  /** earlierGrantCount bounds the repairs that started before the last change of health. */
+  PriorityOrderCheck(long[] initialHistogram, int dataPieces, long earlierGrantCount) {
+    this.earlierGrantCount = earlierGrantCount;
     this.initialHistogram = initialHistogram.clone();
     this.dataPieces = dataPieces;
     highestRepairedHealth = dataPieces;
@@ -24,10 +27,20 @@ final class PriorityOrderCheck {
     maxOvertakenCount =
         Math.max(
             maxOvertakenCount, Arrays.stream(histogram, dataPieces, highestRepairedHealth).sum());
-    for (int health = highestRepairedHealth; health < histogram.length; health++) {
-      if (histogram[health] < initialHistogram[health]) {
+    long repairedCount = 0;
+    for (int health = histogram.length - 1; health > highestRepairedHealth; health--) {
+      repairedCount += Math.max(0, initialHistogram[health] - histogram[health]);
+      if (repairedCount > earlierGrantCount) {
         highestRepairedHealth = health;
       }
+    }
+  }
+
+  /** Declares that histogram includes every earlier grant, so that each further repair counts. */
+  void endEarlierGrants(long[] histogram) {
+    if (earlierGrantCount > 0) {
+      earlierGrantCount = 0;
+      System.arraycopy(histogram, 0, initialHistogram, 0, histogram.length);
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -109,40 +108,34 @@ final class PlacementPlanner {
     return target;
   }
 
+  /** Stops at a node that is at its limit, because second-best moves would soon be undone. */
   private void balanceReplicas() {
-    applyBestMoves(
-        ReplicaPlacement.REPLICA_COUNT,
-        nodes ->
-            activeNodes.stream()
-                .filter(node -> !nodes.contains(node) && canReceiveReplica(node))
-                .toList(),
-        move -> {
-          List<Endpoint> nodes = groups.get(move.groupIndex());
-          nodes.set(nodes.indexOf(move.source()), move.target());
-          incomingCounts.merge(move.target(), 1, Integer::sum);
-        });
-  }
-
-  private void balanceLeaders() {
-    applyBestMoves(
-        1,
-        nodes -> nodes.subList(1, nodes.size()),
-        move -> {
-          List<Endpoint> nodes = groups.get(move.groupIndex());
-          Collections.swap(nodes, 0, nodes.indexOf(move.target()));
-        });
-  }
-
-  /** Moves load away from the first sourceCount nodes of groups, while that improves balance. */
-  private void applyBestMoves(
-      int sourceCount, UnaryOperator<List<Endpoint>> targetsOfGroup, Consumer<Move> action) {
-    for (Move move = findBestMove(sourceCount, targetsOfGroup);
-        move != null;
-        move = findBestMove(sourceCount, targetsOfGroup)) {
-      action.accept(move);
+    while (true) {
+      Move move =
+          findBestMove(
+              ReplicaPlacement.REPLICA_COUNT,
+              nodes -> activeNodes.stream().filter(node -> !nodes.contains(node)).toList());
+      if (move == null || !canReceiveReplica(move.target())) {
+        return;
+      }
+      List<Endpoint> nodes = groups.get(move.groupIndex());
+      nodes.set(nodes.indexOf(move.source()), move.target());
+      incomingCounts.merge(move.target(), 1, Integer::sum);
     }
   }
 
+  private void balanceLeaders() {
+    while (true) {
+      Move move = findBestMove(1, nodes -> nodes.subList(1, nodes.size()));
+      if (move == null) {
+        return;
+      }
+      List<Endpoint> nodes = groups.get(move.groupIndex());
+      Collections.swap(nodes, 0, nodes.indexOf(move.target()));
+    }
+  }
+
+  /** Returns the move from the first sourceCount nodes of a group that improves balance most. */
   private @Nullable Move findBestMove(
       int sourceCount, UnaryOperator<List<Endpoint>> targetsOfGroup) {
     Map<Endpoint, Long> loads = computeLoads(sourceCount);

@@ -173,8 +173,8 @@ final class RaftNode<R> {
 
   /** Returns whether the log has outgrown its limit. */
   boolean needsSnapshot() {
-    // Truncating during a transfer would make the receiver need another snapshot, without end.
-    int multiplier = streams.isSendingSnapshot() ? 16 : 1;
+    // Truncating while a peer catches up would make it need another snapshot, without end.
+    int multiplier = streams.isPeerCatchingUp(driver.getSnapshotIndex()) ? 16 : 1;
     return driver.getBytesSinceSnapshot() >= multiplier * group.settings().snapshotLogBytes();
   }
 

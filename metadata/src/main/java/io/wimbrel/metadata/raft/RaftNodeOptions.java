@@ -18,7 +18,7 @@ final class RaftNodeOptions extends NodeOptions {
 
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
 
-  private static final int SNAPSHOT_BLOCK_BYTES = 1 << 20;
+  private static final int SNAPSHOT_BLOCK_BYTES = 8 << 20;
 
   static {
     // The library grows a snapshot read buffer by this size, copying it each time; its default is 1

@@ -53,6 +53,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private long electedTerm;
   private boolean leadingAllowed;
   private volatile long leadingTerm;
+  private volatile long snapshotIndex;
   private volatile @Nullable Failure failure;
 
   StateMachineDriver(RaftGroup group, ReplicatedStateMachine<R> stateMachine) {
@@ -74,6 +75,11 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   /** Returns the term in which the state machine leads, or 0. */
   long getLeadingTerm() {
     return failure == null ? leadingTerm : 0;
+  }
+
+  /** Returns the applied index at the last snapshot, up to which the next one truncates the log. */
+  long getSnapshotIndex() {
+    return snapshotIndex;
   }
 
   long getBytesSinceSnapshot() {
@@ -175,7 +181,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   public synchronized void onSnapshotSave(SnapshotWriter writer, Closure done) {
     try {
       writeSnapshot(stateMachine, writer);
-      bytesSinceSnapshot.set(0);
+      recordSnapshot();
       done.run(Status.OK());
     } catch (IOException | RuntimeException e) {
       recordFailure("saving a snapshot", e, false);
@@ -192,7 +198,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
         DurableFiles.syncDirectoryContents(directory);
         stateMachine.loadSnapshot(directory);
       }
-      bytesSinceSnapshot.set(0);
+      recordSnapshot();
       return true;
     } catch (IOException | RuntimeException e) {
       recordFailure("loading " + reader.getPath(), e, true);
@@ -205,6 +211,11 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     if (failure == null) {
       failure = new Failure(error.getType() + ": " + error.getStatus(), false);
     }
+  }
+
+  private void recordSnapshot() {
+    bytesSinceSnapshot.set(0);
+    snapshotIndex = stateMachine.getAppliedIndex();
   }
 
   private void recordFailure(String operation, Throwable cause, boolean permanent) {
