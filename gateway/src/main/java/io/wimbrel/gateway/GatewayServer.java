@@ -47,8 +47,10 @@ final class GatewayServer implements AutoCloseable {
     this.drainTime = drainTime;
     var threads = new QueuedThreadPool();
     threads.setName("gateway");
-    threads.setReservedThreads(0);
-    threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    if (!Boolean.getBoolean("x.platform")) {
+      threads.setReservedThreads(0);
+      threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    }
     server = new Server(threads);
 
     var configuration = new HttpConfiguration();

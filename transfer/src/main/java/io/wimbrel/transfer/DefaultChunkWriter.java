@@ -61,7 +61,9 @@ final class DefaultChunkWriter implements ChunkWriter {
         CompletableFuture.completedFuture(plaintext)
             .thenComposeAsync(
                 _ -> storeChunk(shardId, createChunk(epoch, length), plaintext, options, owner),
-                context.codingExecutor()));
+                Boolean.getBoolean("x.inline") && length <= 65536
+                    ? Runnable::run
+                    : context.codingExecutor()));
   }
 
   private CompletableFuture<NewChunk> storeChunk(

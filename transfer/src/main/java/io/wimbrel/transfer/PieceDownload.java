@@ -44,6 +44,10 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** A direct read may take this much longer than twice the fastest degraded read. */
   private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** The added hedge delay per multiple of a short range that a reconstruction would transfer. */
+  private static final long AMPLIFICATION_DELAY_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("x.amp", 1));
+
   private final StoredChunk chunk;
   private final PieceFormat format;
   private final @Nullable ChunkRange range;
@@ -142,6 +146,18 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       retriedMask |= pieceBit;
       candidateMask |= pieceBit & ~(wholeMask | badMask);
     }
+  }
+
+  /** Early hedges of short ranges overload the process, which makes more of them overdue. */
+  @Override
+  long getHedgeDelayNanos(PieceRequest request) {
+    boolean shortRange =
+        Long.bitCount(directMask) <= 2 && request.byteCount < format.getSealedBytes();
+    long amplification =
+        shortRange
+            ? chunk.record().getLength() / Math.max(request.byteCount, format.getFrameEnd(0))
+            : 0;
+    return super.getHedgeDelayNanos(request) + amplification * AMPLIFICATION_DELAY_NANOS;
   }
 
   private boolean acquireMemory() {

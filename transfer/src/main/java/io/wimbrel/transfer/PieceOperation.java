@@ -159,7 +159,7 @@ abstract class PieceOperation<R> {
     }
   }
 
-  final long getHedgeDelayNanos(PieceRequest request) {
+  long getHedgeDelayNanos(PieceRequest request) {
     return request.batchDelayNanos
         + policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
   }

@@ -156,7 +156,8 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
                 plan.epoch(),
                 piece,
                 policy.priority(),
-                PieceMasks.containsIndex(plan.cachedMask(), index)
+                !Boolean.getBoolean("x.nocache")
+                        && PieceMasks.containsIndex(plan.cachedMask(), index)
                     ? HostClient.Caching.CACHED
                     : HostClient.Caching.UNCACHED,
                 request.getTimeout()),

@@ -99,6 +99,10 @@ public final class MemoryBudget {
     return reservedBytes;
   }
 
+  synchronized long getFreeBytes() {
+    return capacityBytes - reservedBytes;
+  }
+
   private Reservation requestMemory(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes);
     synchronized (this) {

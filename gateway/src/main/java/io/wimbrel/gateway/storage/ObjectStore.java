@@ -45,7 +45,7 @@ public final class ObjectStore {
 
   /** Reserves memory for a request that transfers no chunks. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
-    return clientMemory.reserveBytes(requester, bytes);
+    return buffers.reserveBytes(requester, bytes);
   }
 
   /** Returns the current version of key with its first chunk records in expectedRange. */
@@ -74,7 +74,7 @@ public final class ObjectStore {
     // write buffers could deadlock each other.
     long bytesPerDirection =
         Math.min(source.range().length(), COPY_BUFFER_CHUNKS * transfers.getChunkBytes());
-    try (var _ = clientMemory.reserveBytes(requester, 2 * bytesPerDirection);
+    try (var _ = buffers.reserveBytes(requester, 2 * bytesPerDirection);
         var pipeline =
             new ReadPipeline(
                 transfers,

@@ -1,13 +1,13 @@
 package io.wimbrel.gateway.storage;
 
 import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates plaintext arrays under a budget. It reuses those of chunk size, which a garbage
- * collector would copy while their transfers are in flight; there are never more than the budget
- * once held.
+ * collector would copy while their transfers are in flight. Free arrays occupy only unreserved
+ * memory.
  */
 final class PlaintextBuffers {
   /** An array with undefined content. It must be closed or recycled exactly once. */
@@ -17,13 +17,14 @@ final class PlaintextBuffers {
 
     private Buffer(int capacity, MemoryBudget.Reservation reservation) {
       byte[] freeArray = capacity == chunkBytes ? freeArrays.pollFirst() : null;
+      discardExcessArrays();
       bytes = freeArray == null ? new byte[capacity] : freeArray;
       this.reservation = reservation;
     }
 
     /** Closes the buffer and offers its array for reuse. No thread may access it afterwards. */
     void recycleBuffer() {
-      if (bytes.length == chunkBytes) {
+      if (bytes.length == chunkBytes && !Boolean.getBoolean("x.nopool")) {
         freeArrays.addFirst(bytes);
       }
       close();
@@ -37,7 +38,7 @@ final class PlaintextBuffers {
 
   private final MemoryBudget budget;
   private final int chunkBytes;
-  private final Deque<byte[]> freeArrays = new ConcurrentLinkedDeque<>();
+  private final Deque<byte[]> freeArrays = new LinkedBlockingDeque<>();
 
   PlaintextBuffers(MemoryBudget budget, int chunkBytes) {
     this.budget = budget;
@@ -56,6 +57,19 @@ final class PlaintextBuffers {
     MemoryBudget.Reservation reservation =
         budget.tryReserveSpareBytes(requester, capacity + extraBytes);
     return reservation == null ? null : new Buffer(capacity, reservation);
+  }
+
+  /** Waits for memory that the caller allocates. */
+  MemoryBudget.Reservation reserveBytes(Requester requester, long bytes) {
+    MemoryBudget.Reservation reservation = budget.reserveBytes(requester, bytes);
+    discardExcessArrays();
+    return reservation;
+  }
+
+  private void discardExcessArrays() {
+    while ((long) freeArrays.size() * chunkBytes > budget.getFreeBytes()) {
+      freeArrays.pollLast();
+    }
   }
 
   private int getCapacity(int length) {
