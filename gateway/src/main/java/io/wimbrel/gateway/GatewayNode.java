@@ -3,7 +3,6 @@ package io.wimbrel.gateway;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
-import io.wimbrel.gateway.storage.BatchingShardCaller;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -48,7 +47,7 @@ public final class GatewayNode implements Node {
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),
-            new BatchingShardCaller(context.metadata()::callShard),
+            context.metadata()::callShard,
             store,
             GatewayLimits.DEFAULT,
             context.metrics());

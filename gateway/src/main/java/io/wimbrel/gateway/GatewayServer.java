@@ -47,10 +47,8 @@ final class GatewayServer implements AutoCloseable {
     this.drainTime = drainTime;
     var threads = new QueuedThreadPool();
     threads.setName("gateway");
-    if (!Boolean.getBoolean("x.platform")) {
-      threads.setReservedThreads(0);
-      threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    }
+    threads.setReservedThreads(0);
+    threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server = new Server(threads);
 
     var configuration = new HttpConfiguration();

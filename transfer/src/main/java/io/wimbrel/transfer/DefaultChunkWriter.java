@@ -61,9 +61,7 @@ final class DefaultChunkWriter implements ChunkWriter {
         CompletableFuture.completedFuture(plaintext)
             .thenComposeAsync(
                 _ -> storeChunk(shardId, createChunk(epoch, length), plaintext, options, owner),
-                Boolean.getBoolean("x.inline") && length <= 65536
-                    ? Runnable::run
-                    : context.codingExecutor()));
+                context.codingExecutor()));
   }
 
   private CompletableFuture<NewChunk> storeChunk(

@@ -46,7 +46,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   /** The added hedge delay per multiple of a short range that a reconstruction would transfer. */
   private static final long AMPLIFICATION_DELAY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("x.amp", 1));
+      TimeUnit.MILLISECONDS.toNanos(1);
 
   private final StoredChunk chunk;
   private final PieceFormat format;

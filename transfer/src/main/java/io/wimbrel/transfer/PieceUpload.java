@@ -156,8 +156,7 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
                 plan.epoch(),
                 piece,
                 policy.priority(),
-                !Boolean.getBoolean("x.nocache")
-                        && PieceMasks.containsIndex(plan.cachedMask(), index)
+                PieceMasks.containsIndex(plan.cachedMask(), index)
                     ? HostClient.Caching.CACHED
                     : HostClient.Caching.UNCACHED,
                 request.getTimeout()),

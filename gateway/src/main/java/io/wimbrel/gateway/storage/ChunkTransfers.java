@@ -45,7 +45,7 @@ final class ChunkTransfers {
 
   /** Returns how many chunks one request keeps in flight: about 32 MiB, from 2 to 32 chunks. */
   int getPipelineDepth() {
-    return Math.clamp((Integer.getInteger("x.depth", 32) << 20) / chunkBytes, 2, 32);
+    return Math.clamp((32 << 20) / chunkBytes, 2, 32);
   }
 
   CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length) {

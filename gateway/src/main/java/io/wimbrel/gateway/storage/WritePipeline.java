@@ -18,7 +18,7 @@ final class WritePipeline {
   private static final int MAX_UNCOMMITTED_CHUNKS = 256;
 
   /** Hashing this many bytes costs about as much as a thread handoff. */
-  private static final int MAX_INLINE_DIGEST_BYTES = Integer.getInteger("x.digest", 64 << 10);
+  private static final int MAX_INLINE_DIGEST_BYTES = 64 << 10;
 
   /** Stored chunks are neither repaired nor safe from collection until the shard records them. */
   private static final Duration MAX_COMMIT_DELAY = Duration.ofSeconds(5);

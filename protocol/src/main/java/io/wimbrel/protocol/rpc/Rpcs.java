@@ -34,12 +34,7 @@ public final class Rpcs {
       ClientCall<Q, R> call =
           channel.newCall(
               method,
-              (Boolean.getBoolean("x.direct")
-                          && method.getFullMethodName().contains("NamespaceService")
-                      ? CallOptions.DEFAULT.withExecutor(
-                          com.google.common.util.concurrent.MoreExecutors.directExecutor())
-                      : CallOptions.DEFAULT)
-                  .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
+              CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
       ClientCalls.asyncUnaryCall(call, request, new FutureObserver<>(result));
     } finally {
       Context.ROOT.detach(previous);
