@@ -47,7 +47,7 @@ public final class GatewayNode implements Node {
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),
-            context.metadata()::callShard,
+            context.metadata()::awaitShardCall,
             store,
             GatewayLimits.DEFAULT,
             context.metrics());

@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /** A single-replica model of NamespaceService. */
 final class InMemoryNamespace implements ShardCaller {
@@ -68,11 +67,9 @@ final class InMemoryNamespace implements ShardCaller {
 
   @Override
   @SuppressWarnings("unchecked")
-  public synchronized <Q, R> CompletableFuture<R> callShard(
-      int shardId, MethodDescriptor<Q, R> method, Q message) {
+  public synchronized <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q message) {
     calledMethods.add(method.getBareMethodName());
-    return CompletableFuture.supplyAsync(
-        () -> (R) handleRequest(method.getBareMethodName(), message), Runnable::run);
+    return (R) handleRequest(method.getBareMethodName(), message);
   }
 
   private Object handleRequest(String methodName, Object message) {

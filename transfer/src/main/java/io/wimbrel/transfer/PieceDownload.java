@@ -44,9 +44,8 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** A direct read may take this much longer than twice the fastest degraded read. */
   private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The added hedge delay per multiple of a short range that a reconstruction would transfer. */
-  private static final long AMPLIFICATION_DELAY_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(1);
+  /** The cost assigned to each byte that a reconstruction transfers beyond the range. */
+  private static final long EXTRA_BYTE_COST_NANOS = 16;
 
   private final StoredChunk chunk;
   private final PieceFormat format;
@@ -148,16 +147,17 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
   }
 
-  /** Early hedges of short ranges overload the process, which makes more of them overdue. */
   @Override
   long getHedgeDelayNanos(PieceRequest request) {
-    boolean shortRange =
-        Long.bitCount(directMask) <= 2 && request.byteCount < format.getSealedBytes();
-    long amplification =
-        shortRange
-            ? chunk.record().getLength() / Math.max(request.byteCount, format.getFrameEnd(0))
-            : 0;
-    return super.getHedgeDelayNanos(request) + amplification * AMPLIFICATION_DELAY_NANOS;
+    return super.getHedgeDelayNanos(request)
+        + (request.byteCount < format.getSealedBytes() ? getReconstructionCostNanos() : 0);
+  }
+
+  /** Reconstructing short ranges overloads the process, which makes more direct reads seem slow. */
+  private long getReconstructionCostNanos() {
+    return range == null
+        ? 0
+        : EXTRA_BYTE_COST_NANOS * (chunk.record().getLength() - (range.end() - range.start()));
   }
 
   private boolean acquireMemory() {
@@ -191,6 +191,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       }
       slowestNanos = Math.max(slowestNanos, predictNanos(index, nowNanos));
     }
+    slowestNanos -= getReconstructionCostNanos();
     if (slowestNanos <= DIRECT_READ_ALLOWANCE_NANOS) {
       return true;
     }

@@ -183,7 +183,7 @@ public final class Bucket {
 
   private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
     try {
-      return Rpcs.await(shards.callShard(getShardId(), method, request));
+      return shards.callShard(getShardId(), method, request);
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
         throw parseRejection(String.valueOf(e.getStatus().getDescription()));

@@ -24,7 +24,7 @@ final class PlaintextBuffers {
 
     /** Closes the buffer and offers its array for reuse. No thread may access it afterwards. */
     void recycleBuffer() {
-      if (bytes.length == chunkBytes ) {
+      if (bytes.length == chunkBytes) {
         freeArrays.addFirst(bytes);
       }
       close();

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
@@ -60,7 +61,8 @@ public final class MetadataClient {
   /** As {@link #callShard(int, MethodDescriptor, Object, Duration)}, for the cluster group. */
   public <Q, R> CompletableFuture<R> callCluster(
       MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return new LeaderCall<>(MetadataGroups.CLUSTER_GROUP_INDEX, method, request, timeout)
+    return new LeaderCall<>(
+            MetadataGroups.CLUSTER_GROUP_INDEX, method, request, timeout, CallOptions.DEFAULT)
         .startCall();
   }
 
@@ -72,8 +74,18 @@ public final class MetadataClient {
   /** Calls the shard's leader. One attempt may take a sixth of timeout, and at least 3 s. */
   public <Q, R> CompletableFuture<R> callShard(
       int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    return new LeaderCall<>(MetadataGroups.getGroupIndex(shardId), method, request, timeout)
+    return new LeaderCall<>(
+            MetadataGroups.getGroupIndex(shardId), method, request, timeout, CallOptions.DEFAULT)
         .startCall();
+  }
+
+  /** As callShard, but blocks. No caller's code runs in a callback, which saves thread handoffs. */
+  public <Q, R> R awaitShardCall(int shardId, MethodDescriptor<Q, R> method, Q request) {
+    CallOptions options = CallOptions.DEFAULT.withExecutor(Runnable::run);
+    return Rpcs.await(
+        new LeaderCall<>(
+                MetadataGroups.getGroupIndex(shardId), method, request, DEFAULT_TIMEOUT, options)
+            .startCall());
   }
 
   private final class LeaderCall<Q, R> {
@@ -82,9 +94,16 @@ public final class MetadataClient {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final Duration timeout;
+    private final CallOptions options;
     private final long deadlineNanos;
 
-    LeaderCall(int groupIndex, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    LeaderCall(
+        int groupIndex,
+        MethodDescriptor<Q, R> method,
+        Q request,
+        Duration timeout,
+        CallOptions options) {
+      this.options = options;
       this.groupIndex = groupIndex;
       this.method = method;
       this.request = request;
@@ -112,7 +131,8 @@ public final class MetadataClient {
                       transport.getChannel(node, Role.METADATA),
                       method,
                       request,
-                      Duration.ofNanos(attemptNanos)));
+                      Duration.ofNanos(attemptNanos),
+                      options));
       leaderWatch.watchAttempt(
           attempt,
           groupIndex,

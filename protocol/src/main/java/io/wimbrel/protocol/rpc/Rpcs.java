@@ -28,13 +28,21 @@ public final class Rpcs {
   /** Calls method once. The call is independent of any server call on the current thread. */
   public static <Q, R> CompletableFuture<R> callUnary(
       Channel channel, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    return callUnary(channel, method, request, timeout, CallOptions.DEFAULT);
+  }
+
+  static <Q, R> CompletableFuture<R> callUnary(
+      Channel channel,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout,
+      CallOptions options) {
     var result = new CompletableFuture<R>();
     Context previous = Context.ROOT.attach();
     try {
       ClientCall<Q, R> call =
           channel.newCall(
-              method,
-              CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
+              method, options.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS));
       ClientCalls.asyncUnaryCall(call, request, new FutureObserver<>(result));
     } finally {
       Context.ROOT.detach(previous);
