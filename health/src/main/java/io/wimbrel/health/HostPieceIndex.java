@@ -84,6 +84,10 @@ final class HostPieceIndex implements AutoCloseable {
     return count;
   }
 
+  static {
+    ReadAhead.prepareCalls();
+  }
+
   /** Prepares complete scans of the lists. The result is valid until the next write. */
   ListScan.Source prefetchLists(LongList listKeys) {
     runs.forEach(run -> run.prefetchLists(listKeys));

@@ -15,6 +15,7 @@ final class IndexDelta {
   private static final int ENTRY_BITS = 31;
   private static final int DIGIT_BITS = 8;
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+  private static final int FILTER_MASK = (1 << 14) - 1;
 
   private long[] records = new long[16];
   private int recordCount;
@@ -35,8 +36,12 @@ final class IndexDelta {
     var selection = new IndexDelta();
     var selectedKeys = new LongOpenHashSet(Math.max(256, listKeys.size()), 0.25f);
     selectedKeys.addAll(listKeys);
+    // The first outage runs this loop unoptimized, so a filter without calls skips most records.
+    boolean[] filter = new boolean[FILTER_MASK + 1];
+    listKeys.forEach((long listKey) -> filter[(int) listKey & FILTER_MASK] = true);
     for (int i = 0; i < recordCount; i++) {
-      if (selectedKeys.contains(getListKey(i))) {
+      if (filter[(int) (records[i] >>> ENTRY_BITS) & FILTER_MASK]
+          && selectedKeys.contains(getListKey(i))) {
         selection.appendEntry(getListKey(i), getEntry(i));
       }
     }

@@ -27,6 +27,11 @@ final class ReadAhead {
 
   private ReadAhead() {}
 
+  /** Links and calls each function once, which would otherwise delay the first host event. */
+  static void prepareCalls() {
+    requestRanges(Path.of("/"), LongList.of(0, 0));
+  }
+
   /**
    * Requests ranges, which are pairs of offset and length. System call failures are ignored,
    * because the reads that follow do not depend on this hint.

@@ -250,6 +250,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     candidateMask &= ~(1L << index);
     PieceRequest request =
         beginRequest(index, hosts[index], format.getSealedBytes(), reliable, nowNanos);
+    request.batchWaitNanos = request.host.getBatchWaitNanos(request.batchDelayNanos, nowNanos);
     request.host.recordBatchedRead(request.batchDelayNanos, nowNanos);
     trackResponse(
         request,

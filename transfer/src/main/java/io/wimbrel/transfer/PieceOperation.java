@@ -222,7 +222,7 @@ abstract class PieceOperation<R> {
             .getLink(direction)
             .completeRequest(request.byteCount, request.initialCost, elapsedNanos, nowNanos);
     // Waiting for a batch is not congestion: more concurrency makes it more efficient.
-    totalQueuedNanos += Math.max(0, queuedNanos - request.batchDelayNanos);
+    totalQueuedNanos += Math.max(0, queuedNanos - request.batchWaitNanos);
     totalElapsedNanos += elapsedNanos;
     maxElapsedNanos = Math.max(maxElapsedNanos, elapsedNanos);
     byteCount += request.byteCount;

@@ -29,6 +29,9 @@ final class PieceRequest {
   /** The longest that the client could hold this request before sending it. */
   long batchDelayNanos;
 
+  /** The expected wait for a large batch; 0 for a request that is expedited. */
+  long batchWaitNanos;
+
   /** The operation no longer relies on this request, but still accepts its response. */
   boolean overdue;
 

@@ -12,6 +12,9 @@ final class CpuThrottle {
   private static final double MIN_REPAIRS_PER_S = 250;
   private static final double TARGET_LOAD = 0.7;
 
+  /** Below this load, a throttle that does not limit the rate is released. */
+  private static final double RELEASE_LOAD = 0.55;
+
   /** Other processes that use this fraction of the CPU time make the machine a shared one. */
   private static final double MIN_OTHER_LOAD = 0.2;
 
@@ -23,7 +26,7 @@ final class CpuThrottle {
   private long sampleNanos;
   private long refillNanos;
   private boolean deferrable;
-  private boolean machineShared;
+  private boolean cpuContended;
   private double repairsPerS = MIN_REPAIRS_PER_S;
   private double tokenCount;
   private int startedCount;
@@ -49,7 +52,7 @@ final class CpuThrottle {
   }
 
   boolean isActive(long nowNanos) {
-    return deferrable && machineShared && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
+    return deferrable && cpuContended && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
   }
 
   /** Returns how many repairs may start now. */
@@ -68,8 +71,12 @@ final class CpuThrottle {
       return;
     }
     WorkerOperations.CpuLoad load = loadSampler.get();
-    machineShared = load.machine() - load.process() >= MIN_OTHER_LOAD;
-    double usedPerS = Math.min(repairsPerS, 1.5 * startedCount * 1e9 / elapsedNanos);
+    double startedPerS = startedCount * 1e9 / elapsedNanos;
+    boolean stillNeeded = load.machine() > RELEASE_LOAD || startedPerS > 0.8 * repairsPerS;
+    cpuContended =
+        load.machine() - load.process() >= MIN_OTHER_LOAD
+            && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD);
+    double usedPerS = Math.min(repairsPerS, 1.5 * startedPerS);
     repairsPerS = Math.max(MIN_REPAIRS_PER_S, usedPerS * (1 + TARGET_LOAD - load.machine()));
     sampleNanos = nowNanos;
     startedCount = 0;

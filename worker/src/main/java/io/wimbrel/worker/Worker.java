@@ -23,6 +23,7 @@ public final class Worker {
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long THROTTLED_POLL_NANOS = Duration.ofMillis(80).toNanos();
   private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
@@ -94,10 +95,12 @@ public final class Worker {
     if (acceptedSequence != sequence) {
       return RETRY_DELAY_NANOS;
     }
+    if (throttle.isActive(environment.getTimeNanos())) {
+      return THROTTLED_POLL_NANOS;
+    }
     int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
-    if (freeCount >= BatchLimits.computeFullSize(activeCount)
-        || (4 * freeCount > activeCount && !throttle.isActive(environment.getTimeNanos()))) {
+    if (freeCount >= BatchLimits.computeFullSize(activeCount) || 4 * freeCount > activeCount) {
       return 0;
     }
     return freeCount > 0 || !unacknowledgedResults.isEmpty()

@@ -48,7 +48,7 @@ public final class JavaCommands {
           case METADATA, HOST -> 3072;
         };
     long youngMib = node.role() == Role.SCHEDULER ? 48 : 256;
-    int collectorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    int collectorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var options =
         new ArrayList<>(
             List.of(
@@ -60,6 +60,14 @@ public final class JavaCommands {
                 "-XX:ParallelGCThreads=" + collectorThreadCount,
                 "-XX:CICompilerCount=2",
                 "-XX:-UsePerfData"));
+    if (node.role() != Role.WORKER) {
+      // Client requests wait for these pauses; see journal/restore-latency.md.
+      options.addAll(
+          List.of(
+              "-XX:MaxNewSize=" + youngMib + "m",
+              "-XX:InitialTenuringThreshold=1",
+              "-XX:MaxTenuringThreshold=1"));
+    }
     // Piece transfers keep the optimizing compiler: AES-GCM and the Vector API depend on it.
     if (shortLived && node.role() != Role.WORKER && node.role() != Role.GATEWAY) {
       options.add("-XX:TieredStopAtLevel=1");
