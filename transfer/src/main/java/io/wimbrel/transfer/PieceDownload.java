@@ -323,11 +323,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   private Result createResult(boolean sufficient) {
     long unresolvedMask = transportErrorMask & chunk.liveMask() & ~(wholeMask | badMask);
-    for (int index : PieceMasks.toIndexes(unresolvedMask)) {
-      if (!hosts[index].isOnline()) {
-        unresolvedMask &= ~(1L << index);
-      }
-    }
+
     return new Result(
         sufficient,
         pieces,

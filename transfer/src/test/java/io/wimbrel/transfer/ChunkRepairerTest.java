@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChunkRepairerTest {
@@ -102,11 +104,12 @@ class ChunkRepairerTest {
     assertThat(result.commit().getReplacementsList()).isEmpty();
   }
 
-  @Test
-  void failsWithoutTimeoutWhenTheTenthSourceIsMarkedOffline() {
+  @ParameterizedTest
+  @EnumSource(names = {"SILENT", "UNREACHABLE"})
+  void failsAsSoonAsTheTenthSourceIsMarkedOffline(Fault fault) {
     fixture.hosts.timeoutsEnabled = false;
     fixture.takeOffline(record, 0, 20);
-    fixture.injectFault(record, 20, 21, Fault.SILENT);
+    fixture.injectFault(record, 20, 21, fault);
     CompletableFuture<RepairResult> repair = fixture.startRepair(record);
     await().until(() -> fixture.suspectHostIds.contains(record.getHostIds(20)));
     assertThat(repair).isNotDone();
