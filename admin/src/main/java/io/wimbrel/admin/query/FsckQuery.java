@@ -5,6 +5,7 @@ import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Has every shard compare its cached health and its host piece index with its chunk table. */
 public final class FsckQuery {
@@ -34,6 +35,11 @@ public final class FsckQuery {
         checks.stream().mapToLong(ShardCheck::getFileCount).sum(),
         checks.stream().mapToLong(ShardCheck::getDirectoryCount).sum(),
         checks.stream().mapToLong(ShardCheck::getMismatchCount).sum(),
-        checks.stream().flatMap(check -> check.getMismatchSamplesList().stream()).toList());
+        IntStream.range(0, checks.size())
+            .boxed()
+            .flatMap(shardId ->
+                checks.get(shardId).getMismatchSamplesList().stream()
+                    .map(sample -> "shard " + shardId + ": " + sample))
+            .toList());
   }
 }
