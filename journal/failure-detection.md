@@ -4,7 +4,7 @@
 
 Detection is most of the time to safety in `mass-outage.json`: 3.3 to 3.4 s at the baseline. A false positive costs repair traffic, and a paused or isolated observer could mark thousands of hosts offline at once.
 
-## Options
+## Options in virtual time
 
 All options probe 5,000 hosts every 2 s. They ran in virtual time: the last two as the production `ProbeTracker`, the fixed timeouts as models. False positives are counted over 10 minutes in which 500 hosts misbehave:
 
@@ -17,11 +17,49 @@ All options probe 5,000 hosts every 2 s. They ran in virtual time: the last two 
 | Fixed 2 s timeout | 4.0 s | 7,653 | 1,200 | 10,490 |
 | Fixed 5 s timeout | 7.0 s | 868 | 0 | 10,490 |
 | Early suspicion, confirmed by a second node | 4.5 s | 108 | 0 | 4,198 |
-| The same, and five suspects trigger a probe of all hosts (chosen) | 3.2 s | 178 | 0 | 7,532 |
+| The same, and five suspects trigger a probe of all hosts | 3.2 s | 178 | 0 | 7,532 |
 
-Confirmation is both faster and more accurate than a long timeout, because the first probe stays open while the second runs, and either answer clears the host. The sweep gains 1.3 s. It costs more false positives when many hosts misbehave all the time, because it then doubles the number of probes. Drain time, repair bytes and restore p99 were not measured for the rejected options.
+Confirmation is both faster and more accurate than a long timeout, because the first probe stays open while the second runs, and either answer clears the host. The sweep gains 1.3 s. It costs more false positives when many hosts misbehave all the time, because it then doubles the number of probes.
 
-The flapping column is a weakness that remains: a confirmation sent 0.5 s after a dropped probe often falls into the same gap. Over real TCP a lost packet is retransmitted, so the model is pessimistic. A host marked offline by mistake counts again at its next answer.
+## Flapping and overloaded hosts
+
+A confirmation sent 0.5 s after a dropped probe often falls into the same gap. We guessed that the model exaggerated this, because TCP retransmits. On real processes it cost a third more repair traffic. Separately, a saturated host process on 2 cores had about 200 hosts marked offline. Two changes followed:
+
+- The first observer repeats its probe every 0.5 s during the confirmation. A gap shorter than about 2 s can no longer hide all of them.
+- Late answers count as evidence of overload. If the hosts that recently answered after 1.5 s or more number at least a quarter of the suspects, a suspect needs 5 s of silence. A mass outage outnumbers them, so it is not delayed. The first version required as many late answers as suspects. It still marked 2 of 333 overloaded hosts offline in virtual time; the factor of four marks none.
+
+The two changes were not measured apart on real processes.
+
+## Options on real processes
+
+`docs/examples/unreliable-hosts.json`, seeds 1 to 3, alternating, on one 8-core AMD EPYC VM. Forty of 500 hosts vanish under 30,000 chunks. Fifteen others answer 2.4 s late, 15 have 5 kbit/s, 15 flap every second, and a process with 50 hosts pauses for 2.2 s. The "reliable" rows have only the outage. Commit `8b1c129` has the fixed timeouts. Every run passed the history checker.
+
+Pieces moved are committed pieces plus 10 downloads per repair, divided by the 67,200 pieces expected on the vanished hosts. A false positive is any other offline transition, including one of a flapping host.
+
+| Hosts | Option | Time to safety, s | Drain, s | Pieces moved per piece lost | Read p99, ms | False positives |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reliable | Fixed 2 s timeout | 4.4, 4.8, 4.8 | 13.3, 14.0, 14.4 | 3.1, 3.1, 3.1 | 257, 215, 246 | 0, 0, 0 |
+| Reliable | Fixed 6 s timeout | 9.3, 8.5, 8.5 | 17.7, 16.4, 16.4 | 3.1, 3.2, 3.2 | 199, 196, 187 | 0, 0, 0 |
+| Reliable | Confirmation and sweep (`2571f7b`) | 4.6, 4.6, 4.4 | 14.3, 14.4, 13.3 | 3.2, 3.2, 3.2 | 191, 191, 302 | 0, 0, 0 |
+| Reliable | With both changes (chosen) | 4.4, 4.5, 4.4 | 13.3, 13.9, 12.7 | 3.1, 3.2, 3.2 | 211, 190, 275 | 0, 0, 0 |
+| Unreliable | Fixed 2 s timeout | 4.4, 4.4, 4.2 | 15.2, 14.7, 14.7 | 4.8, 5.0, 4.8 | 322, 364, 309 | 287, 310, 302 |
+| Unreliable | Fixed 6 s timeout | 8.5, 9.0, 8.4 | 18.4, 18.4, 16.9 | 3.3, 3.2, 3.1 | 348, 305, 294 | 7, 4, 0 |
+| Unreliable | Confirmation and sweep (`2571f7b`) | 4.4, 4.8, 4.7 | 13.0, 14.6, 16.6 | 4.3, 4.3, 4.2 | 413, 419, 358 | 61, 67, 62 |
+| Unreliable | With both changes (chosen) | 4.8, 5.3, 4.5 | 14.4, 14.5, 14.4 | 3.2, 3.2, 3.2 | 332, 312, 304 | 5, 5, 0 |
+
+The chosen option has the traffic of the long timeout. Its time to safety is that of the short one with reliable hosts, and 0.3 to 0.9 s longer with unreliable ones.
+
+## An isolated leader
+
+Only the cluster group's leader probed. Cut off from the hosts but not from its peers, it stayed leader, and one outage went undetected for 37 s.
+
+| Option | Assessment |
+| --- | --- |
+| Transfer Raft leadership | Not built. Leader balancing would move it back, and it would rotate without end when the hosts really are gone. |
+| Every node probes all the time | Not built. Probe traffic grows with the node count, and observers overwrite each other's boot ids. |
+| The isolated leader delegates to one peer, for 3 s at a time (chosen) | No cost until it is needed. A delegate that is isolated too refuses, and the next peer is tried. |
+
+`RepairIT` cuts each metadata node off from the hosts in turn, and requires that exactly the failed hosts are marked offline.
 
 ## Details that came from thinking through failures
 
@@ -29,3 +67,4 @@ The flapping column is a weakness that remains: a confirmation sent 0.5 s after 
 - When isolation ends, most hosts still have an unanswered probe. That silence is discarded, as it is after a pause.
 - The confirmer also probes 16 hosts that are not suspect, and refuses to answer if nothing responds.
 - Two nodes are asked at once, and the first answer counts. Asking one at a time would add 3 s whenever a metadata node is down.
+- The latency that operators see was the decaying peak that sets the suspicion time. It listed 2,000 of 5,000 hosts as slow in one saturated run, when 30 were. It is now the median of three probes.

@@ -59,13 +59,29 @@ final class ProbeTracker {
     long probeSentNanos;
     long unansweredSinceNanos;
     long confirmationSentNanos;
-    long latencyNanos;
+    long peakLatencyNanos;
     @Nullable ProbeResult lastResult;
+    private final long[] recentLatencyNanos = new long[3];
+
+    void recordLatency(long sampleNanos) {
+      // Rises at once and decays slowly, so that a host with variable latency is not suspected.
+      peakLatencyNanos = Math.max(Math.min(sampleNanos, MAX_SUSPICION_NANOS), peakLatencyNanos / 2);
+      System.arraycopy(recentLatencyNanos, 0, recentLatencyNanos, 1, 2);
+      recentLatencyNanos[0] = Math.min(sampleNanos, MAX_SUSPICION_NANOS);
+    }
+
+    /** The median excludes a single slow probe, such as one that opened the connection. */
+    long getMedianLatencyNanos() {
+      return Math.clamp(
+          recentLatencyNanos[0],
+          Math.min(recentLatencyNanos[1], recentLatencyNanos[2]),
+          Math.max(recentLatencyNanos[1], recentLatencyNanos[2]));
+    }
 
     boolean isSuspect(long nowNanos) {
       return phase != Phase.ANSWERING
           && nowNanos - unansweredSinceNanos
-              >= Math.min(MAX_SUSPICION_NANOS, MIN_SUSPICION_NANOS + 2 * latencyNanos);
+              >= Math.min(MAX_SUSPICION_NANOS, MIN_SUSPICION_NANOS + 2 * peakLatencyNanos);
     }
   }
 
@@ -147,9 +163,7 @@ final class ProbeTracker {
           && silenceNanos < EXTENDED_SILENCE_NANOS) {
         lateAnswerCount++;
       }
-      // Rises at once and decays slowly, so that a host with variable latency is not suspected.
-      state.latencyNanos =
-          Math.max(Math.min(nowNanos - sentNanos, MAX_SUSPICION_NANOS), state.latencyNanos / 2);
+      state.recordLatency(nowNanos - sentNanos);
       state.lastResult = result;
       state.phase = Phase.ANSWERING;
       state.awaitingProbe = false;
@@ -252,7 +266,7 @@ final class ProbeTracker {
     HostStatus status = host.getStatus();
     // An untrusted host must not attract pieces by reporting more than its registered capacity.
     long freeBytes = Math.max(0, Math.min(result.freeBytes(), host.getCapacityBytes()));
-    int latencyMs = (int) NANOSECONDS.toMillis(state.latencyNanos);
+    int latencyMs = (int) NANOSECONDS.toMillis(state.getMedianLatencyNanos());
     boolean statusChanged =
         !status.getOnline()
             || status.getBootId() != result.bootId()

@@ -89,6 +89,16 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void reportsLatencyWithoutSingleSlowProbes() {
+    int[] probeCounts = new int[HOST_COUNT + 1];
+    latencyMs = hostId -> hostId == 1 || probeCounts[hostId]++ % 3 == 0 ? 400 : 20;
+    advanceTime(60_000);
+    assertThat(hosts)
+        .filteredOn(host -> host.getProbeLatencyMs() > 20)
+        .containsExactly(hosts.getFirst());
+  }
+
+  @Test
   void keepsHostOnlineThatSecondObserverReaches() {
     latencyMs = hostId -> hostId <= 100 ? SILENT : 20;
     confirmerLatencyMs = _ -> 20;
@@ -164,6 +174,7 @@ class ProbeTrackerTest {
     HostRecord.Builder host = hosts.get(change.getHostId() - 1).toBuilder();
     host.getStatusBuilder().setOnline(change.getOnline());
     if (change.getOnline()) {
+      host.setProbeLatencyMs(change.getProbeLatencyMs());
       host.getStatusBuilder().setBootId(change.getBootId());
     } else {
       markedOffline.add(change.getHostId());
