@@ -223,7 +223,7 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     // Each key holds a rank above a piece index of 8 bits.
     long[] keys = new long[Long.bitCount(candidateMask)];
     int reliableCount = 0;
-    long batchDelayNanos = context.client().getBatchDelayNanos();
+    long batchDelayNanos = getBatchDelayNanos();
     for (int index : PieceMasks.toIndexes(candidateMask)) {
       if (isReliable(index)) {
         // A piece of the range needs no decoding. The jitter spreads load among equal hosts.

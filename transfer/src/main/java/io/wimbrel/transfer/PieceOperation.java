@@ -1,6 +1,7 @@
 package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,7 +100,7 @@ abstract class PieceOperation<R> {
       int pieceIndex, TrackedHost host, int requestBytes, boolean reliable, long nowNanos) {
     PieceRequest request = new PieceRequest(pieceIndex, host, direction, requestBytes, nowNanos);
     request.overdue = !reliable;
-    request.batchDelayNanos = context.client().getBatchDelayNanos();
+    request.batchDelayNanos = getBatchDelayNanos();
     pendingRequests.add(request);
     sentCount++;
     deadlinesChanged = true;
@@ -144,6 +145,12 @@ abstract class PieceOperation<R> {
               Rpcs.await(prerequisite);
               event.run();
             }));
+  }
+
+  final long getBatchDelayNanos() {
+    return policy.priority() == HostClient.Priority.CLIENT
+        ? 0
+        : context.client().getBatchDelayNanos();
   }
 
   /** Cancels the pending requests that match filter, and ignores their responses. */
@@ -276,7 +283,7 @@ abstract class PieceOperation<R> {
     }
     if (delayNanos != Long.MAX_VALUE
         && (timer == null || delayNanos < timerDeadlineNanos - nowNanos)) {
-      long checkDelayNanos = STATUS_CHECK_INTERVAL_NANOS + context.client().getBatchDelayNanos();
+      long checkDelayNanos = STATUS_CHECK_INTERVAL_NANOS + getBatchDelayNanos();
       scheduleTimer(nowNanos, Math.min(delayNanos, checkDelayNanos), true);
     }
   }

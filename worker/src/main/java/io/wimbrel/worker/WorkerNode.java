@@ -94,7 +94,11 @@ public final class WorkerNode implements Node {
 
     @Override
     public CpuLoad measureCpuLoad() {
-      return new CpuLoad(system.getCpuLoad(), system.getProcessCpuLoad());
+      double machineLoad = system.getCpuLoad();
+      // The load is negative or NaN when it is not available.
+      return machineLoad >= 0
+          ? new CpuLoad(machineLoad, system.getProcessCpuLoad())
+          : new CpuLoad(0, 0);
     }
 
     @Override

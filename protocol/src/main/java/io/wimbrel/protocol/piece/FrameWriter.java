@@ -31,8 +31,9 @@ public final class FrameWriter {
   public boolean writeFrame(Frame frame, byte[] content, BooleanSupplier cancelled) {
     int frameBytes = FrameCodec.PREFIX_BYTES + content.length;
     ByteBuf target = buffer;
+    ByteBuf fullBuffer = null;
     if (target == null || target.writableBytes() < frameBytes) {
-      writeBuffer();
+      fullBuffer = target;
       int frameCount = Math.clamp(MAX_SHARED_BYTES / frameBytes, 1, FRAMES_PER_BUFFER);
       target = SendBuffer.allocateBuffer(channel.alloc(), frameCount * frameBytes);
       buffer = target;
@@ -42,6 +43,10 @@ public final class FrameWriter {
     boolean written = !cancelled.getAsBoolean();
     if (!written) {
       target.writerIndex(target.writerIndex() - frameBytes);
+    }
+    if (fullBuffer != null) {
+      // This can run a writability listener, whose frames must follow the one above.
+      var _ = channel.write(fullBuffer, channel.voidPromise());
     }
     if (frameBytes > MAX_SHARED_BYTES / 2) {
       // The channel's writability must count a large frame at once.

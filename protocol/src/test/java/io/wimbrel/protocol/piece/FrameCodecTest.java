@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,38 @@ class FrameCodecTest {
       session.host.decodeBytes(Unpooled.wrappedBuffer(stream, offset, 1));
     }
     assertThat(session.received).isEqualTo(REQUESTS);
+  }
+
+  @Test
+  void writerKeepsOrderAcrossBuffersAndOmitsCancelledFrames() {
+    var channel = new EmbeddedChannel();
+    var writer = new FrameWriter(channel, session.client);
+    List<FrameSession.Received> expected = new ArrayList<>();
+    for (int sequence = 1; sequence <= 300; sequence++) {
+      byte[] payload = new byte[sequence % 50 == 0 ? 200_000 : 4 * (sequence - 1)];
+      Arrays.fill(payload, (byte) sequence);
+      FrameSession.Received frame = createFrame(Frame.Type.WRITE, sequence, payload);
+      boolean cancelled = sequence % 3 == 0;
+      assertThat(writer.writeFrame(frame.frame(), payload, () -> cancelled)).isEqualTo(!cancelled);
+      if (!cancelled) {
+        expected.add(frame);
+      }
+    }
+    writer.flushFrames();
+    for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+      session.host.decodeBytes(bytes);
+      bytes.release();
+    }
+    assertThat(session.received).isEqualTo(expected);
+  }
+
+  @Test
+  void rejectsAChangeAnywhereInThePayloadOfAShortWrite() {
+    for (int offset = stream.length - 40; offset < stream.length; offset++) {
+      byte[] changed = stream.clone();
+      changed[offset] ^= 1;
+      assertRejected(new FrameSession(0).host, changed, "invalid tag");
+    }
   }
 
   @Test
