@@ -60,34 +60,25 @@ public final class PieceCipher {
    * sealedPiece.
    */
   public byte @Nullable [] openPiece(int pieceIndex, byte[] sealedPiece) {
+    if (format.getFrameCount() > 1) {
+      byte[] piece = createOpener(pieceIndex).finishPiece(sealedPiece);
+      PieceBuffers.releaseBuffer(sealedPiece);
+      return piece;
+    }
+    // For a small piece a copy costs less than a second buffer.
+    byte[] content = FRAME_BUFFERS.get();
     if (sealedPiece.length != format.getSealedBytes()
-        || PieceFormat.getPlaintextLength(sealedPiece) != format.payloadBytes()) {
+        || !format.matchesPrefix(sealedPiece)
+        || !decryptFrame(pieceIndex, 0, sealedPiece, format.getFrameStart(0), content, 0)) {
       return null;
     }
-    int contentOffset = format.getContentOffset();
-    if (format.getFrameCount() == 1) {
-      // For a small piece a copy costs less than a second buffer.
-      byte[] content = FRAME_BUFFERS.get();
-      if (!decryptFrame(pieceIndex, 0, sealedPiece, format.getFrameStart(0), content, 0)) {
-        return null;
-      }
-      System.arraycopy(content, 0, sealedPiece, contentOffset, format.getFrameContentBytes(0));
-      return sealedPiece;
-    }
-    byte[] piece = PieceBuffers.acquireBuffer(sealedPiece.length);
-    for (int frame = 0; frame < format.getFrameCount(); frame++) {
-      if (!decryptFrame(
-          pieceIndex,
-          frame,
-          sealedPiece,
-          format.getFrameStart(frame),
-          piece,
-          contentOffset + frame * FRAME_CONTENT_BYTES)) {
-        return null;
-      }
-    }
-    PieceBuffers.releaseBuffer(sealedPiece);
-    return piece;
+    System.arraycopy(
+        content, 0, sealedPiece, format.getContentOffset(), format.getFrameContentBytes(0));
+    return sealedPiece;
+  }
+
+  public PieceOpener createOpener(int pieceIndex) {
+    return new PieceOpener(this, format, pieceIndex);
   }
 
   /**
@@ -118,7 +109,7 @@ public final class PieceCipher {
     return true;
   }
 
-  private boolean decryptFrame(
+  boolean decryptFrame(
       int pieceIndex, int frame, byte[] source, int start, byte[] content, int contentOffset) {
     try {
       initializeCipher(Cipher.DECRYPT_MODE, pieceIndex, frame, source, start)

@@ -68,6 +68,10 @@ public record PieceFormat(int payloadBytes, int checksumTableBytes) {
     return getFrameStart(frameIndex) + FRAME_OVERHEAD_BYTES + getFrameContentBytes(frameIndex);
   }
 
+  boolean matchesPrefix(byte[] sealedBytes) {
+    return sealedBytes[0] == VERSION && ByteBuffer.wrap(sealedBytes).getInt(1) == payloadBytes;
+  }
+
   int getFrameContentBytes(int frameIndex) {
     return Math.min(FRAME_CONTENT_BYTES, getContentBytes() - frameIndex * FRAME_CONTENT_BYTES);
   }

@@ -2,8 +2,10 @@ package io.wimbrel.transfer;
 
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
+import io.wimbrel.codec.PieceCipher;
 import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostException;
@@ -252,13 +254,30 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         beginRequest(index, hosts[index], format.getSealedBytes(), reliable, nowNanos);
     request.batchWaitNanos = request.host.getBatchWaitNanos(request.batchDelayNanos, nowNanos);
     request.host.recordBatchedRead(request.batchDelayNanos, nowNanos);
+    PieceCipher cipher = chunk.codec().getCipher();
+    if (format.getFrameCount() == 1) {
+      trackResponse(
+          request,
+          sendRead(request, 0),
+          piece -> createPieceEvent(index, cipher.openPiece(index, piece)));
+      return;
+    }
+    PieceOpener opener = cipher.createOpener(index);
     trackResponse(
         request,
-        sendRead(request, 0),
-        sealedPiece -> {
-          byte[] piece = chunk.codec().getCipher().openPiece(index, sealedPiece);
-          return piece != null ? () -> acceptPiece(index, piece) : () -> rejectPiece(index);
-        });
+        context
+            .client()
+            .streamPiece(
+                request.host.getRecord(),
+                chunk.createKey(index),
+                opener,
+                policy.priority(),
+                request.getTimeout()),
+        remainingBytes -> createPieceEvent(index, opener.finishPiece(remainingBytes)));
+  }
+
+  private Runnable createPieceEvent(int index, byte @Nullable [] openPiece) {
+    return openPiece != null ? () -> acceptPiece(index, openPiece) : () -> rejectPiece(index);
   }
 
   private void requestRange(int index, ChunkRange directRange, long nowNanos) {

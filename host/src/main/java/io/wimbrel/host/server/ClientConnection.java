@@ -10,6 +10,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
 import io.wimbrel.protocol.piece.FrameWriter;
+import io.wimbrel.protocol.piece.ReceiveBufferAllocator;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,6 +65,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     this.memory = memory;
     this.stallTimeout = stallTimeout;
     codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
+    channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(codec));
     writer = new FrameWriter(channel, codec);
   }
 
@@ -206,6 +208,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
           break;
         }
         input.remove().release();
+      }
+      if (input.isEmpty()) {
+        codec.readLargePayload(channel);
       }
       if (channel.config().isAutoRead() != input.isEmpty()) {
         channel.config().setAutoRead(input.isEmpty());

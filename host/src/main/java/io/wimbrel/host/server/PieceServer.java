@@ -1,7 +1,6 @@
 package io.wimbrel.host.server;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -28,8 +27,6 @@ public final class PieceServer implements AutoCloseable {
   private static final int READ_THREAD_COUNT = 4;
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
   private static final int KEEPALIVE_SECONDS = 60;
-  private static final AdaptiveRecvByteBufAllocator RECEIVE_BUFFERS =
-      new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10);
 
   /** A listening host. Closing it also closes its connections. */
   public record Listener(int port, ChannelGroup channels) implements AutoCloseable {
@@ -101,7 +98,7 @@ public final class PieceServer implements AutoCloseable {
         new ServerBootstrap()
             .group(hostLoops)
             .channel(EpollServerSocketChannel.class)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+
             // These close the connections of clients that vanished without a FIN or RST segment.
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)

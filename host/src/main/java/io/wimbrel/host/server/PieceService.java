@@ -102,7 +102,11 @@ public final class PieceService implements RequestHandler {
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
       } else if (range.count() > MAX_INLINE_READ_BYTES) {
-        server.executeRead(request.background(), () -> sendRange(exchange, range));
+        if (range.isCached()) {
+          exchange.sendRegion(range);
+        } else {
+          server.executeRead(request.background(), () -> sendRange(exchange, range));
+        }
       } else {
         try {
           exchange.sendResponse(Frame.Type.DATA, 0, 0, range.readBytes());

@@ -4,6 +4,7 @@ import io.netty.channel.DefaultFileRegion;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -24,6 +25,20 @@ public final class PieceRange extends DefaultFileRegion {
     byte[] bytes = new byte[(int) count()];
     segment.readFully(ByteBuffer.wrap(bytes), position());
     return bytes;
+  }
+
+  /** Returns whether the whole range is known to be in the page cache. It does not block. */
+  public boolean isCached() {
+    try (var arena = Arena.ofConfined()) {
+      // Mapping a range beyond the end of a damaged segment would extend the file.
+      return position() + count() <= segment.channel.size()
+          && segment
+              .channel
+              .map(FileChannel.MapMode.READ_ONLY, position(), count(), arena)
+              .isLoaded();
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /**

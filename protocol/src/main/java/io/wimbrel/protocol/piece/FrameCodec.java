@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.PieceBuffers;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class FrameCodec {
   private static final int MAGIC = 0x57425050;
   private static final int VERSION = 3;
+  private static final int MIN_LARGE_PAYLOAD_BYTES = 128 << 10;
   private static final int NONCE_BYTES = 16;
   private static final int HELLO_BYTES = 8 + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
   static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
@@ -43,6 +47,14 @@ public final class FrameCodec {
     /** The header is not yet authenticated. */
     Admission admitFrame(Frame frame);
 
+    /**
+     * Returns the opener for the payload of an accepted frame, which handleFrame then omits, or
+     * null to have it buffered.
+     */
+    default @Nullable PieceOpener findOpener(Frame frame) {
+      return null;
+    }
+
     void handleFrame(Frame frame, byte[] payload);
   }
 
@@ -58,6 +70,8 @@ public final class FrameCodec {
   private Admission admission = Admission.DEFER;
   private byte[] payload = Frame.NO_PAYLOAD;
   private int payloadOffset;
+  private @Nullable PieceOpener opener;
+  private boolean largePayloads;
 
   public FrameCodec(Side side, HostRecord host, Listener listener) {
     this(side, host, HostIdentities.createRandomBytes(NONCE_BYTES), listener);
@@ -125,6 +139,7 @@ public final class FrameCodec {
       admission = Admission.DEFER;
       payload = Frame.NO_PAYLOAD;
       payloadOffset = 0;
+      opener = null;
       if (accepted) {
         byte[] tag = Arrays.copyOfRange(prefix.array(), Frame.HEADER_BYTES, PREFIX_BYTES);
         if (!MessageDigest.isEqual(
@@ -137,10 +152,44 @@ public final class FrameCodec {
     }
   }
 
+  /**
+   * Reads the available bytes of a partly received large payload from the socket, without an
+   * intermediate copy. Call it on the event loop, once every byte that channel has read is decoded.
+   */
+  public void readLargePayload(Channel channel) {
+    // The descriptor of a closed channel may already belong to another.
+    if (frame == null || admission != Admission.ACCEPT || !largePayloads || !channel.isOpen()) {
+      return;
+    }
+    int payloadLength = frame.payloadLength();
+    while (payloadOffset < payloadLength) {
+      ByteBuffer target =
+          opener != null
+              ? opener.getInputBuffer()
+              : ByteBuffer.wrap(payload).position(payloadOffset);
+      payloadOffset +=
+          HeapSocketReader.readBytes((UnixChannel) channel, target, payloadLength - payloadOffset);
+      if (target.hasRemaining()) {
+        break;
+      }
+      if (opener != null) {
+        opener.processInput();
+      }
+    }
+    decodeBytes(Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Returns whether the last admitted frame has a large payload. */
+  boolean hasLargePayloads() {
+    return largePayloads;
+  }
+
   /** Frees the partly received payload of the frame with this sequence number, if there is one. */
   public void discardPayload(long sequence) {
     if (frame != null && frame.sequence() == sequence) {
       admission = Admission.SKIP;
+      opener = null;
+      largePayloads = false;
       payload = Frame.NO_PAYLOAD;
     }
   }
@@ -189,18 +238,35 @@ public final class FrameCodec {
     return header;
   }
 
+  private static void copyToOpener(ByteBuf input, PieceOpener opener) {
+    while (input.isReadable()) {
+      ByteBuffer target = opener.getInputBuffer();
+      int count = Math.min(target.remaining(), input.readableBytes());
+      input.readBytes(target.array(), target.position(), count);
+      target.position(target.position() + count);
+      opener.processInput();
+    }
+  }
+
   private boolean fillPayload(Frame current, ByteBuf input) {
     if (admission == Admission.DEFER) {
       admission = listener.admitFrame(current);
       if (admission == Admission.DEFER) {
         return false;
       }
+      largePayloads =
+          admission == Admission.ACCEPT && current.payloadLength() >= MIN_LARGE_PAYLOAD_BYTES;
       if (admission == Admission.ACCEPT && current.payloadLength() > 0) {
-        payload = PieceBuffers.acquireBuffer(current.payloadLength());
+        opener = listener.findOpener(current);
+        if (opener == null) {
+          payload = PieceBuffers.acquireBuffer(current.payloadLength());
+        }
       }
     }
     int count = Math.min(current.payloadLength() - payloadOffset, input.readableBytes());
-    if (admission == Admission.ACCEPT) {
+    if (opener != null) {
+      copyToOpener(input.readSlice(count), opener);
+    } else if (admission == Admission.ACCEPT) {
       input.readBytes(payload, payloadOffset, count);
     } else {
       input.skipBytes(count);

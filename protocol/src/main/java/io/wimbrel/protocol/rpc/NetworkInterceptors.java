@@ -19,6 +19,10 @@ public interface NetworkInterceptors {
     return List.of();
   }
 
-  /** Called with the empty pipeline of each outgoing connection to a host. */
+  /**
+   * Called with the empty pipeline of each outgoing connection to a host. A handler may drop input,
+   * but must not forward any afterwards: the connection reads the rest of a large payload from the
+   * socket itself.
+   */
   default void configureHostConnection(ChannelPipeline pipeline) {}
 }

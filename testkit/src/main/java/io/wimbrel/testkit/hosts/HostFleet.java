@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.hosts;
 
+import com.google.common.collect.ImmutableList;
 import io.netty.channel.EventLoop;
 import io.wimbrel.host.HostDirectory;
 import io.wimbrel.host.server.PieceServer;
@@ -32,6 +33,13 @@ import java.util.Set;
 final class HostFleet implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+  private static final int EVENT_LOOP_COUNT = 4;
+
+  /**
+   * Further hosts use half of the loops: a large fleet has small pieces, and fewer loops wake less
+   * often.
+   */
+  private static final int SMALL_FLEET_HOSTS = 64;
 
   private record RunningHost(
       HostSpec spec, HostRecord record, FaultyHost handler, PieceServer.Listener listener) {}
@@ -51,7 +59,7 @@ final class HostFleet implements AutoCloseable {
     this.stateFile = stateFile;
     this.events = events;
     directory = new HostDirectory(dataDirectory, events);
-    server = new PieceServer(2);
+    server = new PieceServer(EVENT_LOOP_COUNT);
   }
 
   /** Starts the hosts of the state file, if there is one. */
@@ -165,7 +173,10 @@ final class HostFleet implements AutoCloseable {
     HostListFile.checkProvider(spec.getProvider());
     long capacityBytes =
         spec.getCapacityBytes() > 0 ? spec.getCapacityBytes() : DEFAULT_CAPACITY_BYTES;
-    EventLoop eventLoop = server.getEventLoops().next();
+    int hostCount = hostsByPort.size();
+    int loopCount = hostCount < SMALL_FLEET_HOSTS ? EVENT_LOOP_COUNT : EVENT_LOOP_COUNT / 2;
+    var eventLoop =
+        (EventLoop) ImmutableList.copyOf(server.getEventLoops()).get(hostCount % loopCount);
     PieceStore store = directory.getStore();
     var handler =
         new FaultyHost(

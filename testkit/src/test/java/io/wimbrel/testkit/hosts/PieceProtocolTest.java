@@ -6,6 +6,10 @@ import static io.wimbrel.testkit.hosts.HostFixture.createPiece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -19,9 +23,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +69,48 @@ class PieceProtocolTest {
       assertThat(range).isEqualTo(Arrays.copyOfRange(piece, length / 4, length / 4 + length / 2));
     }
     assertFails(fixture.readPiece(host, 77), Code.NOT_FOUND);
+  }
+
+  @Test
+  void opensOnlyTheExactPieceWhileItArrives() {
+    for (int length : new int[] {65_529, 131_064, 3_000_000}) {
+      ChunkCodec codec =
+          new ChunkCodecFactory(new ErasureScheme(1, 2), new byte[32])
+              .createCodec(1, new byte[0], length);
+      byte[] plaintext = createPiece(length, length);
+      byte[] sealed = codec.encodePieces(plaintext)[0];
+      codec.getCipher().sealPiece(0, sealed);
+      for (int otherLength : new int[] {0, codec.getFormat().getFrameEnd(0), sealed.length - 1}) {
+        assertThat(streamPieces(codec, Arrays.copyOf(sealed, otherLength))).containsOnlyNulls();
+      }
+      for (int offset : new int[] {0, 4, sealed.length / 2, sealed.length - 1}) {
+        byte[] damaged = sealed.clone();
+        damaged[offset] ^= 1;
+        assertThat(streamPieces(codec, damaged)).containsOnlyNulls();
+      }
+      assertThat(streamPieces(codec, sealed))
+          .allMatch(piece ->
+              Arrays.equals(piece, piece.length - length, piece.length, plaintext, 0, length));
+    }
+  }
+
+  /** Stores sealedPiece, and opens it in pipelined reads between cancelled ones. */
+  private List<byte[]> streamPieces(ChunkCodec codec, byte[] sealedPiece) {
+    fixture.writePiece(host, 1, 1, sealedPiece).join();
+    List<CompletableFuture<byte[]>> pieces = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      PieceOpener opener = codec.getCipher().createOpener(0);
+      var read =
+          fixture.client.streamPiece(
+              host, new PieceKey(1, 1, 2), opener, HostClient.Priority.CLIENT, TIMEOUT);
+      if (index % 3 == 0) {
+        LockSupport.parkNanos(300_000);
+        read.cancel(false);
+      } else {
+        pieces.add(read.thenApply(opener::finishPiece));
+      }
+    }
+    return pieces.stream().map(CompletableFuture::join).toList();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.host;
 
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.time.Duration;
@@ -25,6 +26,9 @@ final class HostCall<T> extends CompletableFuture<T> {
 
   /** The call waits for a large batch. Set before it is submitted. */
   boolean deferrable;
+
+  /** If set, receives the response payload instead of the decoder. */
+  @Nullable PieceOpener opener;
 
   /** 0 until the request is sent. */
   long sequence;

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.host;
 
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.time.Duration;
@@ -32,6 +33,15 @@ public interface HostClient extends AutoCloseable {
   /** Reads up to length bytes of a sealed piece, from offset. */
   CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout);
+
+  /**
+   * Reads a whole sealed piece. It may pass leading bytes to opener as they arrive, on an I/O
+   * thread, and returns the rest.
+   */
+  default CompletableFuture<byte[]> streamPiece(
+      HostRecord host, PieceKey key, PieceOpener opener, Priority priority, Duration timeout) {
+    return readPiece(host, key, 0, opener.getSealedBytes(), priority, timeout);
+  }
 
   /**
    * Stores a sealed piece, and returns the host's boot id once the piece is synced. The caller may

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,10 +14,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
 import io.wimbrel.protocol.piece.FrameWriter;
+import io.wimbrel.protocol.piece.ReceiveBufferAllocator;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -42,9 +43,6 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
 
   /** After this time it is replaced even if calls wait on it. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final AdaptiveRecvByteBufAllocator RECEIVE_BUFFERS =
-      new AdaptiveRecvByteBufAllocator(4096, 4096, 256 << 10);
 
   private final HostRecord host;
   private final TimeoutWheel timeouts;
@@ -83,7 +81,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
         new Bootstrap()
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_BUFFERS)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBufferAllocator(codec))
             .handler(
                 new ChannelInitializer<>() {
                   @Override
@@ -221,6 +219,11 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
   }
 
   @Override
+  public @Nullable PieceOpener findOpener(Frame frame) {
+    return requireNonNull(sentCalls.get(frame.sequence())).opener;
+  }
+
+  @Override
   public void handleFrame(Frame frame, byte[] payload) {
     HostCall<?> call = requireNonNull(sentCalls.remove(frame.sequence()));
     awaitingResponse = false;
@@ -237,6 +240,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       codec.decodeBytes((ByteBuf) message);
+      codec.readLargePayload(context.channel());
     } finally {
       ReferenceCountUtil.release(message);
     }

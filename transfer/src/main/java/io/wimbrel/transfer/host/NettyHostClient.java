@@ -3,6 +3,7 @@ package io.wimbrel.transfer.host;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
+import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
@@ -80,6 +81,27 @@ public final class NettyHostClient implements InventoryClient {
         new HostCall<>(
             dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
     call.deferrable = priority == Priority.BACKGROUND;
+    dispatcher.submitCall(call);
+    return call;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> streamPiece(
+      HostRecord host, PieceKey key, PieceOpener opener, Priority priority, Duration timeout) {
+    var request =
+        new Frame(
+            Frame.Type.READ,
+            priority == Priority.BACKGROUND,
+            0,
+            key,
+            0,
+            opener.getSealedBytes(),
+            0);
+    CallDispatcher dispatcher = getDispatcher(host);
+    var call =
+        new HostCall<byte[]>(
+            dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+    call.opener = opener;
     dispatcher.submitCall(call);
     return call;
   }
