@@ -211,7 +211,7 @@ final class HostPieceIndex implements AutoCloseable {
   private void flushDelta() {
     if (delta.getEntryCount() > 0) {
       try (var writer = new RunWriter(allocateRunPath())) {
-        delta.writeEntries(writer);
+        delta.selectAllLists().writeEntries(writer);
         runs.add(writer.finishRun());
       } catch (IOException e) {
         throw new UncheckedIOException(e);

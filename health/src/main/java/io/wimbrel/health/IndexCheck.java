@@ -26,12 +26,12 @@ public final class IndexCheck implements AutoCloseable {
   }
 
   private final List<IndexRun> runs = new ArrayList<>();
-  private final IndexDelta delta;
+  private final SortedDelta delta;
   private final Long2ObjectOpenHashMap<ListDigest> expectedByListKey =
       new Long2ObjectOpenHashMap<>();
 
   /** Reopens currentRuns, which then stay readable after a compaction deletes them. */
-  IndexCheck(List<IndexRun> currentRuns, IndexDelta sortedDelta) {
+  IndexCheck(List<IndexRun> currentRuns, SortedDelta sortedDelta) {
     delta = sortedDelta;
     try {
       for (IndexRun run : currentRuns) {

@@ -1,23 +1,20 @@
 package io.wimbrel.health;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.io.IOException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The index entries not yet in a run: one array of records in arrival order, so an append never
- * misses the cache. A record is an unsigned 64-bit value, the list key above a 31-bit entry.
+ * The index entries not yet in a run, in arrival order, so an append never misses the cache. Small
+ * pages avoid the unused capacity of one large array, and its rounding to whole heap regions.
  */
 final class IndexDelta {
-  private static final int ENTRY_BITS = 31;
-  private static final int DIGIT_BITS = 8;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
-  private static final int FILTER_MASK = (1 << 14) - 1;
+  private static final int PAGE_SIZE = 2048;
 
-  private long[] records = new long[16];
+  private final List<long[]> pages = new ArrayList<>();
+  private long[] lastPage = new long[0];
   private int recordCount;
 
   int getEntryCount() {
@@ -25,130 +22,40 @@ final class IndexDelta {
   }
 
   void appendEntry(long listKey, int entry) {
-    if (recordCount == records.length) {
-      records = Arrays.copyOf(records, 2 * recordCount);
+    int offset = recordCount++ & (PAGE_SIZE - 1);
+    if (offset == 0) {
+      lastPage = new long[PAGE_SIZE];
+      pages.add(lastPage);
     }
-    records[recordCount++] = listKey << ENTRY_BITS | entry;
+    lastPage[offset] = SortedDelta.packRecord(listKey, entry);
   }
 
-  /** Returns a sorted copy of the entries of some lists, on which cursors can be opened. */
-  IndexDelta selectLists(LongList listKeys) {
-    var selection = new IndexDelta();
+  SortedDelta selectLists(LongList listKeys) {
     var selectedKeys = new LongOpenHashSet(Math.max(256, listKeys.size()), 0.25f);
     selectedKeys.addAll(listKeys);
-    // The first outage runs this loop unoptimized, so a filter without calls skips most records.
-    boolean[] filter = new boolean[FILTER_MASK + 1];
-    listKeys.forEach((long listKey) -> filter[(int) listKey & FILTER_MASK] = true);
-    for (int i = 0; i < recordCount; i++) {
-      if (filter[(int) (records[i] >>> ENTRY_BITS) & FILTER_MASK]
-          && selectedKeys.contains(getListKey(i))) {
-        selection.appendEntry(getListKey(i), getEntry(i));
+    var records = new LongArrayList();
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      long[] page = pages.get(pageIndex);
+      int count = countRecords(pageIndex);
+      for (int i = 0; i < count; i++) {
+        if (selectedKeys.contains(SortedDelta.unpackListKey(page[i]))) {
+          records.add(page[i]);
+        }
       }
     }
-    selection.sortRecords();
-    return selection;
+    return new SortedDelta(records.toLongArray());
   }
 
-  /** Returns a sorted copy of all entries. */
-  IndexDelta selectAllLists() {
-    var selection = new IndexDelta();
-    selection.records = records.clone();
-    selection.recordCount = recordCount;
-    selection.sortRecords();
-    return selection;
+  SortedDelta selectAllLists() {
+    long[] records = new long[recordCount];
+    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+      System.arraycopy(
+          pages.get(pageIndex), 0, records, pageIndex * PAGE_SIZE, countRecords(pageIndex));
+    }
+    return new SortedDelta(records);
   }
 
-  /** Returns the list key of every entry. */
-  LongStream streamListKeys() {
-    return IntStream.range(0, recordCount).mapToLong(this::getListKey);
-  }
-
-  /** Opens a cursor on a sorted copy. */
-  PostingCursor openCursor(long listKey, int fromChunkIndex) {
-    long firstRecord = listKey << ENTRY_BITS | (long) fromChunkIndex << 1;
-    return new DeltaCursor(
-        listKey,
-        BinarySearch.findFirstIndex(
-            recordCount, i -> Long.compareUnsigned(records[i], firstRecord) >= 0));
-  }
-
-  /** Writes every list to writer. */
-  void writeEntries(RunWriter writer) throws IOException {
-    sortRecords();
-    for (int i = 0; i < recordCount; i++) {
-      writer.appendEntry(getListKey(i), getEntry(i));
-    }
-  }
-
-  private long getListKey(int position) {
-    return records[position] >>> ENTRY_BITS;
-  }
-
-  private int getEntry(int position) {
-    return (int) records[position] & Integer.MAX_VALUE;
-  }
-
-  /** Sorts by list key and chunk index with a stable radix sort, and keeps the newest of each. */
-  private void sortRecords() {
-    long varyingBits = 0;
-    boolean chunksAscend = true;
-    for (int i = 1; i < recordCount; i++) {
-      varyingBits |= records[i] ^ records[0];
-      chunksAscend &= getEntry(i - 1) >>> 1 <= getEntry(i) >>> 1;
-    }
-    varyingBits &= -1L << (chunksAscend ? ENTRY_BITS : 1);
-    long[] output = new long[records.length];
-    while (varyingBits != 0) {
-      int shift = Long.numberOfTrailingZeros(varyingBits);
-      long[] input = records;
-      sortByDigit(shift, output);
-      records = output;
-      output = input;
-      varyingBits &= ~((long) DIGIT_MASK << shift);
-    }
-    int keptCount = 0;
-    for (int i = 0; i < recordCount; i++) {
-      if (i + 1 == recordCount || records[i] >>> 1 != records[i + 1] >>> 1) {
-        records[keptCount++] = records[i];
-      }
-    }
-    recordCount = keptCount;
-  }
-
-  private void sortByDigit(int shift, long[] output) {
-    int[] positions = new int[DIGIT_MASK + 2];
-    for (int i = 0; i < recordCount; i++) {
-      positions[((int) (records[i] >>> shift) & DIGIT_MASK) + 1]++;
-    }
-    for (int digit = 1; digit <= DIGIT_MASK; digit++) {
-      positions[digit] += positions[digit - 1];
-    }
-    for (int i = 0; i < recordCount; i++) {
-      output[positions[(int) (records[i] >>> shift) & DIGIT_MASK]++] = records[i];
-    }
-  }
-
-  private final class DeltaCursor implements PostingCursor {
-    private final long listKey;
-    private int position;
-
-    DeltaCursor(long listKey, int position) {
-      this.listKey = listKey;
-      this.position = position;
-    }
-
-    @Override
-    public int peekChunkIndex() {
-      return position < recordCount && getListKey(position) == listKey
-          ? getEntry(position) >>> 1
-          : END;
-    }
-
-    @Override
-    public void readEntries(int lastEntry, EntryBuffer output) {
-      while (peekChunkIndex() <= lastEntry >>> 1) {
-        output.reserveEntries(1)[output.count++] = getEntry(position++);
-      }
-    }
+  private int countRecords(int pageIndex) {
+    return Math.min(PAGE_SIZE, recordCount - pageIndex * PAGE_SIZE);
   }
 }

@@ -23,7 +23,7 @@ final class ListScan {
   record Source(
       LongList listKeys,
       List<IndexRun> runs,
-      IndexDelta sortedDelta,
+      SortedDelta sortedDelta,
       IntConsumer readBytesListener) {}
 
   /** For each non-empty list, its non-empty cursors, newest first. */
