@@ -29,6 +29,10 @@ final class HostPieceIndex implements AutoCloseable {
   private static final int BULK_DELTA_FACTOR = 4;
   private static final String RUN_PREFIX = "health-run-";
 
+  static {
+    ReadAhead.prepareCalls();
+  }
+
   private final Path directory;
   private final int deltaCapacity;
   private final LongAdder readBytes = new LongAdder();
@@ -82,10 +86,6 @@ final class HostPieceIndex implements AutoCloseable {
       count += listKeys.longStream().map(run::countEntries).sum();
     }
     return count;
-  }
-
-  static {
-    ReadAhead.prepareCalls();
   }
 
   /** Prepares complete scans of the lists. The result is valid until the next write. */

@@ -12,6 +12,7 @@ import java.util.List;
  */
 final class IndexDelta {
   private static final int PAGE_SIZE = 2048;
+  private static final int FILTER_MASK = (1 << 14) - 1;
 
   private final List<long[]> pages = new ArrayList<>();
   private long[] lastPage = new long[0];
@@ -33,12 +34,16 @@ final class IndexDelta {
   SortedDelta selectLists(LongList listKeys) {
     var selectedKeys = new LongOpenHashSet(Math.max(256, listKeys.size()), 0.25f);
     selectedKeys.addAll(listKeys);
+    // The first outage runs this loop unoptimized, so a filter without calls skips most records.
+    boolean[] filter = new boolean[FILTER_MASK + 1];
+    listKeys.forEach((long listKey) -> filter[(int) listKey & FILTER_MASK] = true);
     var records = new LongArrayList();
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
       long[] page = pages.get(pageIndex);
       int count = countRecords(pageIndex);
       for (int i = 0; i < count; i++) {
-        if (selectedKeys.contains(SortedDelta.unpackListKey(page[i]))) {
+        long listKey = page[i] >>> SortedDelta.ENTRY_BITS;
+        if (filter[(int) listKey & FILTER_MASK] && selectedKeys.contains(listKey)) {
           records.add(page[i]);
         }
       }

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
  * record is an unsigned 64-bit value, the list key above a 31-bit entry.
  */
 final class SortedDelta {
-  private static final int ENTRY_BITS = 31;
+  static final int ENTRY_BITS = 31;
   private static final int DIGIT_BITS = 8;
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
   private static final int FILTER_MASK = (1 << 14) - 1;
@@ -26,10 +26,6 @@ final class SortedDelta {
 
   static long packRecord(long listKey, int entry) {
     return listKey << ENTRY_BITS | entry;
-  }
-
-  static long unpackListKey(long record) {
-    return record >>> ENTRY_BITS;
   }
 
   /** Returns the list key of every entry. */
@@ -54,7 +50,7 @@ final class SortedDelta {
   }
 
   private long getListKey(int position) {
-    return unpackListKey(records[position]);
+    return records[position] >>> ENTRY_BITS;
   }
 
   private int getEntry(int position) {
