@@ -18,20 +18,19 @@ Routing is an allowlist of query parameters and headers. With a denylist, an unk
 ## Wrong guesses
 
 - **Jetty's most lenient URI mode accepts any key.** It does not: `HttpURI` throws for `/b/../../x` and for `%00` before the compliance mode is consulted. `OpaqueTargetConnectionFactory` presents the target as a query string instead. It extends a class in Jetty's `internal` package; `keepsUnusualKeysDistinct` detects a breaking upgrade.
-- **Prefetch may take any free memory.** By arithmetic, nine stalled downloads with four 7.5 MiB chunks each fill the default 256 MiB of client buffers. Prefetch now stops at half of them, which raises that number to about 21. More stalled clients still delay large transfers until the idle timeout; there is no quota per subscriber.
+- **Prefetch may take any free memory.** By arithmetic, nine stalled downloads with four 7.5 MiB chunks each fill the default 256 MiB of client buffers. Prefetch now stops at half of them, which raises that number to about 21. [Sharing a gateway's memory](gateway-memory.md) covers more stalled clients.
 - **UploadPart can fetch the upload to validate it.** That reply listed every part, so an upload cost the square of its part count. The request now omits the parts. Found by reading, not measured.
-
-## Deadlock
-
-One budget for everything would deadlock: an upload holds its plaintext while it waits for encoding memory, and a copy holds read buffers while it waits for write buffers. So client buffers and transfer memory are separate halves, always taken in that order; transfer memory is released without the request's participation; and a copy reserves both directions at once.
+- **An allowlist of `x-amz-*` headers ignores nothing.** A PUT with `Content-Range` replaced the whole object, and CreateBucket's configuration, unknown XML elements and checksums on requests without a body were ignored. These were found by reading; trying every field of the SDK's model found no more.
+- **A checksum header on a GET can be refused.** The Java SDK sends the CRC32 of the empty body. It is now verified.
+- **The AWS CLI's copies worked.** Only a multipart copy had been tested. Version 2.36 adds `x-amz-object-annotation-directive` to CopyObject, which the allowlist refused. New client defaults are the standing cost of an allowlist, so `scripts/test` now runs real clients.
 
 ## First profile
 
-No speed change has been made yet. The first `bench client` run (figures in `docs/s3-compatibility.md`) stored large objects at about 70 MiB/s, the worst gap. The guess was the disk. A second VM contradicted it: `dd conv=fsync` wrote 976 MB/s there, and 16 MiB PUTs reached only 48 MiB/s with the cluster on tmpfs. That VM showed 23% steal time and ran under Flight Recorder, so the two runs are not comparable and the cause is not isolated.
+The first `bench client` run stored large objects at about 70 MiB/s, the worst gap. The guess was the disk. A second VM contradicted it: `dd conv=fsync` wrote 976 MB/s there, and 16 MiB PUTs reached only 48 MiB/s with the cluster on tmpfs. That VM showed 23% steal time and ran under Flight Recorder, so the two runs are not comparable and the cause is not isolated.
 
 | Workload, with warm-up | Observation on the second VM |
 | --- | --- |
 | 4 KiB, 92 s | CPU: metadata 192 s, gateway 138 s, benchmark client 73 s, hosts 31 s. The gateway's profile is flat: the top method has 2.6% of the samples. After one minute, C2 compilation was still a third of the gateway's and the metadata nodes' CPU time, so the warm-up is too short for a steady state. |
 | 16 MiB, 83 s | Hosts spent 60 s in the kernel and 10 s outside it. Gateway samples: 29% GCM decryption, 24% `VectorKernel.multiplyTwoRows`. Its two piece I/O threads were its busiest application threads. Collection paused it for 4.9 s, up to 832 ms at once; plaintext arrays were 39% of its allocation. |
 
-Candidates, untested: pooled plaintext buffers, more piece I/O threads, and a smaller reservation for range reads. A 64 KiB range reserves the memory of a whole degraded chunk read, which allows about 11 at once; range reads of 16 MiB objects ran at half the rate of those of 1 MiB objects.
+[S3 throughput](s3-throughput.md) continues from here.

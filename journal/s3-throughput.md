@@ -1,0 +1,54 @@
+# S3 throughput
+
+## Problem
+
+`bench client` stored large objects at 64 to 87 MiB/s, and 4 KiB objects at about 900/s. All figures are from one 8-core AMD EPYC VM that held the client and the cluster. Its speed changed by up to 1.7 times within minutes, so variants ran as separate gateways of one cluster, and a client alternated between them every 0.5 to 2 s. Figures are medians of the second half of the rounds. Commit 0057b2d has the switches.
+
+## Small objects
+
+CPU in 15 s of warm operation, with 16 requests in flight:
+
+| 4 KiB | Rate | Piece I/O threads of the gateway | Rest of the gateway | Hosts | Three metadata nodes |
+| --- | --- | --- | --- | --- | --- |
+| PUT | 1,080/s | 10.3 s | 10.9 s | 13.4 s | 25.3 s |
+| GET | 2,740/s | 9.9 s | 17.5 s | 8.3 s | 25.1 s |
+
+Each request already makes one metadata call. A PUT needs 30 piece requests and a GET 10, and the profiles are flat apart from `sendto` and context switches. Even a free front end would save only 18% and 29%.
+
+| Change | PUT/s, without and with | GET/s, without and with | Decision |
+| --- | --- | --- | --- |
+| Client calls bypass `FlushPacer` | 904, 921 | 1,949, 2,089 | Kept |
+| Metadata responses complete on the I/O thread | 921, 960 | 2,089, 2,362 | Kept: 9 to 13% less gateway CPU per GET in two runs |
+| Platform threads instead of virtual ones, with pacing | 728, 730 | 1,661, 1,609 | Rejected |
+| Encoding on the request's thread, with pacing | 728, 753 | | Rejected |
+| The last two together, without pacing | 960, 968 | 2,362, 2,051 | Rejected |
+| Merged commits, one in flight, with pacing | 728, 711; with 4 clients 484, 339 | | Rejected |
+| Merged commits, two in flight | 1,542, 1,430 | | Rejected |
+| The JVM's default inlining | 1,542, 1,458 | 3,071, 3,259 | Rejected |
+
+Pacing limited 50 connections per thread to a flush each 10 ms, which predicts the measured 1,600 GET/s. Removing it was expected to double the rate, but the CPU limit was just above.
+
+## Large objects
+
+MD5 bounds one PUT at 535 MiB/s here. The guess was that the gateway's pipeline held it lower. In fact the machine was 60% idle, and the hosts' one log writer spent 37 of their 66 CPU seconds touching new page-cache pages.
+
+| Change | One 256 MiB PUT, MiB/s, without and with | Other effect |
+| --- | --- | --- |
+| Hosts write parity pieces with direct I/O (1 GiB, separate runs) | 61 to 87, 147 | |
+| Data pieces too | 125 to 151, 371 | A GET straight after a 1 GiB PUT fell from 459 to 258 MiB/s |
+| Hashing on another thread | 149, 158 | Within the noise while hosts are the limit |
+| Reused plaintext arrays | 142, 158 | Gateway CPU per PUT 1.66 s, 1.38 s |
+
+The benchmark's own client now has one `HttpClient` per request in flight, without a thread pool.
+
+## Ranges
+
+Removing the reservation that allowed only 11 range reads at once made them slower: 454/s with a p99 of 190 ms, against 1,303/s and 28 ms. Reads of 64 KiB that seemed slow fetched 7.5 MiB to reconstruct, which made others seem slow. One run each, directly after large GETs:
+
+| Rule | Ranges/s | p99 |
+| --- | --- | --- |
+| Unchanged | 579 | 266 ms |
+| Hedge about 120 ms later | 755 | 126 ms |
+| Also count that time against reconstruction in the first choice (kept) | 1,288 | 47 ms |
+
+These phases last seconds and include compilation. A warm gateway served 4,500 to 6,100 ranges/s, with or without the later hedge. The cost is 120 ms more for a range on a host that has failed and is not yet suspected.
