@@ -33,12 +33,63 @@ first row varied from 2.0 to 3.9 in cache between runs, so only large difference
 
 The collector matters, probably because G1 starts every large array at a region boundary, so all rows
 map to the same cache sets. We expected staging to recover that; the extra copies cost as much as it
-saved. Alignment helps, but a heap array has no controllable address. The remaining step is aligned
-off-heap buffers from the socket to the cipher, which was not built. With AVX2, `selectFrom` is a
-cross-lane permutation, which has no single instruction; the kernel then reaches a third of ISA-L.
+saved. Alignment helps, but a heap array has no controllable address, and the JDK's AES-GCM needs arrays.
 
-## Warm-up
+The following tables give input GB/s out of cache, for 10 inputs of 640 KiB and 2, 8 and 20 outputs. The
+variants of a column alternated in one JVM in 40 ms slices, and a figure is the median of 5 or 7 slices.
+Separate runs differed by a factor of two on these VMs.
 
-Called only with 640 KiB pieces, the kernel ran at 0.01 GB/s for at least its first CPU second: vectors
-are boxed until C2 compiles the loop. `CodecWarmup` makes 20,000 small calls at start-up, which compiles
-the kernel and AES-GCM.
+## Prefetching, with AVX-512
+
+Java has no prefetch instruction, so `RowPrefetcher` reads one byte of each cache line of a block first.
+
+| Zen 5 | ParallelGC | G1 |
+| --- | --- | --- |
+| No prefetch | 5.4, 3.4, 2.0 | 5.9, 3.0, 2.0 |
+| Payload offset chosen for alignment | 5.3, 3.4, 1.9 | 6.4, 3.3, 1.9 |
+| Prefetch 4 KiB of each input | 6.9, 4.3, 2.5 | 6.1, 4.2, 2.2 |
+| **Chosen:** prefetch 16 KiB | 7.0, 4.2, 2.5 | 6.5, 4.2, 2.4 |
+
+In cache it costs up to 20%. Also reading the outputs first gained nothing.
+
+## AVX2
+
+`selectFrom` permutes across the whole vector. AVX2 has only a shuffle within 128-bit lanes, which the
+Vector API does not expose, so `ShuffleKernel` reached a third of ISA-L there.
+
+`HornerKernel` uses no shuffle. For each output vector it needs 24 table loads and 7 doublings of 4
+instructions: 52 vector operations, and 29 table stores shared by all outputs. Nibble tables with in-lane
+shuffles need about 45 and no stores. So its bound is about 0.85 of ISA-L for 20 outputs, and less for few.
+
+| Variant | Zen 3, ParallelGC | Zen 3, G1 |
+| --- | --- | --- |
+| `ShuffleKernel` | 5.5, 1.7, 0.74 | 5.7, 1.7, 0.72 |
+| Horner, first version: 3 groups, 4 accumulators, 512-byte blocks | 7.0, 2.9, 1.18 | 8.0, 3.4, 1.35 |
+| The same with the prefetch | 6.4, 3.1, 1.39 | 6.5, 3.3, 1.34 |
+| **Chosen:** no prefetch, first doubling omitted, 16-bit offsets | 7.1, 3.0, 1.30 | 8.1, 3.6, 1.54 |
+| Chosen, with 256-byte blocks | 8.4, 2.9, 0.89 | 7.6, 3.2, 1.27 |
+| Chosen, with 1,024-byte blocks | 6.4, 3.1, 1.52 | 7.4, 3.3, 1.64 |
+| Chosen, with 8 accumulators | 6.8, 2.7, 1.03 | 7.1, 2.8, 1.00 |
+| Chosen, with 2 groups | 5.0, 2.3, 1.35 | 5.7, 2.9, 1.45 |
+| Chosen, with 5 groups | 7.0, 2.6, 1.05 | 7.5, 2.6, 1.07 |
+| Transposition to bit planes, best of 6 settings | 5.1, 2.4, 1.31 | 5.6, 2.6, 1.32 |
+| ISA-L, three runs around these | 10–22, 4.3–6.0, 2.3–2.6 | |
+
+Commit 203b16f has the variants, in `benchmarks/experiments`. On Zen 5, `ShuffleKernel` with 128-bit
+vectors gave 5.3, 2.3 and 1.2 against 6.4, 3.3 and 1.5 for an early Horner kernel, in one run.
+
+**The target of matching ISA-L is missed on processors that have only AVX2.** On the Zen 5 VM with
+`-XX:UseAVX=2`, three runs of the version with the prefetch gave 4.5–5.5, 2.1–2.4 and 1.1–1.4, against
+2.9–4.6, 1.2–1.4 and 0.6–0.8 for `ec_encode_data_avx2`, and we took the target as met. But memory latency
+limits ISA-L on that VM. On Zen 3 it runs almost as fast out of cache as in it.
+
+Other findings:
+
+- Bit planes make a doubling almost free, and we expected 30% fewer instructions to win. The extra passes
+  through the tables cost more than that.
+- C2 removes the bounds checks only for a `static final` segment with a masked offset. It then keeps each
+  constant displacement in its own register, so 8 accumulators exhaust the integer registers.
+- One JVM must use one vector species. Beside 256-bit kernels, the 128-bit kernel fell to 0.1 GB/s.
+- Code generated for each matrix was not tried, because repair matrices rarely repeat.
+- AVX-512 without VBMI has no full byte permutation either, so it gets `HornerKernel`. No such processor
+  was available to measure.

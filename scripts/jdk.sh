@@ -30,5 +30,8 @@ run_wimbrel() {
       fi
       ;;
   esac
+  if [[ ${3:-} == server && ${4:-} == gateway ]]; then
+    options+=("@${1%.options}-gateway.options")
+  fi
   CLASSPATH=$2 exec "$JAVA_HOME/bin/java" "${options[@]}" io.wimbrel.cli.Main "${@:3}"
 }

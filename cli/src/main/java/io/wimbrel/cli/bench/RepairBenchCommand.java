@@ -91,28 +91,10 @@ public final class RepairBenchCommand implements Callable<Integer> {
 
   private static String formatResult(RepairBenchmarkResult result) {
     StringBuilder text = new StringBuilder();
-    for (RepairBenchmarkResult.Round round : result.rounds()) {
-      text.append(
-          String.format(
-              Locale.ROOT,
-              "%,d chunks in %.2f s: %,.0f chunks/s; CPU ms per chunk: %.3f",
-              result.options().chunks(),
-              round.durationS(),
-              round.chunksPerS(),
-              round.cpuMsPerChunk()));
-      appendCpuTimes(text, round.cpuMsPerChunkByRole());
-    }
+    result.rounds().forEach(round -> appendRound(text, round));
     RepairBenchmarkResult.Round restartRound = result.restartRound();
     if (restartRound != null) {
-      text.append(
-          String.format(
-              Locale.ROOT,
-              "Restarted workers: %,.0f chunks/s, %.0f%% of the last round, by second %s; CPU ms per chunk: %.3f",
-              restartRound.chunksPerS(),
-              100 * restartRound.chunksPerS() / result.chunksPerS(),
-              restartRound.lastPassChunksBySecond(),
-              restartRound.cpuMsPerChunk()));
-      appendCpuTimes(text, restartRound.cpuMsPerChunkByRole());
+      appendRound(text.append("Restarted workers: "), restartRound);
     }
     text.append(
         String.format(
@@ -126,6 +108,18 @@ public final class RepairBenchCommand implements Callable<Integer> {
             result.cpuSPerRebuiltGib(),
             result.cpuRatioToRoofline(),
             result.verified());
+  }
+
+  private static void appendRound(StringBuilder text, RepairBenchmarkResult.Round round) {
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%,.0f chunks/s for %.2f s, last pass by second %s; CPU ms per chunk: %.3f",
+            round.chunksPerS(),
+            round.durationS(),
+            round.lastPassChunksBySecond(),
+            round.cpuMsPerChunk()));
+    appendCpuTimes(text, round.cpuMsPerChunkByRole());
   }
 
   private static void appendCpuTimes(StringBuilder text, Map<String, Double> cpuMsByName) {

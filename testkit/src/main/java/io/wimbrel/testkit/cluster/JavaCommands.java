@@ -19,8 +19,7 @@ public final class JavaCommands {
       List<String> jvmOptions, String mainClass, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        Resources.readText("/jvm.options").lines().filter(line -> line.startsWith("-")).toList());
+    command.addAll(readOptions("/jvm.options"));
     command.addAll(jvmOptions);
     command.add(mainClass);
     command.addAll(arguments);
@@ -28,6 +27,10 @@ public final class JavaCommands {
     // The environment keeps the long class path out of process listings.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
+  }
+
+  private static List<String> readOptions(String resource) {
+    return Resources.readText(resource).lines().filter(line -> line.startsWith("-")).toList();
   }
 
   /** Moves the process to its own session, where signals from the terminal do not reach it. */
@@ -58,7 +61,6 @@ public final class JavaCommands {
                 "-XX:MetaspaceSize=128m",
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=" + collectorThreadCount,
-                "-XX:CICompilerCount=2",
                 "-XX:-UsePerfData"));
     if (node.role() != Role.WORKER) {
       // Client requests wait for these pauses; see journal/restore-latency.md.
@@ -67,6 +69,13 @@ public final class JavaCommands {
               "-XX:MaxNewSize=" + youngMib + "m",
               "-XX:InitialTenuringThreshold=1",
               "-XX:MaxTenuringThreshold=1"));
+    }
+    // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
+    if (node.role() != Role.WORKER) {
+      options.add("-XX:CICompilerCount=2");
+    }
+    if (node.role() == Role.GATEWAY) {
+      options.addAll(readOptions("/jvm-gateway.options"));
     }
     // Piece transfers keep the optimizing compiler: AES-GCM and the Vector API depend on it.
     if (shortLived && node.role() != Role.WORKER && node.role() != Role.GATEWAY) {
