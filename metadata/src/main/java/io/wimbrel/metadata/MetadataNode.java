@@ -62,7 +62,9 @@ public final class MetadataNode implements Node {
     this.resources = resources;
     validateLayout(context);
     membership = new MembershipFile(context);
-    view = resources.addResource(ClusterView.start(context.metadata()));
+    view =
+        resources.addResource(
+            ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
     hostClient = NettyHostClient.open(context, view);
     Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
     raft = new RaftRuntime(context, alerts);

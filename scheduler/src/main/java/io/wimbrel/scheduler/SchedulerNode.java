@@ -51,7 +51,7 @@ public final class SchedulerNode implements Node {
 
   private SchedulerNode(NodeContext context) {
     this.context = context;
-    view = resources.addResource(ClusterView.start(context.metadata()));
+    view = resources.addResource(ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS));
     scheduler = createScheduler();
   }
 

@@ -49,7 +49,9 @@ public final class WorkerNode implements Node {
   public static WorkerNode start(NodeContext context) {
     var resources = new ResourceStack();
     try {
-      ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
+      ClusterView view =
+          resources.addResource(
+              ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
       view.awaitSnapshot();
       // The whole memory budget consists of piece buffers.
       PieceBuffers.setMaxPoolBytes((long) context.config().workerMemoryMib() << 20);

@@ -28,7 +28,9 @@ public final class ControlPlaneWorkers {
   /** Starts the workers. They share the process's connections and cluster view. */
   public static Node startWorkers(NodeContext context, int workerCount) {
     var resources = new ResourceStack();
-    ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
+    ClusterView view =
+        resources.addResource(
+            ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
     view.awaitSnapshot();
     var transfers = new SyntheticTransfers(view, context.config().totalPieces());
     for (int index = 0; index < workerCount; index++) {

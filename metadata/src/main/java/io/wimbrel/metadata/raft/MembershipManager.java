@@ -28,11 +28,15 @@ final class MembershipManager {
     this.group = group;
   }
 
+  boolean isChangingVoters() {
+    return !voterChange.isDone();
+  }
+
   void maintainGroup(RaftNode<?> node) {
     long nowNanos = System.nanoTime();
     if (!node.isLeader()) {
       caughtUpSinceNanos = nowNanos;
-    } else if (!voterChange.isDone()) {
+    } else if (isChangingVoters()) {
       // The library notices that a replica has caught up only when it acknowledges an append.
       node.appendEmptyEntry();
     } else if (nowNanos - lastSurveyNanos > group.settings().electionTimeout().toNanos() / 4) {

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.config.Endpoint;
@@ -94,6 +95,7 @@ final class ReplicaSupervisor<R> {
           stopNode();
         } else if (node.isActive()) {
           maintainNode(node);
+          delay = computeActiveDelay(node);
         } else {
           raiseFences(node);
         }
@@ -252,7 +254,7 @@ final class ReplicaSupervisor<R> {
    * runs once per lost leader.
    */
   private void startEarlyElection(RaftNode<R> node) {
-    Duration minSilence = group.settings().electionTimeout().dividedBy(5);
+    Duration minSilence = getEarlyElectionSilence();
     if (node.getLeaderSilence().compareTo(minSilence) < 0) {
       earlyElectionAllowed |= node.hasLeader();
     } else if (earlyElectionAllowed
@@ -261,6 +263,19 @@ final class ReplicaSupervisor<R> {
       earlyElectionAllowed = false;
       node.startElection();
     }
+  }
+
+  private Duration getEarlyElectionSilence() {
+    return group.settings().electionTimeout().dividedBy(5);
+  }
+
+  /**
+   * Sleeps until an early election could be due, because wake-ups dominate an idle node's CPU time.
+   */
+  private Duration computeActiveDelay(RaftNode<R> node) {
+    return membership.isChangingVoters()
+        ? STEP_INTERVAL
+        : Comparators.max(STEP_INTERVAL, getEarlyElectionSilence().minus(node.getLeaderSilence()));
   }
 
   private void clearAlerts() {

@@ -13,13 +13,22 @@ import java.util.function.Consumer;
 
 /** Follows the cluster group by long polling. Versions only increase. */
 public final class ClusterView implements AutoCloseable {
+  /** The tables that a view holds. 60,000 subscribers take about 50 MiB of heap. */
+  public enum Scope {
+    SETTINGS,
+    SETTINGS_AND_HOSTS,
+    ALL
+  }
+
   private final MetadataClient metadata;
+  private final Scope scope;
   private final List<Consumer<ClusterSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<ClusterSnapshot> firstSnapshot = new CompletableFuture<>();
   private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
   private final PeriodicTask pollTask;
 
-  private ClusterView(MetadataClient metadata) {
+  private ClusterView(MetadataClient metadata, Scope scope) {
+    this.scope = scope;
     this.metadata = metadata;
     pollTask =
         PeriodicTask.start(
@@ -29,7 +38,11 @@ public final class ClusterView implements AutoCloseable {
   }
 
   public static ClusterView start(MetadataClient metadata) {
-    return new ClusterView(metadata);
+    return start(metadata, Scope.ALL);
+  }
+
+  public static ClusterView start(MetadataClient metadata, Scope scope) {
+    return new ClusterView(metadata, scope);
   }
 
   /** Returns the newest known snapshot, which is empty until the cluster group first answers. */
@@ -57,7 +70,9 @@ public final class ClusterView implements AutoCloseable {
     var request =
         PollClusterRequest.newBuilder()
             .setKnownVersion(snapshot.getVersion())
-            .setReturnImmediately(returnImmediately);
+            .setReturnImmediately(returnImmediately)
+            .setOmitHosts(scope == Scope.SETTINGS)
+            .setOmitSubscribers(scope != Scope.ALL);
     return metadata.pollCluster(request.build()).thenApply(this::applyUpdate);
   }
 
