@@ -87,6 +87,7 @@ final class HostEventBatch {
                 scan.applyChange(change, page, pages);
                 Arrays.stream(pages).forEach(counter::countPage);
               }
+              scan.releaseBuffers();
               return counter;
             }));
   }

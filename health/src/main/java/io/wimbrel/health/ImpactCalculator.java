@@ -64,6 +64,7 @@ final class ImpactCalculator {
       impact.counter().countPage(states);
       offerAffectedFiles(page, states, impact.files());
     }
+    scan.releaseBuffers();
     return impact;
   }
 

@@ -56,8 +56,8 @@ final class ListScan {
   }
 
   /**
-   * Passes the chunks to visitor in page order while continuesAtPage holds, and returns their
-   * count.
+   * Passes the chunks to visitor in page order while continuesAtPage holds, ends this scan, and
+   * returns their count.
    */
   long visitChunks(IntPredicate continuesAtPage, ChunkVisitor visitor) {
     var collector = new PageCollector();
@@ -73,6 +73,7 @@ final class ListScan {
         }
       }
     }
+    releaseBuffers();
     return chunkCount;
   }
 
@@ -84,6 +85,17 @@ final class ListScan {
     for (List<PostingCursor> cursors : lists) {
       for (int i = 0; i < pages.length; i++) {
         applyList(cursors, change, startPage + i, pages[i]);
+      }
+    }
+  }
+
+  /** Ends this scan, and lets later ones reuse its buffers. The call is optional. */
+  void releaseBuffers() {
+    for (List<PostingCursor> cursors : lists) {
+      for (PostingCursor cursor : cursors) {
+        if (cursor instanceof RunCursor runCursor) {
+          runCursor.releaseBuffer();
+        }
       }
     }
   }

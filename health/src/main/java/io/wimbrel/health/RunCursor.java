@@ -4,13 +4,14 @@ import java.util.function.IntConsumer;
 
 /** Decodes one list of a run, with one encoded block in memory. */
 final class RunCursor implements PostingCursor {
+  private static final byte[] NO_BLOCK = {};
   private static final int GROUP_SIZE = 4;
   private static final long LANE_ONES = 0x0001_0001_0001_0001L;
 
   private final IndexRun run;
   private final long listKey;
   private final IntConsumer readBytesListener;
-  private byte[] block = new byte[0];
+  private byte[] block = NO_BLOCK;
   private int nextBlockIndex;
   private int entryIndex;
   private int entryCount;
@@ -65,6 +66,13 @@ final class RunCursor implements PostingCursor {
         loadNextBlock();
       }
     }
+  }
+
+  /** Ends this cursor, and returns its buffer to the pool. */
+  void releaseBuffer() {
+    BlockBuffers.releaseBuffer(block);
+    block = NO_BLOCK;
+    entryIndex = entryCount;
   }
 
   /**
@@ -132,7 +140,7 @@ final class RunCursor implements PostingCursor {
     }
     int length = run.getBlockLength(nextBlockIndex);
     if (block.length < length + PostingBlock.PADDING_BYTES) {
-      block = new byte[length + PostingBlock.PADDING_BYTES];
+      block = BlockBuffers.acquireBuffer(length + PostingBlock.PADDING_BYTES);
     }
     run.readBlock(nextBlockIndex, block);
     readBytesListener.accept(length);

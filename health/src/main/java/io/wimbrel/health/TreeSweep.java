@@ -24,10 +24,11 @@ record TreeSweep(NodeTable nodes, ChunkStates chunks) {
         taskCount,
         task -> {
           tables[task] = createParentTable(pageStarts);
+          var scanner = new PageScanner(nodes, chunks, tables[task]);
           for (int i = pageStarts.length * task / taskCount;
               i < pageStarts.length * (task + 1) / taskCount;
               i++) {
-            scanPage(pageStarts[i], tables[task]);
+            scanner.scanPage(pageStarts[i]);
           }
         });
     ParallelTasks.runTasks(
@@ -62,21 +63,6 @@ record TreeSweep(NodeTable nodes, ChunkStates chunks) {
     return table;
   }
 
-  private void scanPage(int firstNode, char[][] table) {
-    int[] firstChunks = new int[BATCH_SIZE];
-    int[] chunkCounts = new int[BATCH_SIZE];
-    int[] parents = new int[BATCH_SIZE];
-    int[] minima = new int[BATCH_SIZE];
-    for (int offset = 0; offset < PAGE_SIZE; offset += BATCH_SIZE) {
-      nodes.readExtents(firstNode + offset, firstChunks, chunkCounts, parents);
-      chunks.scanExtents(firstChunks, chunkCounts, minima);
-      nodes.writeMinima(firstNode + offset, minima);
-      if (NodeTable.getKind(firstNode) == NodeTable.FILE) {
-        lowerParents(parents, minima, table);
-      }
-    }
-  }
-
   private static void lowerParents(int[] parents, int[] minima, char[][] table) {
     // An unattached file has empty minima and NO_NODE as its parent, which is in the root's page.
     for (int i = 0; i < parents.length; i++) {
@@ -107,6 +93,34 @@ record TreeSweep(NodeTable nodes, ChunkStates chunks) {
     int node = start;
     while (node != NodeTable.NO_NODE && nodes.lowerMinima(node, minima)) {
       node = nodes.getParent(node);
+    }
+  }
+
+  /** One task's batch arrays and parent table. */
+  private static final class PageScanner {
+    private final NodeTable nodes;
+    private final ChunkStates chunks;
+    private final char[][] table;
+    private final int[] firstChunks = new int[BATCH_SIZE];
+    private final int[] chunkCounts = new int[BATCH_SIZE];
+    private final int[] parents = new int[BATCH_SIZE];
+    private final int[] minima = new int[BATCH_SIZE];
+
+    PageScanner(NodeTable nodes, ChunkStates chunks, char[][] table) {
+      this.nodes = nodes;
+      this.chunks = chunks;
+      this.table = table;
+    }
+
+    void scanPage(int firstNode) {
+      for (int offset = 0; offset < PAGE_SIZE; offset += BATCH_SIZE) {
+        nodes.readExtents(firstNode + offset, firstChunks, chunkCounts, parents);
+        chunks.scanExtents(firstChunks, chunkCounts, minima);
+        nodes.writeMinima(firstNode + offset, minima);
+        if (NodeTable.getKind(firstNode) == NodeTable.FILE) {
+          lowerParents(parents, minima, table);
+        }
+      }
     }
   }
 }
