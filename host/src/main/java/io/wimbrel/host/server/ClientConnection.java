@@ -198,8 +198,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
   }
 
-  private void decodeInput() {
-    receivedBytes = true;
+  private void decodeInput() { receivedBytes |= !input.isEmpty();
     decoding = true;
     try {
       while (channel.isActive() && !input.isEmpty()) {
@@ -210,7 +209,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         input.remove().release();
       }
       if (input.isEmpty()) {
-        codec.readLargePayload(channel);
+        receivedBytes |= codec.readLargePayload(channel);
       }
       if (channel.config().isAutoRead() != input.isEmpty()) {
         channel.config().setAutoRead(input.isEmpty());
@@ -223,6 +222,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   }
 
   private void closeIfStalled() {
+if (frameReservation > 0 && input.isEmpty()) {
+ // Part of a large payload does not wake the event loop.
+ decodeInput();
+}
     if (!authenticated || (frameReservation > 0 && !receivedBytes)) {
       closeAfterError(new IOException("no progress for " + stallTimeout));
     }

@@ -23,14 +23,7 @@ class PieceServerTest implements FrameCodec.Listener {
   private final HostRecord host = HostIdentities.createIdentity();
   private final PieceServer server = new PieceServer(1, 1500, Duration.ofSeconds(1));
   private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
-  private final int port =
-      server
-          .openListener(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              server.getEventLoops(),
-              host,
-              exchanges::add)
-          .port();
+  private final int port = openListener(server);
 
   @AfterEach
   void closeServer() {
@@ -39,13 +32,13 @@ class PieceServerTest implements FrameCodec.Listener {
 
   @Test
   void closesStalledConnectionsAndFreesTheirMemory() throws Exception {
-    try (Socket unauthenticated = openSocket();
-        Socket stalled = openSocket()) {
+    try (Socket unauthenticated = openSocket(port);
+        Socket stalled = openSocket(port)) {
       sendWrite(stalled, 1);
       assertThat(stalled.getInputStream().read()).isEqualTo(-1);
       assertThat(unauthenticated.getInputStream().readAllBytes()).hasSize(40);
     }
-    try (Socket socket = openSocket()) {
+    try (Socket socket = openSocket(port)) {
       sendWrite(socket, 0);
       assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1000);
     }
@@ -53,8 +46,8 @@ class PieceServerTest implements FrameCodec.Listener {
 
   @Test
   void admitsAWriteOnlyOnceMemoryIsFree() throws Exception {
-    try (Socket first = openSocket();
-        Socket second = openSocket()) {
+    try (Socket first = openSocket(port);
+        Socket second = openSocket(port)) {
       sendWrite(first, 0);
       sendWrite(second, 0);
       Exchange admitted = exchanges.poll(30, TimeUnit.SECONDS);
@@ -64,17 +57,33 @@ class PieceServerTest implements FrameCodec.Listener {
     }
   }
 
-  private Socket openSocket() throws IOException {
+  @Test
+void acceptsALargeWriteThatTakesLongerThanTheStallTimeout() throws Exception {
+ try (var largeServer = new PieceServer(1, 4 << 20, Duration.ofSeconds(1)); Socket socket = openSocket(openListener(largeServer))) {
+  ByteBuf stream = encodeWrite(socket, 1 << 20);
+  while (stream.isReadable()) {
+   stream.readBytes(socket.getOutputStream(), Math.min(stream.readableBytes(), 30_000));
+   Thread.sleep(100);
+  }
+  stream.release();
+  assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1 << 20);
+ }
+}
+
+private int openListener(PieceServer target) { return target.openListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), target.getEventLoops(), host, exchanges::add).port(); }
+
+private static Socket openSocket(int port) throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(30_000);
     return socket;
   }
 
-  private void sendWrite(Socket socket, int omittedBytes) throws IOException {
+  private void sendWrite(Socket socket, int omittedBytes) throws IOException { ByteBuf stream = encodeWrite(socket, 1000); stream.readBytes(socket.getOutputStream(), stream.readableBytes()  -  omittedBytes) .release(); }
+
+private ByteBuf encodeWrite(Socket socket, int payloadBytes) throws IOException {
     var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
     codec.decodeBytes(Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(40)));
-    ByteBuf stream =
-        Unpooled.wrappedBuffer(
+    return Unpooled.wrappedBuffer(
             codec.encodeHello(),
             codec.encodeFrame(
                 Unpooled.buffer(),
@@ -82,9 +91,7 @@ class PieceServerTest implements FrameCodec.Listener {
                 Frame.NO_PAYLOAD),
             codec.encodeFrame(
                 Unpooled.buffer(),
-                new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, 1000),
-                new byte[1000]));
-    stream.readBytes(socket.getOutputStream(), stream.readableBytes() - omittedBytes).release();
+                new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, payloadBytes), new byte[payloadBytes]));
   }
 
   @Override
