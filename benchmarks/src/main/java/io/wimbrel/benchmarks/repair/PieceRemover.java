@@ -1,12 +1,14 @@
 package io.wimbrel.benchmarks.repair;
 
 import com.google.common.collect.Lists;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.testkit.cluster.ClusterClient;
+import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.Waits;
 import io.wimbrel.transfer.host.InventoryClient;
 import io.wimbrel.transfer.host.NettyHostClient;
@@ -19,14 +21,19 @@ import java.util.stream.Collectors;
 /** Deletes pieces from their hosts and reports them as unreadable to their shards. */
 final class PieceRemover {
   private static final int BATCH_PIECES = 4096;
+  private static final int MAX_DELETE_ATTEMPTS = 10;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   /** Hosts start to compact their logs within a second of a deletion. */
-  private static final Duration COMPACTION_DELAY = Duration.ofSeconds(2);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(1200);
+
+  private static final double MAX_IDLE_CPU_SECONDS = 0.1;
+  private static final int MAX_IDLE_CHECKS = 10;
 
   private PieceRemover() {}
 
-  static void removePieces(ClusterClient client, Map<Integer, List<PieceReport>> piecesByShard) {
+  static void removePieces(LocalCluster cluster, Map<Integer, List<PieceReport>> piecesByShard) {
+    ClusterClient client = cluster.getClient();
     // An audit of a deleted piece that is still recorded as live would quarantine its host.
     reportPieces(client, piecesByShard);
     try (InventoryClient hosts = NettyHostClient.open(client.getContext())) {
@@ -36,9 +43,20 @@ final class PieceRemover {
         }
       });
     }
-    Waits.sleepFor(COMPACTION_DELAY);
+    awaitCompaction(cluster);
     // A recheck may have found a piece readable between its first report and its deletion.
     reportPieces(client, piecesByShard);
+  }
+
+  private static void awaitCompaction(LocalCluster cluster) {
+    for (int check = 0; check < MAX_IDLE_CHECKS; check++) {
+      double cpuSeconds = cluster.getProcesses().readUsage(Role.HOST).cpuSeconds();
+      Waits.sleepFor(IDLE_INTERVAL);
+      if (cluster.getProcesses().readUsage(Role.HOST).cpuSeconds() - cpuSeconds
+          < MAX_IDLE_CPU_SECONDS) {
+        return;
+      }
+    }
   }
 
   private static void reportPieces(
@@ -64,12 +82,18 @@ final class PieceRemover {
                   .map(piece ->
                       new InventoryEntry(piece.getChunkId(), piece.getPieceIndex(), 0, false))
                   .toList();
-          hosts.trashPieces(host, shardId, entries, Long.MAX_VALUE, false, TIMEOUT).join();
-          int deletedCount =
-              hosts
-                  .expirePieces(host, shardId, entries, Duration.ZERO, false, TIMEOUT)
-                  .join()
-                  .size();
+          int deletedCount = 0;
+          // A shard may restore a piece from the trash before it expires.
+          for (int attempt = 0;
+              attempt < MAX_DELETE_ATTEMPTS && deletedCount < entries.size();
+              attempt++) {
+            hosts.trashPieces(host, shardId, entries, Long.MAX_VALUE, false, TIMEOUT).join();
+            deletedCount +=
+                hosts
+                    .expirePieces(host, shardId, entries, Duration.ZERO, false, TIMEOUT)
+                    .join()
+                    .size();
+          }
           if (deletedCount != entries.size()) {
             throw new IllegalStateException(
                 "expected host %d to delete %d pieces, but it deleted %d"

@@ -109,7 +109,7 @@ public final class RepairBenchmark {
     for (int pass = 1; pass <= options.passes(); pass++) {
       if (pass > 1) {
         client.setRepairPaused(true);
-        PieceRemover.removePieces(client, checker.listRebuiltPieces());
+        PieceRemover.removePieces(cluster, checker.listRebuiltPieces());
       }
       long degradedCount = countDegradedChunks();
       if (degradedCount != options.chunks()) {

@@ -198,7 +198,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
   }
 
-  private void decodeInput() { receivedBytes |= !input.isEmpty();
+  private void decodeInput() {
+    receivedBytes |= !input.isEmpty();
     decoding = true;
     try {
       while (channel.isActive() && !input.isEmpty()) {
@@ -222,10 +223,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   }
 
   private void closeIfStalled() {
-if (frameReservation > 0 && input.isEmpty()) {
- // Part of a large payload does not wake the event loop.
- decodeInput();
-}
+    if (frameReservation > 0 && input.isEmpty()) {
+      // Part of a large payload does not wake the event loop.
+      decodeInput();
+    }
     if (!authenticated || (frameReservation > 0 && !receivedBytes)) {
       closeAfterError(new IOException("no progress for " + stallTimeout));
     }

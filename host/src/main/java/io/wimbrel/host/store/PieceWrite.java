@@ -17,8 +17,8 @@ public record PieceWrite(
     boolean background,
     boolean uncached,
     Consumer<Frame.Type> callback) {
-  /** Below this size, a separate direct write takes longer than the page cache's work. */
-  private static final int MIN_DIRECT_BYTES = 128 << 10;
+  /** A direct write is a separate disk operation, which a small piece does not justify. */
+  private static final int MIN_DIRECT_BYTES = 64 << 10;
 
   boolean bypassesCache() {
     return uncached && payload.remaining() >= MIN_DIRECT_BYTES;

@@ -58,40 +58,53 @@ class PieceServerTest implements FrameCodec.Listener {
   }
 
   @Test
-void acceptsALargeWriteThatTakesLongerThanTheStallTimeout() throws Exception {
- try (var largeServer = new PieceServer(1, 4 << 20, Duration.ofSeconds(1)); Socket socket = openSocket(openListener(largeServer))) {
-  ByteBuf stream = encodeWrite(socket, 1 << 20);
-  while (stream.isReadable()) {
-   stream.readBytes(socket.getOutputStream(), Math.min(stream.readableBytes(), 30_000));
-   Thread.sleep(100);
+  void acceptsALargeWriteThatTakesLongerThanTheStallTimeout() throws Exception {
+    try (var largeServer = new PieceServer(1, 4 << 20, Duration.ofSeconds(1));
+        Socket socket = openSocket(openListener(largeServer))) {
+      ByteBuf stream = encodeWrite(socket, 1 << 20);
+      while (stream.isReadable()) {
+        stream.readBytes(socket.getOutputStream(), Math.min(stream.readableBytes(), 30_000));
+        Thread.sleep(100);
+      }
+      stream.release();
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1 << 20);
+    }
   }
-  stream.release();
-  assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1 << 20);
- }
-}
 
-private int openListener(PieceServer target) { return target.openListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), target.getEventLoops(), host, exchanges::add).port(); }
+  private int openListener(PieceServer target) {
+    return target
+        .openListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            target.getEventLoops(),
+            host,
+            exchanges::add)
+        .port();
+  }
 
-private static Socket openSocket(int port) throws IOException {
+  private static Socket openSocket(int port) throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(30_000);
     return socket;
   }
 
-  private void sendWrite(Socket socket, int omittedBytes) throws IOException { ByteBuf stream = encodeWrite(socket, 1000); stream.readBytes(socket.getOutputStream(), stream.readableBytes()  -  omittedBytes) .release(); }
+  private void sendWrite(Socket socket, int omittedBytes) throws IOException {
+    ByteBuf stream = encodeWrite(socket, 1000);
+    stream.readBytes(socket.getOutputStream(), stream.readableBytes() - omittedBytes).release();
+  }
 
-private ByteBuf encodeWrite(Socket socket, int payloadBytes) throws IOException {
+  private ByteBuf encodeWrite(Socket socket, int payloadBytes) throws IOException {
     var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
     codec.decodeBytes(Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(40)));
     return Unpooled.wrappedBuffer(
-            codec.encodeHello(),
-            codec.encodeFrame(
-                Unpooled.buffer(),
-                new Frame(Frame.Type.CANCEL, false, 1, Frame.NO_KEY, 0, 0, 0),
-                Frame.NO_PAYLOAD),
-            codec.encodeFrame(
-                Unpooled.buffer(),
-                new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, payloadBytes), new byte[payloadBytes]));
+        codec.encodeHello(),
+        codec.encodeFrame(
+            Unpooled.buffer(),
+            new Frame(Frame.Type.CANCEL, false, 1, Frame.NO_KEY, 0, 0, 0),
+            Frame.NO_PAYLOAD),
+        codec.encodeFrame(
+            Unpooled.buffer(),
+            new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, payloadBytes),
+            new byte[payloadBytes]));
   }
 
   @Override

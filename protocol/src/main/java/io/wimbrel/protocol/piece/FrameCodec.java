@@ -3,10 +3,10 @@ package io.wimbrel.protocol.piece;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.PieceBuffers;
@@ -25,8 +25,9 @@ public final class FrameCodec {
   private static final int MAGIC = 0x57425050;
   private static final int VERSION = 3;
   private static final int MIN_LARGE_PAYLOAD_BYTES = 128 << 10;
-  private static final IntegerUnixChannelOption SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
-private static final int NONCE_BYTES = 16;
+  private static final IntegerUnixChannelOption SO_RCVLOWAT =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+  private static final int NONCE_BYTES = 16;
   private static final int HELLO_BYTES = 8 + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
   static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
 
@@ -74,7 +75,7 @@ private static final int NONCE_BYTES = 16;
   private int payloadOffset;
   private @Nullable PieceOpener opener;
   private boolean largePayloads;
-private int lowWatermarkBytes = 1;
+  private int lowWatermarkBytes = 1;
 
   public FrameCodec(Side side, HostRecord host, Listener listener) {
     this(side, host, HostIdentities.createRandomBytes(NONCE_BYTES), listener);
@@ -158,31 +159,37 @@ private int lowWatermarkBytes = 1;
   /**
    * Reads the available bytes of a partly received large payload from the socket, without an
    * intermediate copy. Call it on the event loop, once every byte that channel has read is decoded.
- *
- * @return whether any byte was read
- */
-public boolean readLargePayload(Channel channel) {
- // The descriptor of a closed channel may already belong to another.
- boolean progressed = frame != null && admission == Admission.ACCEPT && largePayloads && channel.isOpen() && readSocket((UnixChannel) channel, frame.payloadLength());
- // The rest of a large payload needs one wake-up, and Linux enlarges the receive window to hold it.
- int missingBytes = frame != null && admission == Admission.ACCEPT ? frame.payloadLength() - payloadOffset : 0;
- int watermarkBytes = missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
- if (watermarkBytes != lowWatermarkBytes && channel.isOpen()) {
-  lowWatermarkBytes = watermarkBytes;
-  channel.config().setOption(SO_RCVLOWAT, watermarkBytes);
- }
- return progressed;
-}
+   *
+   * @return whether any byte was read
+   */
+  public boolean readLargePayload(Channel channel) {
+    // The descriptor of a closed channel may already belong to another.
+    boolean progressed =
+        frame != null
+            && admission == Admission.ACCEPT
+            && largePayloads
+            && channel.isOpen()
+            && readSocket((UnixChannel) channel, frame.payloadLength());
+    // The rest of a large payload needs one wake-up, and Linux enlarges the receive window to hold
+    // it.
+    int missingBytes =
+        frame != null && admission == Admission.ACCEPT ? frame.payloadLength() - payloadOffset : 0;
+    int watermarkBytes = missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
+    if (watermarkBytes != lowWatermarkBytes && channel.isOpen()) {
+      lowWatermarkBytes = watermarkBytes;
+      channel.config().setOption(SO_RCVLOWAT, watermarkBytes);
+    }
+    return progressed;
+  }
 
-private boolean readSocket(UnixChannel channel, int payloadLength) {
-int initialOffset = payloadOffset;
+  private boolean readSocket(UnixChannel channel, int payloadLength) {
+    int initialOffset = payloadOffset;
     while (payloadOffset < payloadLength) {
       ByteBuffer target =
           opener != null
               ? opener.getInputBuffer()
               : ByteBuffer.wrap(payload).position(payloadOffset);
-      payloadOffset +=
-          HeapSocketReader.readBytes(channel, target, payloadLength - payloadOffset);
+      payloadOffset += HeapSocketReader.readBytes(channel, target, payloadLength - payloadOffset);
       if (target.hasRemaining()) {
         break;
       }
@@ -190,7 +197,9 @@ int initialOffset = payloadOffset;
         opener.processInput();
       }
     }
-    boolean progressed = payloadOffset > initialOffset; decodeBytes(Unpooled.EMPTY_BUFFER); return progressed;
+    boolean progressed = payloadOffset > initialOffset;
+    decodeBytes(Unpooled.EMPTY_BUFFER);
+    return progressed;
   }
 
   /** Returns whether the last admitted frame has a large payload. */

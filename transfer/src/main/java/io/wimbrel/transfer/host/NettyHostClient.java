@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The piece protocol over one connection per host. Open one per process. */
 public final class NettyHostClient implements InventoryClient {
@@ -74,12 +75,24 @@ public final class NettyHostClient implements InventoryClient {
   @Override
   public CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
+    return startRead(host, key, offset, length, null, priority, timeout);
+  }
+
+  private CompletableFuture<byte[]> startRead(
+      HostRecord host,
+      PieceKey key,
+      int offset,
+      int length,
+      @Nullable PieceOpener opener,
+      Priority priority,
+      Duration timeout) {
     var request =
         new Frame(Frame.Type.READ, priority != Priority.CLIENT, 0, key, offset, length, 0);
     CallDispatcher dispatcher = getDispatcher(host);
     var call =
         new HostCall<>(
             dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+    call.opener = opener;
     call.deferrable = priority == Priority.BACKGROUND;
     dispatcher.submitCall(call);
     return call;
@@ -88,22 +101,7 @@ public final class NettyHostClient implements InventoryClient {
   @Override
   public CompletableFuture<byte[]> streamPiece(
       HostRecord host, PieceKey key, PieceOpener opener, Priority priority, Duration timeout) {
-    var request =
-        new Frame(
-            Frame.Type.READ,
-            priority == Priority.BACKGROUND,
-            0,
-            key,
-            0,
-            opener.getSealedBytes(),
-            0);
-    CallDispatcher dispatcher = getDispatcher(host);
-    var call =
-        new HostCall<byte[]>(
-            dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
-    call.opener = opener;
-    dispatcher.submitCall(call);
-    return call;
+    return startRead(host, key, 0, opener.getSealedBytes(), opener, priority, timeout);
   }
 
   @Override
