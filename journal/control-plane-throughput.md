@@ -58,8 +58,36 @@ checked only at apply. A retry now joins the pending proposal with the same requ
 a unit test but was not rerun at this scale; the load was completed without it by six loaders, at
 about 650,000 chunks/s.
 
-**No offline loader.** Loading through the Raft log takes minutes at that rate and cannot diverge
-from the real formats, so none was written.
+
 
 **Audits work.** The first benchmark run failed within seconds, because reconciliation and audits
 found that the pieces did not exist. `maintenance_enabled` exists for this benchmark only.
+
+## Full size, with one namespace
+
+The first run had loaded 24 separate namespaces, so its largest subscriber and directory were too
+small. The second splits one namespace among the loaders. Scheduler, hosts and the first workers ran
+`313f5f1`. The metadata nodes ran it with a 1 MiB snapshot buffer for the outage and the added node,
+and then with the changes of `96ed0d7`. [Replica placement](replica-placement.md) describes the moves.
+
+**No offline loader.** Through the Raft log, 16 loaders reached about 900,000 chunks/s at first, and 12
+of them finished in 6 minutes. The largest subscriber, bound by its shard's one applying thread, took
+10 minutes. That thread spends 16 µs per chunk in `ApplyBenchmark`, so an offline loader on the same
+state machine would still need 8 minutes for that shard, and one that bypassed it could diverge from
+the real formats.
+
+**The order check failed.** It counted 1,190,267 overtaken chunks, about as many as were at health 20
+or less. The outage had been committed as six host events. The inferred cause is that repairs granted
+after an early event committed after the check's baseline; one such commit at health 21 gives that
+count. This was not confirmed. The check now exempts one commit per slot for 2 s. A second outage was
+meant to test it, but the metadata nodes had by then been restarted with a newer piece protocol than
+the hosts, and could probe none of them.
+
+**The scheduler nearly ran out of heap.** It held 66 MiB after collections, against 14 MiB in a small
+cluster, and needed a full collection when 1,000 workers connected. The level was reached when the
+60,000 subscribers were created: its cluster view held them all and used none. Only gateways and
+tools receive subscribers now. That was not measured again at full size.
+
+**The rate dips at the end of each health level**, to 87,000/s without moves and 20,000/s with them.
+The likely cause is that shards get equal refills, so the small ones finish a level first and the
+largest continue alone. Refills in proportion to each shard's backlog were not tried.

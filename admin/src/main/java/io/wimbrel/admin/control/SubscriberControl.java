@@ -1,11 +1,10 @@
 package io.wimbrel.admin.control;
 
 import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
-import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.util.Comparator;
@@ -37,22 +36,18 @@ public final class SubscriberControl {
     return issueKeyPair(access, ClusterServiceGrpc.getRotateSubscriberKeyMethod(), name);
   }
 
-  /** Deletes a subscriber whose bucket is empty. */
+  /**
+   * Deletes a subscriber whose bucket is empty. Closing it first keeps a concurrent upload from
+   * being lost.
+   */
   public static void deleteSubscriber(ClusterAccess access, String name) {
     Subscriber subscriber = access.fetchSubscriber(name);
-    var request =
-        ListFilesRequest.newBuilder()
-            .setHeader(ClusterAccess.createHeader(subscriber))
-            .setMaxEntries(1);
-    if (access
-            .callShard(
-                subscriber.getShardId(), NamespaceServiceGrpc.getListFilesMethod(), request.build())
-            .getFilesCount()
-        > 0) {
-      throw Status.FAILED_PRECONDITION
-          .withDescription("bucket '" + name + "' is not empty; delete its files first")
-          .asRuntimeException();
-    }
+    access.callShard(
+        subscriber.getShardId(),
+        NamespaceServiceGrpc.getCloseSubscriberMethod(),
+        ClusterAccess.createHeader(subscriber).toBuilder()
+            .setRequestId(Rpcs.newRequestId())
+            .build());
     access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
   }
 

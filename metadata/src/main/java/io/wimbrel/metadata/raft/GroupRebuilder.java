@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -69,7 +70,7 @@ final class GroupRebuilder {
     if (writer == null) {
       throw new IOException("cannot create a snapshot in " + paths.snapshots());
     }
-    StateMachineDriver.writeSnapshot(stateMachine, writer);
+    SnapshotFiles.writeSnapshot(stateMachine, writer);
     writer.saveMeta(
         SnapshotMeta.newBuilder()
             .setLastIncludedTerm(position.getTerm())
@@ -94,7 +95,7 @@ final class GroupRebuilder {
       RaftGroup group, RaftOptions options, ReplicatedStateMachine<?> stateMachine)
       throws IOException {
     Path directory = group.getPaths().log();
-    var log = RaftLogStorage.openLog(directory, options);
+    var log = RaftLogStorage.openLog(directory, options, new ConfigurationManager());
     try {
       long firstIndex = Math.max(log.getFirstLogIndex(), stateMachine.getAppliedIndex() + 1);
       long lastIndex = log.getLastLogIndex();

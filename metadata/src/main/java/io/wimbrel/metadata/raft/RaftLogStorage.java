@@ -1,6 +1,8 @@
 package io.wimbrel.metadata.raft;
 
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -8,12 +10,14 @@ import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 
-/** SOFAJRaft's log storage, with a reset that survives a restart. */
+/** SOFAJRaft's log storage, with resets and truncations that survive a crash. */
 final class RaftLogStorage extends RocksDBLogStorage {
   static {
     StorageOptionsFactory.registerRocksDBOptions(
@@ -38,16 +42,45 @@ final class RaftLogStorage extends RocksDBLogStorage {
   }
 
   /** Opens a log that no node is using. The caller shuts it down. */
-  static RaftLogStorage openLog(Path directory, RaftOptions options) throws IOException {
+  static RaftLogStorage openLog(
+      Path directory, RaftOptions options, ConfigurationManager configurations) throws IOException {
     var storageOptions = new LogStorageOptions();
     storageOptions.setGroupId(directory.toString());
-    storageOptions.setConfigurationManager(new ConfigurationManager());
+    storageOptions.setConfigurationManager(configurations);
     storageOptions.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
     var log = new RaftLogStorage(directory.toString(), options);
     if (!log.init(storageOptions)) {
       throw new IOException("cannot open the Raft log in " + directory);
     }
     return log;
+  }
+
+  /**
+   * Loads only the configurations whose entries are in the log. The library stores a second copy of
+   * each, which a crash during a truncation leaves behind.
+   */
+  @Override
+  public boolean init(LogStorageOptions options) {
+    ConfigurationManager manager = options.getConfigurationManager();
+    List<ConfigurationEntry> configurations = new ArrayList<>();
+    options.setConfigurationManager(
+        new ConfigurationManager() {
+          @Override
+          public boolean add(ConfigurationEntry configuration) {
+            return configurations.add(configuration);
+          }
+        });
+    boolean opened = super.init(options);
+    options.setConfigurationManager(manager);
+    if (opened) {
+      configurations.stream().filter(this::isInLog).forEach(manager::add);
+    }
+    return opened;
+  }
+
+  private boolean isInLog(ConfigurationEntry configuration) {
+    LogEntry entry = getEntry(configuration.getId().getIndex());
+    return entry != null && entry.getId().equals(configuration.getId());
   }
 
   /** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */

@@ -30,8 +30,7 @@ final class SnapshotExporter {
     Rpcs.await(node.saveSnapshot());
     try (SnapshotReader reader = node.openSnapshot()) {
       for (Path file :
-          DurableFiles.listDirectory(
-              Path.of(reader.getPath(), StateMachineDriver.STATE_DIRECTORY))) {
+          DurableFiles.listDirectory(Path.of(reader.getPath(), SnapshotFiles.STATE_DIRECTORY))) {
         sendFile(file, observer);
       }
     }

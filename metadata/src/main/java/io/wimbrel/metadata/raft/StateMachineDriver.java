@@ -8,10 +8,8 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,8 +21,6 @@ import org.slf4j.LoggerFactory;
 
 /** Passes SOFAJRaft's callbacks to a state machine, one at a time and in batches. */
 final class StateMachineDriver<R> extends StateMachineAdapter {
-  /** The subdirectory of a snapshot that holds the state machine's files. */
-  static final String STATE_DIRECTORY = "state";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineDriver.class);
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -59,17 +55,6 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   StateMachineDriver(RaftGroup group, ReplicatedStateMachine<R> stateMachine) {
     this.group = group;
     this.stateMachine = stateMachine;
-  }
-
-  /** Saves stateMachine into a snapshot and syncs its files, which the library does not do. */
-  static void writeSnapshot(ReplicatedStateMachine<?> stateMachine, SnapshotWriter writer)
-      throws IOException {
-    Path directory = Path.of(writer.getPath(), STATE_DIRECTORY);
-    stateMachine.saveSnapshot(directory);
-    DurableFiles.syncDirectoryContents(directory);
-    for (Path file : DurableFiles.listDirectory(directory)) {
-      writer.addFile(STATE_DIRECTORY + "/" + file.getFileName());
-    }
   }
 
   /** Returns the term in which the state machine leads, or 0. */
@@ -180,7 +165,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   @Override
   public synchronized void onSnapshotSave(SnapshotWriter writer, Closure done) {
     try {
-      writeSnapshot(stateMachine, writer);
+      SnapshotFiles.writeSnapshot(stateMachine, writer);
       recordSnapshot();
       done.run(Status.OK());
     } catch (IOException | RuntimeException e) {
@@ -193,10 +178,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   public synchronized boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       if (reader.load().getLastIncludedIndex() > stateMachine.getAppliedIndex()) {
-        Path directory = Path.of(reader.getPath(), STATE_DIRECTORY);
-        // The library ignores errors when it syncs the files that it has downloaded.
-        DurableFiles.syncDirectoryContents(directory);
-        stateMachine.loadSnapshot(directory);
+        SnapshotFiles.loadSnapshot(stateMachine, reader);
       }
       recordSnapshot();
       return true;

@@ -80,6 +80,10 @@ final class CommandDispatcher {
         pieces.updateHostStatuses(command.getUpdateHostStatuses());
         yield new CommandResult.Completed();
       }
+      case CLOSE_SUBSCRIBER ->
+          requests.applyOnce(
+              command.getCloseSubscriber(),
+              _ -> files.closeSubscriber(command.getCloseSubscriber().getSubscriberId()));
       case PURGE_CHUNKS -> {
         deletion.purgeChunks();
         yield new CommandResult.Completed();

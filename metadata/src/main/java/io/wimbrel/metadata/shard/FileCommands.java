@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -91,8 +92,35 @@ final class FileCommands {
     return request.getKeysCount() - keyIndex;
   }
 
-  /** Returns the key's current version, if any, or rejects the request if condition is not met. */
+  /**
+   * Rejects the request if the subscriber has a file, and otherwise every later attempt to save
+   * one.
+   */
+  void closeSubscriber(int subscriberId) {
+    byte[] prefix = ShardKeys.encodeKey(ShardKeys.FILES, subscriberId);
+    context.rows.forEachRow(
+        prefix,
+        FileRow.parser(),
+        (_, file) -> {
+          throw new RejectedRequestException(
+              "BucketNotEmpty",
+              "the bucket is not empty; delete its files first, such as '%s'",
+              file.getInfo().getKey());
+        });
+    context.batch.putValue(
+        ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId), new byte[0]);
+  }
+
+  /**
+   * Returns the key's current version, if any, or rejects the request if condition is not met or
+   * the subscriber is closed.
+   */
   @Nullable FileRow checkCondition(int subscriberId, String key, WriteCondition condition) {
+    if (context.batch.getValue(
+            ReadPurpose.CLIENT, ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId))
+        != null) {
+      throw new RejectedRequestException("NoSuchBucket", "the bucket has been deleted");
+    }
     FileRow current = context.rows.findFile(subscriberId, key);
     if (condition.getIfAbsent() && current != null) {
       throw new RejectedRequestException("PreconditionFailed", "the key already exists");

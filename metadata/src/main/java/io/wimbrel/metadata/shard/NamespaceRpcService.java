@@ -109,6 +109,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
         request.getHeader(), observer, rows -> NamespaceQueries.listUploads(rows, request));
   }
 
+  @Override
+  public void closeSubscriber(RequestHeader request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request).closeSubscriber(request));
+  }
+
   private ShardReplica getReplica(RequestHeader header) {
     return replicas.apply(header.getShardId());
   }

@@ -239,6 +239,11 @@ public final class ShardReplica implements Shard {
                 : deleteLastKeys(request, result.getRemainingKeyCount()));
   }
 
+  CompletableFuture<Empty> closeSubscriber(RequestHeader header) {
+    return discardResult(
+        proposeWrite(header, ShardCommand.newBuilder().setCloseSubscriber(header), Stream.empty()));
+  }
+
   public CompletableFuture<Empty> beginUpload(BeginUploadRequest request) {
     return discardResult(
         proposeWrite(

@@ -2,12 +2,15 @@ package io.wimbrel.metadata.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RaftLogStorageTest {
   @Test
   void resetLeavesNoEntryAfterRestart(@TempDir Path directory) throws IOException {
-    var log = RaftLogStorage.openLog(directory, new RaftOptions());
+    var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
     for (int index = 1; index <= 8; index++) {
       var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
       entry.setId(new LogId(index, 1));
@@ -24,7 +27,7 @@ class RaftLogStorageTest {
     assertThat(log.reset(6)).isTrue();
     log.shutdown();
 
-    var reopened = RaftLogStorage.openLog(directory, new RaftOptions());
+    var reopened = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
     try {
       assertThat(reopened.getFirstLogIndex()).isEqualTo(6);
       assertThat(reopened.getLastLogIndex()).isLessThan(6);
@@ -32,5 +35,25 @@ class RaftLogStorageTest {
     } finally {
       reopened.shutdown();
     }
+  }
+
+  @Test
+  void ignoresConfigurationWhoseEntryWasReplaced(@TempDir Path directory) throws IOException {
+    var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    for (int index = 1; index <= 2; index++) {
+      var entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+      entry.setId(new LogId(index, 1));
+      entry.setPeers(List.of(new PeerId("node", index)));
+      assertThat(log.appendEntry(entry)).isTrue();
+    }
+    // Overwriting the entry keeps the configuration's copy, as an interrupted truncation does.
+    var replacement = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    replacement.setId(new LogId(2, 2));
+    assertThat(log.appendEntry(replacement)).isTrue();
+    log.shutdown();
+
+    var configurations = new ConfigurationManager();
+    RaftLogStorage.openLog(directory, new RaftOptions(), configurations).shutdown();
+    assertThat(configurations.getLastConfiguration().getId()).isEqualTo(new LogId(1, 1));
   }
 }

@@ -16,9 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -237,6 +239,27 @@ class RaftRuntimeTest {
       assertThat(restarted.hostsGroup(0)).isFalse();
       assertThat(RaftRuntime.getStateDirectory(group.getDataDirectory(0), "test")).doesNotExist();
     }
+  }
+
+  @Test
+  void snapshotWithTruncatedManifestStopsReplica() throws IOException {
+    startGroup();
+    Rpcs.await(group.getMember(2).runtime().getReplica(0).getActiveNode().saveSnapshot());
+    group.stopNodes(2);
+    DurableFiles.deleteTree(RaftRuntime.getStateDirectory(group.getDataDirectory(2), "test"));
+    try (Stream<Path> files =
+        Files.walk(ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).snapshots())) {
+      Path manifest =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))
+              .findFirst()
+              .orElseThrow();
+      Files.write(
+          manifest, Arrays.copyOf(Files.readAllBytes(manifest), (int) Files.size(manifest) - 10));
+    }
+
+    group.startNodes(2);
+    group.awaitAlert(2, "metadata_replica_failed");
   }
 
   @Test

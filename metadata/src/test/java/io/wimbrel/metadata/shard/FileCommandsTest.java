@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.shard.v1.FileRow;
@@ -322,5 +323,21 @@ class FileCommandsTest extends ShardFixture {
       follower.assertConsistent();
       assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
     }
+  }
+
+  @Test
+  void closesOnlyEmptySubscriberWhichThenSavesNoFile() {
+    shard.putFile("file");
+    shard.beginUpload("large", "upload", true);
+    shard.uploadPart("large", "upload", 1, shard.createChunk(1, 2, 3, 4));
+    assertThatThrownBy(() -> Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader())))
+        .hasMessageContaining("BucketNotEmpty");
+    shard.putFile("file");
+    shard.deleteFile("file");
+
+    Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader()));
+    assertThat(shard.tryPutFile(TestShard.createFile("late"))).startsWith("NoSuchBucket");
+    assertThatThrownBy(() -> shard.completeUpload("large", "upload", 1))
+        .hasMessageContaining("NoSuchBucket");
   }
 }
