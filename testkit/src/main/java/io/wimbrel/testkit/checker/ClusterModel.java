@@ -73,14 +73,13 @@ final class ClusterModel {
 
   /** Runs mutation, which changes chunk, and updates everything that derives from the chunk. */
   void updateChunk(ChunkModel chunk, Runnable mutation) {
-    WaitingIndex waitingIndex = getShard(chunk.shardId).waitingIndex;
+    boolean wasWaiting = chunk.isWaiting();
     boolean wasRecoverable = chunk.committed && isRecoverable(chunk);
     totals.countChunk(chunk, -1);
-    waitingIndex.removeChunk(chunk);
     mutation.run();
     chunk.recountHealth(parameters, time);
     chunk.wasUnavailable |= chunk.committed && chunk.recordedHealth < parameters.getDataPieces();
-    waitingIndex.addChunk(chunk, time);
+    getShard(chunk.shardId).waitingIndex.updateChunk(chunk, wasWaiting, time);
     totals.countChunk(chunk, 1);
     if (!chunk.committed || isRecoverable(chunk)) {
       lostChunks.remove(chunk);
@@ -107,11 +106,10 @@ final class ClusterModel {
 
   /** Changes the number of active grants of chunk, on which no health depends. */
   void countGrant(ChunkModel chunk, int delta) {
-    WaitingIndex waitingIndex = getShard(chunk.shardId).waitingIndex;
+    boolean wasWaiting = chunk.isWaiting();
     totals.countChunk(chunk, -1);
-    waitingIndex.removeChunk(chunk);
     chunk.activeGrantCount += delta;
-    waitingIndex.addChunk(chunk, time);
+    getShard(chunk.shardId).waitingIndex.updateChunk(chunk, wasWaiting, time);
     totals.countChunk(chunk, 1);
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The waiting chunks of one shard, by health and by the time since which they have been known. */
@@ -32,32 +33,40 @@ final class WaitingIndex {
     return entries.isEmpty() ? null : entries.first();
   }
 
-  /** Call before chunk changes. */
-  void removeChunk(ChunkModel chunk) {
+  /** Call after chunk changed. A started chunk keeps its entries for the case that it returns. */
+  void updateChunk(ChunkModel chunk, boolean wasWaiting, long time) {
+    Entry oldEntries = chunk.waitingEntries;
+    if (!chunk.needsRepair) {
+      chunk.waitingEntries = null;
+    } else if (oldEntries == null || oldEntries.health() != chunk.recordedHealth) {
+      chunk.waitingEntries = createEntry(chunk, time);
+    } else if (wasWaiting == chunk.isWaiting()) {
+      return;
+    }
+    // The entries above the new health are unchanged.
+    int maxHealth = wasWaiting && chunk.isWaiting() ? chunk.recordedHealth : Integer.MAX_VALUE;
+    if (wasWaiting) {
+      visitEntries(oldEntries, maxHealth, NavigableSet::remove);
+    }
     if (chunk.isWaiting()) {
-      for (Entry entry = chunk.waitingEntries; entry != null; entry = entry.next()) {
-        entriesByHealth.get(entry.health()).remove(entry);
-      }
+      visitEntries(chunk.waitingEntries, maxHealth, NavigableSet::add);
     }
   }
 
-  /** Call after chunk changed. A started chunk keeps its entries for the case that it returns. */
-  void addChunk(ChunkModel chunk, long time) {
-    if (!chunk.needsRepair) {
-      chunk.waitingEntries = null;
-      return;
-    }
+  private static Entry createEntry(ChunkModel chunk, long time) {
     long knownSince = time;
     Entry next = chunk.waitingEntries;
     while (next != null && next.health() <= chunk.recordedHealth) {
       knownSince = next.time();
       next = next.next();
     }
-    chunk.waitingEntries = new Entry(chunk, chunk.recordedHealth, knownSince, next);
-    if (chunk.isWaiting()) {
-      for (Entry entry = chunk.waitingEntries; entry != null; entry = entry.next()) {
-        entriesByHealth.get(entry.health()).add(entry);
-      }
+    return new Entry(chunk, chunk.recordedHealth, knownSince, next);
+  }
+
+  private void visitEntries(
+      @Nullable Entry first, int maxHealth, BiConsumer<NavigableSet<Entry>, Entry> visitor) {
+    for (Entry entry = first; entry != null && entry.health() <= maxHealth; entry = entry.next()) {
+      visitor.accept(entriesByHealth.get(entry.health()), entry);
     }
   }
 }
