@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The hosts of the latest cluster snapshot. Thread-safe; lookups take no lock. */
 final class HostTable {
   private final ClusterConfig config;
+  private final MachineLoads readLoads = new MachineLoads();
+  private final MachineLoads writeLoads = new MachineLoads();
   private final LinkEstimate.FleetMean readMean = new LinkEstimate.FleetMean();
   private final LinkEstimate.FleetMean writeMean = new LinkEstimate.FleetMean();
   private final Map<String, Integer> providerIds = new HashMap<>();
@@ -41,13 +43,23 @@ final class HostTable {
     for (HostRecord record : records) {
       TrackedHost host = findHost(record.getStatus().getHostId());
       if (host == null) {
-        host = new TrackedHost(record, new LinkEstimate(readMean), new LinkEstimate(writeMean));
+        host =
+            new TrackedHost(
+                record,
+                new LinkEstimate(readMean, readLoads.addHost(record.getAddress())),
+                new LinkEstimate(writeMean, writeLoads.addHost(record.getAddress())));
       }
       host.updateRecord(
           record, providerIds.computeIfAbsent(record.getProvider(), _ -> providerIds.size()));
       updated.put(host.getHostId(), host);
       if (HostStatuses.acceptsPieces(record.getStatus())) {
         writableHosts.add(host);
+      }
+    }
+    for (TrackedHost host : hostsById.values()) {
+      if (!updated.containsKey(host.getHostId())) {
+        host.getLink(Direction.READ).releaseMachine();
+        host.getLink(Direction.WRITE).releaseMachine();
       }
     }
     hostsById = updated;

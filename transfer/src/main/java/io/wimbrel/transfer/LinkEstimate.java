@@ -41,13 +41,15 @@ final class LinkEstimate {
   }
 
   private final FleetMean fleetMean;
+  private final MachineLoads.Machine machine;
   private volatile long costInFlight;
   private volatile double nanosPerCost;
   private volatile long sampleTimeNanos;
   private double minimumNanosPerCost = Double.MAX_VALUE;
   private long minimumTimeNanos;
 
-  LinkEstimate(FleetMean fleetMean) {
+  LinkEstimate(FleetMean fleetMean, MachineLoads.Machine machine) {
+    this.machine = machine;
     this.fleetMean = fleetMean;
   }
 
@@ -65,9 +67,25 @@ final class LinkEstimate {
     return (long) updateMean(own, prior, age / (age + HALF_WEIGHT_AGE_NANOS));
   }
 
+  /** Returns the factor by which the load of the host's machine scales its rank among hosts. */
+  double computeMachineFactor(int byteCount, long nowNanos) {
+    return machine.computeFactor(computeCost(byteCount), nowNanos);
+  }
+
+  /** Returns the mean duration of recent requests to all hosts, scaled to byteCount. */
+  long getFleetTypicalNanos(int byteCount) {
+    return fleetMean.getTypicalNanos(byteCount);
+  }
+
+  /** Call once, when the host leaves the cluster. */
+  void releaseMachine() {
+    machine.removeHost();
+  }
+
   /** Adds a request, and returns the cost in flight including it. */
   synchronized long beginRequest(int byteCount) {
     costInFlight += computeCost(byteCount);
+    machine.addCostInFlight(computeCost(byteCount));
     return costInFlight;
   }
 
@@ -76,10 +94,12 @@ final class LinkEstimate {
       int byteCount, long initialCost, long elapsedNanos, long nowNanos) {
     long cost = computeCost(byteCount);
     costInFlight -= cost;
+    machine.addCostInFlight(-cost);
     double sample = (double) elapsedNanos / initialCost;
     double loadedSample = (double) elapsedNanos / cost;
     addSample(sample, nowNanos);
     fleetMean.addSample(sample, loadedSample);
+    machine.addSample(loadedSample, nowNanos);
     if (loadedSample < minimumNanosPerCost
         || nowNanos - minimumTimeNanos > MINIMUM_LIFETIME_NANOS) {
       minimumNanosPerCost = loadedSample;
@@ -92,6 +112,7 @@ final class LinkEstimate {
   synchronized void abortRequest(
       int byteCount, long initialCost, long elapsedNanos, long nowNanos) {
     costInFlight -= computeCost(byteCount);
+    machine.addCostInFlight(-computeCost(byteCount));
     double lowerBound = (double) elapsedNanos / initialCost;
     if (lowerBound > (nanosPerCost == 0 ? fleetMean.nanosPerCost : nanosPerCost)) {
       addSample(2 * lowerBound, nowNanos);
@@ -107,7 +128,7 @@ final class LinkEstimate {
     return (long) byteCount + REQUEST_COST_BYTES;
   }
 
-  private static double updateMean(double mean, double sample, double weight) {
+  static double updateMean(double mean, double sample, double weight) {
     return mean == 0 ? sample : mean + weight * (sample - mean);
   }
 }

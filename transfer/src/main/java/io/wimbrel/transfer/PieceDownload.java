@@ -215,7 +215,9 @@ final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long predictBatchedNanos(int index, long batchDelayNanos, long nowNanos) {
     TrackedHost host = hosts[index];
     // The prediction is from durations that included earlier waits for a batch.
-    long serviceNanos = predictNanos(index, nowNanos) - 2 * batchDelayNanos;
+    long serviceNanos =
+        host.computeRankNanos(Direction.READ, format.getSealedBytes(), nowNanos)
+            - 2 * batchDelayNanos;
     return host.getBatchWaitNanos(batchDelayNanos, nowNanos)
         + Math.max(host.getProbeLatencyNanos(), serviceNanos);
   }

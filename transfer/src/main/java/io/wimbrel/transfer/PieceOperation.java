@@ -168,7 +168,10 @@ abstract class PieceOperation<R> {
 
   long getHedgeDelayNanos(PieceRequest request) {
     return request.batchDelayNanos
-        + policy.computeHedgeDelayNanos(request.predictedNanos, medianNanos);
+        + policy.computeHedgeDelayNanos(
+            request.predictedNanos,
+            medianNanos,
+            request.host.getLink(direction).getFleetTypicalNanos(request.byteCount));
   }
 
   /**

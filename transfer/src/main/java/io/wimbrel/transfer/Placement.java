@@ -160,7 +160,7 @@ final class Placement {
       TrackedHost host = pool.sampleHost();
       if (isPreferred(host, nowNanos)) {
         comparedCount++;
-        long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);
+        long predictedNanos = host.computeRankNanos(Direction.WRITE, sealedBytes, nowNanos);
         if (predictedNanos < bestNanos) {
           best = host;
           bestNanos = predictedNanos;

@@ -70,6 +70,13 @@ final class TrackedHost {
     }
   }
 
+  /** Returns the prediction scaled by the machine's load. It orders hosts, and sets no timeout. */
+  long computeRankNanos(Direction direction, int byteCount, long nowNanos) {
+    return (long)
+        (getLink(direction).computeMachineFactor(byteCount, nowNanos)
+            * predictNanos(direction, byteCount, nowNanos));
+  }
+
   /** Returns whether the host has answered nothing since a request failed or became overdue. */
   boolean isSuspect() {
     return suspect;

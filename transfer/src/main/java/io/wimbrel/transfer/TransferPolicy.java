@@ -44,6 +44,8 @@ record TransferPolicy(
   /** Stretches the delay while the stall may be in this process instead of at one host. */
   private static final int NO_MEDIAN_FACTOR = 4;
 
+  private static final int BACKGROUND_TYPICAL_FACTOR = 2;
+
   static TransferPolicy selectReadPolicy(int sealedBytes) {
     return sealedBytes <= MAX_SPARE_PIECE_BYTES ? SMALL_CLIENT_READ : CLIENT_READ;
   }
@@ -52,13 +54,18 @@ record TransferPolicy(
    * Returns the age at which a request is overdue.
    *
    * @param medianNanos the median duration of the operation's requests; 0 until half succeeded
+   * @param typicalNanos the mean duration of this process's recent requests to all hosts
    */
-  long computeHedgeDelayNanos(long predictedNanos, long medianNanos) {
+  long computeHedgeDelayNanos(long predictedNanos, long medianNanos, long typicalNanos) {
     // Where extra requests are cheap, a prediction that is too high must not delay them.
     long expectedNanos =
         sparePieceCount > 0 && medianNanos > 0
             ? medianNanos
             : Math.max(predictedNanos, medianNanos);
+    if (priority == Priority.BACKGROUND) {
+      // On saturated links a hedge takes bandwidth from other repairs, and a safe chunk can wait.
+      expectedNanos = Math.max(expectedNanos, BACKGROUND_TYPICAL_FACTOR * typicalNanos);
+    }
     long delayNanos =
         Math.max(TimeUnit.MILLISECONDS.toNanos(minimumHedgeDelayMs), hedgeFactor * expectedNanos);
     return medianNanos == 0 ? NO_MEDIAN_FACTOR * delayNanos : delayNanos;
