@@ -20,6 +20,7 @@ final class HostModel {
   int readFaultCount;
 
   int fullFaultCount;
+  int corruptionFaultCount;
 
   /** The host never answers again. */
   boolean destroyed;

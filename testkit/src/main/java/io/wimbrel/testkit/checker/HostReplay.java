@@ -110,8 +110,18 @@ final class HostReplay implements EventHandler {
         }
         case "hosts_wipe" -> host.destroyed = true;
         case "hosts_full" -> host.fullFaultCount += delta;
+        case "hosts_corrupt" -> host.corruptionFaultCount += delta;
         default -> {}
       }
+    }
+    if (fault.getAction().equals("hosts_corrupt") && delta < 0) {
+      // A host whose process is down when the corruption ends records no HostCorruptionEnded.
+      var hostIds =
+          IntOpenHashSet.toSet(
+              hosts.stream()
+                  .filter(host -> host.corruptionFaultCount == 0)
+                  .mapToInt(host -> host.id));
+      updateAllCopies(copies -> copies.endCorruption(hostIds::contains));
     }
     recountChunks(hosts);
   }

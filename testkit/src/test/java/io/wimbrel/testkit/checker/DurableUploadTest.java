@@ -126,6 +126,19 @@ final class DurableUploadTest {
   }
 
   @Test
+  void rejectsReadErrorAfterCorruptionEndedWhileHostWasDown() {
+    saveFile(30);
+    Runnable endCorruption = history.startHostFault("hosts_corrupt", 1, 21);
+    history.changePieces(HostPiecesChanged.Change.CORRUPTED, 1, 21);
+    Runnable restart = history.killProcesses("same", "host-0");
+    endCorruption.run();
+    restart.run();
+    history.advanceTime(1);
+    history.readFile(ClientCompleted.Outcome.FAILED, "");
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @Test
   void rejectsReadErrorWithOneMetadataNodeDown() {
     saveFile(30);
     history.killProcesses("same", "metadata-1");

@@ -94,6 +94,23 @@ class ScenarioTest {
   }
 
   @Test
+  void replacesLostHostsInLongScenario() {
+    Scenario scenario = Scenario.parseScenario(ScenarioGenerator.generateScenario(1, 3600));
+    int hostCount = scenario.hosts().count();
+    int outageCount = 0;
+    for (ScenarioEvent event : scenario.events()) {
+      if (event.action() == FaultAction.HOSTS_JOIN) {
+        hostCount += event.count();
+      } else if (event.action() == FaultAction.HOSTS_OFFLINE && event.durationS() == null) {
+        hostCount -= event.count();
+        outageCount++;
+      }
+      assertThat(hostCount).isGreaterThan(scenario.hosts().count() * 9 / 10);
+    }
+    assertThat(outageCount).isEqualTo(15);
+  }
+
+  @Test
   void generatesValidScenariosWithoutOverlappingMetadataFaults() {
     var actions = EnumSet.noneOf(FaultAction.class);
     for (int seed = 0; seed < 200; seed++) {
