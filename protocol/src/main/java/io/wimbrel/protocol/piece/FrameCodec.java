@@ -27,6 +27,7 @@ public final class FrameCodec {
   private static final int MIN_LARGE_PAYLOAD_BYTES = 128 << 10;
   private static final IntegerUnixChannelOption SO_RCVLOWAT =
       new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+  private static final int RESPONSE_WINDOW_BYTES = 16 << 20;
   private static final int NONCE_BYTES = 16;
   private static final int HELLO_BYTES = 8 + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
   static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
@@ -75,6 +76,7 @@ public final class FrameCodec {
   private int payloadOffset;
   private @Nullable PieceOpener opener;
   private boolean largePayloads;
+  private boolean windowEnlarged;
   private int lowWatermarkBytes = 1;
 
   public FrameCodec(Side side, HostRecord host, Listener listener) {
@@ -176,6 +178,12 @@ public final class FrameCodec {
         frame != null && admission == Admission.ACCEPT ? frame.payloadLength() - payloadOffset : 0;
     int watermarkBytes = missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
     if (watermarkBytes != lowWatermarkBytes && channel.isOpen()) {
+      if (side == Side.CLIENT && !windowEnlarged) {
+        // A window for several pieces spares the host a transmission for each window update. Unlike
+        // SO_RCVBUF, this keeps automatic tuning on.
+        windowEnlarged = true;
+        channel.config().setOption(SO_RCVLOWAT, RESPONSE_WINDOW_BYTES);
+      }
       lowWatermarkBytes = watermarkBytes;
       channel.config().setOption(SO_RCVLOWAT, watermarkBytes);
     }
