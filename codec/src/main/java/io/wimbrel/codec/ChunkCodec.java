@@ -81,43 +81,6 @@ public final class ChunkCodec {
     }
   }
 
-  /**
-   * Like rebuildPieces followed by sealPieces, but one frame at a time, while it is in the cache.
-   */
-  public void rebuildSealedPieces(byte[][] pieces, long sourceMask, long targetMask)
-      throws ChecksumMismatchException {
-    allocatePieces(pieces, targetMask);
-    byte[] source = pieces[Long.numberOfTrailingZeros(sourceMask)];
-    int tableOffset = format.getContentOffset();
-    int[] targets = PieceMasks.toIndexes(targetMask);
-    CRC32C[] checksums = new CRC32C[pieces.length];
-    for (int index : targets) {
-      checksums[index] = new CRC32C();
-      System.arraycopy(
-          source, tableOffset, pieces[index], tableOffset, format.checksumTableBytes());
-    }
-    int start = format.getPayloadOffset();
-    for (int frame = 0; frame < format.getFrameCount(); frame++) {
-      int end =
-          tableOffset
-              + frame * PieceFormat.FRAME_CONTENT_BYTES
-              + format.getFrameContentBytes(frame);
-      code.computePieces(pieces, sourceMask, targetMask, start, end - start);
-      for (int index : targets) {
-        checksums[index].update(pieces[index], start, end - start);
-        cipher.sealFrame(index, frame, pieces[index]);
-      }
-      start = end;
-    }
-    for (int index : targets) {
-      int expected = ByteBuffer.wrap(source).getInt(tableOffset + index * Integer.BYTES);
-      if ((int) checksums[index].getValue() != expected) {
-        throw new ChecksumMismatchException(
-            chunkId, index, expected, (int) checksums[index].getValue());
-      }
-    }
-  }
-
   /** Seals the pieces in pieceMask, in place. */
   public void sealPieces(byte[][] pieces, long pieceMask) {
     for (int index : PieceMasks.toIndexes(pieceMask)) {

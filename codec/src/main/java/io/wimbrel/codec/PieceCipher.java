@@ -37,17 +37,8 @@ public final class PieceCipher {
   /** Converts an open piece to a sealed piece, in place, with new random nonces. */
   public void sealPiece(int pieceIndex, byte[] piece) {
     ByteBuffer.wrap(piece).put(PieceFormat.VERSION).putInt(format.payloadBytes());
-    for (int frame = 0; frame < format.getFrameCount(); frame++) {
-      sealFrame(pieceIndex, frame, piece);
-    }
-  }
-
-  void sealFrame(int pieceIndex, int frame, byte[] piece) {
-    if (frame == 0) {
-      ByteBuffer.wrap(piece).put(PieceFormat.VERSION).putInt(format.payloadBytes());
-    }
     try {
-      {
+      for (int frame = 0; frame < format.getFrameCount(); frame++) {
         int start = format.getFrameStart(frame);
         RandomBytes.fillRange(piece, start, NONCE_BYTES);
         // The ciphertext precedes the plaintext, so it overwrites only bytes already read.

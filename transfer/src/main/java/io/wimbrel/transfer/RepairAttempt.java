@@ -87,11 +87,8 @@ final class RepairAttempt {
         4 * (Long.bitCount(liveMask) - dataPieces)
             <= context.config().minUploadPieces() - dataPieces;
     TransferPolicy policy = urgent ? TransferPolicy.URGENT_REPAIR : TransferPolicy.REPAIR;
-    return DownloadLimiter.runDownload(
-            () -> {
-              return new PieceDownload(context, policy, chunk, copiedRange, progressListener)
-                  .startOperation(owner);
-            })
+    return new PieceDownload(context, policy, chunk, copiedRange, progressListener)
+        .startOperation(owner)
         .whenComplete((_, _) -> downloadEndNanos = System.nanoTime())
         .thenComposeAsync(
             download -> rebuildPieces(download, placement),
@@ -112,18 +109,15 @@ final class RepairAttempt {
       targetMask &= download.wholeMask();
     } else {
       try {
-        if (Boolean.getBoolean("experiment.fuse"))
-          chunk.codec().rebuildSealedPieces(pieces, download.wholeMask(), targetMask);
-        else
-          chunk
-              .codec()
-              .rebuildPieces(pieces, download.wholeMask(), targetMask & ~download.wholeMask());
+        chunk
+            .codec()
+            .rebuildPieces(pieces, download.wholeMask(), targetMask & ~download.wholeMask());
       } catch (ChecksumMismatchException e) {
         LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
         return finishRepair(Outcome.CHECKSUM_MISMATCH);
       }
     }
-    if (!Boolean.getBoolean("experiment.fuse")) chunk.codec().sealPieces(pieces, targetMask);
+    chunk.codec().sealPieces(pieces, targetMask);
     context.releasePieces(pieces, ~targetMask);
     // Slow targets are awaited only until the chunk is above the repair threshold.
     int requiredCount =

@@ -1,6 +1,5 @@
 package io.wimbrel.host.store;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,10 +7,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,15 +26,8 @@ final class AppendBuffer implements AutoCloseable {
   private static final int CACHED_LIMIT_BYTES = 512 << 10;
 
   /** An index in this buffer equals its file offset modulo the block size. */
-  private ByteBuffer buffer = allocateBuffer();
-
-  /** A full uncached buffer is written on diskThread while the other one is filled. */
-  private ByteBuffer spareBuffer = allocateBuffer();
-
-  private final ExecutorService diskThread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("piece-log-disk").daemon().factory());
-  private @Nullable Future<?> pendingWrite;
+  private final ByteBuffer buffer =
+      ByteBuffer.allocateDirect(CAPACITY_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
 
   private @Nullable Segment segment;
   private @Nullable FileChannel directChannel;
@@ -52,7 +40,7 @@ final class AppendBuffer implements AutoCloseable {
   /** Drops unwritten bytes, and continues at the synced length of target. */
   void resetBuffer(Segment target) {
     if (!target.equals(segment)) {
-      closeDirectChannel();
+      close();
       directIoSupported = true;
     }
     segment = target;
@@ -74,79 +62,33 @@ final class AppendBuffer implements AutoCloseable {
       int count = limit - buffer.position();
       buffer.put(source.slice(source.position(), count));
       source.position(source.position() + count);
-      if (uncached && Boolean.getBoolean("experiment.pipe")) {
-        startWrite();
-      } else {
-        writeBytes();
-      }
+      writeBytes();
     }
     buffer.put(source);
   }
 
   /** Writes the collected bytes, without syncing them. */
   void writeBytes() throws IOException {
-    awaitWrite();
-    writeBuffer(buffer, startOffset);
-    moveTo(getEndOffset());
-  }
-
-  private void startWrite() throws IOException {
-    awaitWrite();
-    ByteBuffer fullBuffer = buffer;
-    int offset = startOffset;
-    int endOffset = getEndOffset();
-    pendingWrite =
-        diskThread.submit(() -> {
-          writeBuffer(fullBuffer, offset);
-          return null;
-        });
-    buffer = spareBuffer;
-    spareBuffer = fullBuffer;
-    moveTo(endOffset);
-  }
-
-  /** Precedes every write, so writes stay in order and none is pending after an exception. */
-  private void awaitWrite() throws IOException {
-    Future<?> write = pendingWrite;
-    pendingWrite = null;
-    try {
-      if (write != null) {
-        Uninterruptibles.getUninterruptibly(write);
-      }
-    } catch (ExecutionException e) {
-      throw new IOException("a direct write failed: " + e.getCause(), e.getCause());
-    }
-  }
-
-  private void writeBuffer(ByteBuffer source, int offset) throws IOException {
     Segment target = Objects.requireNonNull(segment);
-    int start = offset % BLOCK_BYTES;
-    int end = source.position();
-    long originOffset = offset - start;
+    int start = startOffset % BLOCK_BYTES;
+    int end = buffer.position();
+    long originOffset = startOffset - start;
     int alignedStart = start == 0 ? 0 : BLOCK_BYTES;
     int alignedEnd = end - end % BLOCK_BYTES;
     if (uncached && alignedEnd > alignedStart) {
-      target.writeFully(source.slice(start, alignedStart - start), offset);
+      target.writeFully(buffer.slice(start, alignedStart - start), startOffset);
       Segment.writeFully(
           openDirectChannel(target),
-          source.slice(alignedStart, alignedEnd - alignedStart),
+          buffer.slice(alignedStart, alignedEnd - alignedStart),
           originOffset + alignedStart);
       start = alignedEnd;
     }
-    target.writeFully(source.slice(start, end - start), originOffset + start);
-  }
-
-  private static ByteBuffer allocateBuffer() {
-    return ByteBuffer.allocateDirect(CAPACITY_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    target.writeFully(buffer.slice(start, end - start), originOffset + start);
+    moveTo(getEndOffset());
   }
 
   @Override
   public void close() {
-    diskThread.close();
-    closeDirectChannel();
-  }
-
-  private void closeDirectChannel() {
     FileChannel channel = directChannel;
     directChannel = null;
     if (channel != null) {

@@ -237,10 +237,7 @@ public final class PieceStore implements AutoCloseable {
       // Every batch takes at least one background write, so uploads cannot starve repair.
       for (PieceWrite write = queue.poll();
           write != null;
-          write =
-              batchBytes < MAX_BATCH_BYTES * Integer.getInteger("experiment.batch", 1)
-                  ? queue.poll()
-                  : null) {
+          write = batchBytes < MAX_BATCH_BYTES ? queue.poll() : null) {
         batch.add(write);
         batchBytes += RecordHeader.getRecordBytes(write.payload().remaining());
       }
