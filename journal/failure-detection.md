@@ -47,7 +47,7 @@ Pieces moved are committed pieces plus 10 downloads per repair, divided by the 6
 | Unreliable | Confirmation and sweep (`2571f7b`) | 4.4, 4.8, 4.7 | 13.0, 14.6, 16.6 | 4.3, 4.3, 4.2 | 413, 419, 358 | 61, 67, 62 |
 | Unreliable | With both changes (chosen) | 4.8, 5.3, 4.5 | 14.4, 14.5, 14.4 | 3.2, 3.2, 3.2 | 332, 312, 304 | 5, 5, 0 |
 
-The chosen option has the traffic of the long timeout. Its time to safety is that of the short one with reliable hosts, and 0.3 to 0.9 s longer with unreliable ones.
+The chosen option has the traffic of the long timeout. Its time to safety is that of the short one with reliable hosts, and 0.3 to 0.9 s longer with unreliable ones. In two of those runs the last host took 5.5 s to detect. We guessed that the last few suspects of an outage no longer outnumber the late answers, and compared a decaying peak of the suspect count instead. Seed 1 then took 5.7 s, so that was dropped.
 
 ## An isolated leader
 

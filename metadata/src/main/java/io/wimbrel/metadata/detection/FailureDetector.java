@@ -45,6 +45,7 @@ public final class FailureDetector implements AutoCloseable {
   private @Nullable ProbeTracker tracker;
   private volatile BooleanSupplier leadership = () -> false;
   private volatile boolean isolated;
+  private volatile @Nullable Throwable lastProbeError;
   private volatile long delegationEndNanos = System.nanoTime();
 
   /** The version of the last commit; no further change is sent until the view includes it. */
@@ -113,10 +114,13 @@ public final class FailureDetector implements AutoCloseable {
       peers.renewDelegation(nowNanos);
     }
     if (isolated) {
+      Throwable error = lastProbeError;
       alerts.raiseAlert(
           ISOLATION_ALERT,
           context.name(),
-          context.name() + " reaches less than 10% of the online hosts, and marks none offline");
+          context.name()
+              + " reaches less than 10% of the online hosts, and marks none offline"
+              + (error == null ? "" : "; last probe error: " + error.getMessage()));
     } else {
       alerts.clearAlert(ISOLATION_ALERT, context.name());
     }
@@ -126,7 +130,10 @@ public final class FailureDetector implements AutoCloseable {
     var _ =
         hostClient
             .probeHost(host, Duration.ofSeconds(5))
-            .whenComplete((result, _) -> {
+            .whenComplete((result, error) -> {
+              if (error != null) {
+                lastProbeError = error;
+              }
               long endNanos = System.nanoTime();
               results.add(() ->
                   target.handleProbeResult(
