@@ -36,10 +36,14 @@ final class InMemoryHosts implements HostClient {
 
   final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
   final Map<Integer, Integer> delaysMs = new ConcurrentHashMap<>();
+  final AtomicInteger probeCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger writeCount = new AtomicInteger();
   final AtomicLong requestedBytes = new AtomicLong();
   final Set<CompletableFuture<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
+
+  /** Successful probes are answered once this future completes. */
+  volatile CompletableFuture<Boolean> probeGate = CompletableFuture.completedFuture(true);
 
   /** When false, a silent or stalled request ends only by cancellation. */
   volatile boolean timeoutsEnabled = true;
@@ -55,10 +59,11 @@ final class InMemoryHosts implements HostClient {
 
   @Override
   public CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout) {
+    probeCount.incrementAndGet();
     Fault fault = getFault(host);
     return fault == Fault.SILENT || fault == Fault.UNREACHABLE
         ? CompletableFuture.failedFuture(new HostException(HostException.Code.TIMEOUT, "probe"))
-        : CompletableFuture.completedFuture(new ProbeResult(BOOT_ID, 1, fault == Fault.FULL));
+        : probeGate.thenApply(_ -> new ProbeResult(BOOT_ID, 1, fault == Fault.FULL));
   }
 
   @Override
