@@ -73,6 +73,7 @@ final class HostPieceIndex implements AutoCloseable {
     try {
       loader.run();
       flushDelta();
+      delta = new IndexDelta();
       compactAllRuns();
     } finally {
       bulkLoading = false;
@@ -216,10 +217,11 @@ final class HostPieceIndex implements AutoCloseable {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      delta = new IndexDelta();
+      delta.clearEntries();
       writtenBytes += runs.getLast().getByteCount();
     }
     if (!bulkLoading) {
+      delta = new IndexDelta();
       scheduleCompaction();
     } else if (runs.size() >= BULK_MAX_RUNS) {
       compactAllRuns();

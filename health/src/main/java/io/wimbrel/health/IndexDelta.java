@@ -23,12 +23,20 @@ final class IndexDelta {
   }
 
   void appendEntry(long listKey, int entry) {
-    int offset = recordCount++ & (PAGE_SIZE - 1);
+    int offset = recordCount & (PAGE_SIZE - 1);
     if (offset == 0) {
-      lastPage = new long[PAGE_SIZE];
-      pages.add(lastPage);
+      if (recordCount == pages.size() * PAGE_SIZE) {
+        pages.add(new long[PAGE_SIZE]);
+      }
+      lastPage = pages.get(recordCount / PAGE_SIZE);
     }
     lastPage[offset] = SortedDelta.packRecord(listKey, entry);
+    recordCount++;
+  }
+
+  /** Removes all entries, and keeps the pages for the next ones. */
+  void clearEntries() {
+    recordCount = 0;
   }
 
   SortedDelta selectLists(LongList listKeys) {
@@ -38,7 +46,7 @@ final class IndexDelta {
     boolean[] filter = new boolean[FILTER_MASK + 1];
     listKeys.forEach((long listKey) -> filter[(int) listKey & FILTER_MASK] = true);
     var records = new LongArrayList();
-    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+    for (int pageIndex = 0; pageIndex * PAGE_SIZE < recordCount; pageIndex++) {
       long[] page = pages.get(pageIndex);
       int count = countRecords(pageIndex);
       for (int i = 0; i < count; i++) {
@@ -53,7 +61,7 @@ final class IndexDelta {
 
   SortedDelta selectAllLists() {
     long[] records = new long[recordCount];
-    for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+    for (int pageIndex = 0; pageIndex * PAGE_SIZE < recordCount; pageIndex++) {
       System.arraycopy(
           pages.get(pageIndex), 0, records, pageIndex * PAGE_SIZE, countRecords(pageIndex));
     }
