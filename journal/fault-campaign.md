@@ -23,7 +23,9 @@ One run per VM. Each cell lists the file's own seed, seed 101, and seed 102 with
 
 Also passed: `contended-keys`, `disk-faults`, generated seeds 1 to 20 (75 s each), and generated seeds 117, 217, 511, 518 and 801 to 804 (200 s each).
 
-**Failed: `variants/25-writable-hosts`**, on `bounded_reads`, with 13 reads and no committed repair. No repair is possible in that scenario, and 13 attempts failed before the shards knew that all the other hosts were full. The 63 grants that ended as blocked read nothing. The ratio includes failed attempts, so one such attempt violates it in a run without repairs. This is not fixed, and the check was not relaxed.
+**Failed: `variants/25-writable-hosts`**, on `bounded_reads`, with 13 reads and no committed repair. No repair is possible in that scenario, and 13 attempts failed before the shards knew that all the other hosts were full. The 63 grants that ended as blocked read nothing. The ratio includes failed attempts, so one such attempt violates it in a run without repairs. The check was not relaxed. Since commit 5b6e2f7 a shard with few hosts and no recent commit probes them before it reads a record, and the scenario passes with no read. Having the gateway report full hosts was rejected, because that report would race with the first grant.
+
+Generated seed 1005 with 2 MiB pieces later failed the same check, with 5.3 reads per repair. A killed host process refuses connections, so each chunk failed and was read again several times before detection. Suspending the chunk at the shard would have stopped all healthier chunks meanwhile. Since commit 6475f05 the worker holds the failed repair until detection instead; one rerun gave 2.6.
 
 ## What the earlier rounds found
 

@@ -76,9 +76,30 @@ request instead. With the default shard count and 50 s of that churn, one run ea
 completed 28,219 repairs instead of 11,946. Neither run lost a chunk, so this shorter test did not
 reproduce the loss.
 
-## Missed: restore p99 within twice its normal value
+## The trade-offs with real processes
 
-In the last row GET p99 is 220 ms before detection and 315 ms in the next 4.5 s, against 49 ms. All 16
-processes share 8 cores, and repair saturates them. The row with lower worker priority halved the
-later latency but not the first seconds. The likely remainder is that hedging, suspect handling and repair commits run
-uncompiled then; that was not profiled.
+`bandwidth-bound.json`, cut to 52 or 58 s, on 8-core AMD EPYC VMs, one run each. Commit b94fe41 selects
+the alternatives with the properties shown. Pieces moved are the stored ones plus 10 reads per repair (12
+with extra reads); withdrawn writes are not counted. The p99 is of about 100 reads, so it is nearly the
+maximum, and two runs of the chosen policy differ more than the policies do.
+
+| Policy | Safety (s) | Drain (s) | Pieces stored per repair | Pieces moved per piece stored | Read p99 (s) |
+| --- | --- | --- | --- | --- | --- |
+| Queue delay equal to the service time (commit 2571f7b) | 42.6 | 50.3 | 11.5 | 1.87 | 1.6 |
+| **Chosen:** twice the service time, repair to 30, adaptive hedge; two runs | 39.7, 39.5 | 47.6, 47.7 | 11.5 | 1.87 | 3.3, 2.1 |
+| Stop waiting at 26 pieces (`k.early=26`) | 36.9 | 43.8 | 7.3 | 2.36 | 3.1 |
+| Send only enough for 27 (`k.target=27`) | 36.2 | 42.5 | 8.4 | 2.19 | 2.0 |
+| 2 extra repair reads up front (`k.extra=2`) | 40.4 | 46.7 | 11.5 | up to 2.04 | 2.3 |
+| Targets by free space only (`k.choice=1`) | 11,222 of 14,600 at risk after 50 s | | 12.9 | 1.77 | 1.8 |
+
+- Stopping early gains 3 s, which the model did not show. It leaves chunks one or two failures from their
+  next repair and moves 17 to 26% more bytes per replaced piece, so it is rejected.
+- Balanced placement repairs at a fifth of the rate. The price of load-aware placement follows from the
+  links: the slowest tenth of the hosts has 1.4% of the bandwidth, and so gets about that share of the
+  pieces during a backlog.
+- The longer queue fills the links better. It first applied to all chunks; `stale-health.json` then had
+  over 2,300 chunks started, against a limit of 2,000. Restricting it to chunks at risk did not cure that.
+  Releasing the CPU throttle on an idle machine and counting the batch wait of writes as queue delay did,
+  in one change: 1,507.
+
+[restore-latency.md](restore-latency.md) continues with client reads.

@@ -41,3 +41,7 @@ The number of requests that share a system call therefore matters more than any 
 ## Not explained
 
 A 1 MiB write cost 3.3–9.2 ms of CPU on two VMs, against about 0.7 ms computed for TCP, tags and CRC. A profile with kernel frames was flat: kernel spin locks 17%, the AES-GCM intrinsic 4%, AES-GCM before its compilation 4% (1.8 s once per process), and copies and zeroing about 7%. So the copies are not the cause, and the rest of the gap is open.
+
+## Short frames
+
+With 5,000 connections a cipher's state is never in the cache, and an AES-GCM tag cost about 1 µs, four times per request. Version 3 uses SipHash-2-4 with a 128-bit tag up to 512 bytes of payload. In profiles of `critical-backlog.json`, tags fell from 6.4% of all samples to 3.1%, at a higher request rate. One tag per flush was not built: the receiver would have to buffer unauthenticated frames.

@@ -42,3 +42,48 @@ The later changes ran on the same three VMs, in different orders:
 - System calls were expected to be the whole problem. Compilation still took a quarter of a worker, 40% of a metadata node and half of the gateway 15 s into the repair, and the rate kept rising for a minute.
 - Pacing made the scenario loader slower at first, because it kept too few chunks in flight to fill the batches. With eight times as many, loading fell from about 100 s to 55 s.
 - The first VM that ran with less inlining reached only 600 chunks/s. The cause was the VM, not the option.
+
+## Second round: from 68 s to the thirties
+
+A 40 s profile of commit 2571f7b, kernel time included, had 274 CPU seconds for about 165,000 repairs:
+
+| Part | CPU, s |
+| --- | --- |
+| Socket calls and `epoll`, workers and hosts | 53 |
+| Other worker time, mostly cache misses on per-request objects | 78 |
+| Other host time, of which the log writer had 17 | 49 |
+| Metadata, of which compilation had 11 | 62 |
+| Gateway, traffic generator and schedulers | 31 |
+
+A flush cost about 66 µs at both ends together and carried only 5 requests, because placement and source choice both preferred *idle* hosts. That is the opposite of what batching needs.
+
+One run each on two 8-core AMD EPYC VMs; rows are cumulative. Times marked ~ are interpolated from progress lines 5 s apart. Commit b94fe41 has a `k.*` property for most rows.
+
+| Change | Time to safety, s |
+| --- | --- |
+| None; profiler attached | 68.2 |
+| Targets from a window of few hosts, a separate flush queue for writes, sources whose batch leaves soon, 2 s of queue delay for chunks at risk; profiler attached | ~54, extrapolated from 45 s |
+| 8,000 repairs per worker, 1,024 at first, and 3,000 flushes/s | 47.6 |
+| Workers without `nice`, 4,000 repairs at first | ~42 |
+| One buffer for 16 frames, [SipHash tags](piece-protocol.md#short-frames), hosts sync background writes every 24 ms instead of 8; 2,000 repairs at first | ~39 |
+| The limit starts at 256 and grows as chunks at risk start; client requests are not paced | ~38 |
+
+Each of the following changes only the last row:
+
+| Variant | Time to safety, s | Decision |
+| --- | --- | --- |
+| No window and no batch-aware sources | ~46 | So these two are worth 8 s |
+| 2,000 flushes/s | ~38 | No gain |
+| Smaller young generations except in workers | ~41 with 1 to 5% steal, ~37 | Kept for [client latency](restore-latency.md) |
+| Six compiler threads per worker | ~37 | No clear gain |
+| The same, with a 1.4 GiB young generation | ~36 | Not worth the memory |
+| `-XX:+AlwaysPreTouch` | ~36 | Would slow every cluster start |
+
+Default inlining, with 2,000 flushes/s, gave ~42 s against ~39 s: the first 20 s were slower, and the final rate about the same.
+
+- The window changes which chunks share hosts, not any one chunk's distribution, because each entry is an ordinary weighted choice. Only repairs use it. The scenario loader does not, because that would concentrate the reads that the benchmark measures.
+- With a large initial limit, safe chunks that start before detection took 2 s each, and the worst chunks would queue behind them. So the limit grows only for chunks at risk.
+- Other hosts and sizes: with 115,000 chunks of 1 KiB pieces on 2,000 hosts of 2, 0.4 and 0.02 Mbit/s, time to safety fell from ~35 s to 23.9 s.
+- `bench repair` with 4 KiB pieces stayed at 12,000 chunks/s, on 5.6 cores. We blamed the log writer. The benchmark lists its files just before it starts, which the new CPU throttle took for client reads. Counting only concurrent reads, and letting a host flush before it defers a request, gave 16,000.
+
+What remains: the first 10 s complete only 25,000 repairs, because of detection and cold code. The rate then settles near 11,000 per second, or 0.7 ms of CPU per repair: 35% in workers, 27% in metadata and 25% in hosts. Decoding and the piece cipher are 4%; most of the rest is cache misses and system calls.

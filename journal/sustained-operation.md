@@ -32,7 +32,22 @@ The congestion signal did count those waits, and commit f2a7a2b removed them. It
 
 This churn needs about 4,400 repairs/s, which takes half of an undisturbed VM. The two long runs repaired each chunk about 21 times and kept up to the end. Both failures were on VMs that had lost about a quarter of their busy time to other tenants since boot. Too little CPU is therefore the likely cause, but steal time was not recorded during those runs, so it is not proven.
 
-Falling behind may also reinforce itself. Once the worst chunks have exactly 10 live pieces, a repair with one undetected dead source waits for its 10 s timeout and holds a slot. That was read in the code, not measured.
+## Reproduction with too little CPU
+
+The same scenario, cut to 70 s, under `taskset`; one run each. With 3 cores the old code fell behind and recovered. With 2 it lost 9,895 chunks, and the history showed three causes:
+
+1. **Local workers ran under `nice`.** Beside ten other cold JVMs they got a fifth of the CPU time, and their first repairs took 4.6 s.
+2. **The concurrency limit took that delay for congestion.** Started repairs fell from 512 to 27 within 20 s, with over 48,000 chunks waiting.
+3. **Hopeless repairs held their slots for 10 s.** In the last seconds the median grant lasted 10.2 s, and the rate fell from 500 to 120 per second. We had suspected this cause alone, but it appears only after chunks are already being lost.
+
+| 2 cores, cumulative | Unavailable chunks at 65 s |
+| --- | --- |
+| Commit 2571f7b | 988 |
+| Requests to offline hosts end at their hedge delay; chunks at risk accept a 2 s queue | 589 |
+| No `nice`; the limit of small repairs stays at 256 or more; requests to offline hosts end after 0.5 s, because the hedge delay had grown to 12 s; [cheaper frames](request-batching.md) | 217 |
+| Reads of chunks with at most 12 pieces skip the batch queue; the limit grows as chunks at risk start; smaller young generations | 13 |
+
+The changes within a row were not measured apart. With 3 cores the last build had no unavailable chunk, and none at risk after 50 s (55 s before). **Two cores are still too few for this churn:** compilation and fixed costs take most of them for the first 40 s.
 
 ## Resources
 

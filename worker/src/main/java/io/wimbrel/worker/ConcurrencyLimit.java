@@ -34,16 +34,26 @@ final class ConcurrencyLimit {
   private double limit = INITIAL;
   private long lastQueueDelayNanos;
 
+  /** The part of the limit that starts added, without evidence from a completed repair. */
+  private int provisionalCount;
+
   int getLimit() {
     return (int) limit;
   }
 
-  /** Lets a backlog of small chunks at risk fill the batches before its first repair completes. */
+  /**
+   * Lets a backlog of small chunks at risk fill the batches before its first repair completes. Safe
+   * chunks do not get those slots, because they would delay the ones at risk.
+   */
   void recordStart(RepairKind kind) {
     if (kind == RepairKind.SMALL_AT_RISK
         && limit < INITIAL_AT_RISK
         && lastQueueDelayNanos < MAX_TARGET_DELAY_NANOS / 2) {
       limit++;
+      provisionalCount++;
+    } else if (kind == RepairKind.SMALL) {
+      limit = Math.max(Math.min(limit, INITIAL), limit - provisionalCount);
+      provisionalCount = 0;
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * clients read and no chunk at risk is being started.
  */
 final class CpuThrottle {
-  private static final double MIN_REPAIRS_PER_S = 250;
+  private static final double MIN_REPAIRS_PER_S = 1000;
   private static final double TARGET_LOAD = 0.7;
 
   /** Below this load, a throttle that does not limit the rate is released. */
@@ -72,10 +72,11 @@ final class CpuThrottle {
     }
     WorkerOperations.CpuLoad load = loadSampler.get();
     double startedPerS = startedCount * 1e9 / elapsedNanos;
+    // An idle worker assumes contention, because its first repairs precede the next sample.
     boolean stillNeeded = load.machine() > RELEASE_LOAD || startedPerS > 0.8 * repairsPerS;
     cpuContended =
         load.machine() - load.process() >= MIN_OTHER_LOAD
-            && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD);
+            && (startedCount == 0 || (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
     double usedPerS = Math.min(repairsPerS, 1.5 * startedPerS);
     repairsPerS = Math.max(MIN_REPAIRS_PER_S, usedPerS * (1 + TARGET_LOAD - load.machine()));
     sampleNanos = nowNanos;

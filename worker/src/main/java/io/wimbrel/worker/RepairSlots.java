@@ -11,6 +11,9 @@ final class RepairSlots {
 
   private static final long SMALL_REPAIR_BYTES = 128 << 10;
 
+  /** The long batches of a throttled worker double the duration of a repair. */
+  private static final int MIN_THROTTLED_LIMIT = 512;
+
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final long maxRepairBytes;
   private final int safeHealth;
@@ -39,10 +42,11 @@ final class RepairSlots {
     if (isFailing()) {
       return usedCount == 0 && nowNanos - lastFailureNanos >= TRIAL_INTERVAL_NANOS ? 1 : 0;
     }
+    int limit = Math.max(getLimit(), throttle.isActive(nowNanos) ? MIN_THROTTLED_LIMIT : 0);
     return Math.clamp(
         freeBytes / maxRepairBytes,
         0,
-        Math.clamp(getLimit() - usedCount, 0, throttle.getAllowedCount(nowNanos)));
+        Math.clamp(limit - usedCount, 0, throttle.getAllowedCount(nowNanos)));
   }
 
   int getLimit() {

@@ -44,6 +44,18 @@ class ConcurrencyLimitTest {
   }
 
   @Test
+  void slotsAddedForChunksAtRiskEndWithTheFirstSafeChunk() {
+    var limit = new ConcurrencyLimit();
+    int initialLimit = limit.getLimit();
+    for (int i = 0; i < 500; i++) {
+      limit.recordStart(RepairKind.SMALL_AT_RISK);
+    }
+    assertThat(limit.getLimit()).isEqualTo(initialLimit + 500);
+    limit.recordStart(RepairKind.SMALL);
+    assertThat(limit.getLimit()).isEqualTo(initialLimit);
+  }
+
+  @Test
   void doesNotGrowWhileMostSlotsAreUnused() {
     var limit = new ConcurrencyLimit();
     int initialLimit = limit.getLimit();

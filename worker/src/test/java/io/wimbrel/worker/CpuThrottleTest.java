@@ -21,7 +21,7 @@ class CpuThrottleTest {
 
   @Test
   void keepsMinimumRateOnASaturatedMachine() {
-    assertThat(measureRate(RepairKind.SMALL, 0.95, true)).isBetween(240, 260);
+    assertThat(measureRate(RepairKind.SMALL, 0.95, true)).isBetween(990, 1010);
   }
 
   @Test

@@ -1,0 +1,1 @@
+# Restore latency during an outage
