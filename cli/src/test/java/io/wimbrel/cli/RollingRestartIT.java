@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the procedure of docs/operations.md while clients that never retry write and read. */
 class RollingRestartIT {
-  private static final int CLIENT_COUNT = Integer.getInteger("wimbrel.clientCount", 3);
+  private static final int CLIENT_COUNT = 3;
   private static final int KEYS_PER_CLIENT = 50;
 
   @AutoClose
