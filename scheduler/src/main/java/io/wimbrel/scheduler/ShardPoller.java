@@ -64,9 +64,9 @@ final class ShardPoller {
     }
   }
 
-  void sendHeartbeats(long nowNanos) {
+  void sendHeartbeats(long nowNanos, long hostEventSequence) { boolean allShardsIdle = shards.stream().allMatch(shard -> shard.isIdle(hostEventSequence));
     for (TrackedShard shard : shards) {
-      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos)) {
+      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos, allShardsIdle)) {
         sendPoll(shard, 0, 0, nowNanos);
       }
     }
