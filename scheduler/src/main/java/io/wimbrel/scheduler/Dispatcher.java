@@ -41,7 +41,7 @@ final class Dispatcher {
   private final DelayedSequence requiredHostEvent;
   private final DelayedSequence overdueHostEvent;
   private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
-  private Settings settings; private long hostEventSequence;
+  private Settings settings;
   private boolean leaseValid = true;
 
   Dispatcher(
@@ -50,7 +50,7 @@ final class Dispatcher {
       long hostEventSequence,
       Settings settings) {
     this.environment = environment;
-    this.settings = settings; this.hostEventSequence = hostEventSequence;
+    this.settings = settings;
     long nowNanos = environment.getTimeNanos();
     for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
       // A shard that never reported to any scheduler may hold a chunk of any health.
@@ -71,7 +71,7 @@ final class Dispatcher {
     return trace.getTerm();
   }
 
-  void updateCluster(long hostEventSequence, Settings newSettings) { this.hostEventSequence = hostEventSequence;
+  void updateCluster(long hostEventSequence, Settings newSettings) {
     requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     overdueHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     if (!newSettings.equals(settings)) {
@@ -109,7 +109,7 @@ final class Dispatcher {
     }
     // Without a lease, a report could not be passed on to a successor.
     if (leaseValid) {
-      poller.sendHeartbeats(nowNanos, hostEventSequence);
+      poller.sendHeartbeats(nowNanos);
     }
     if (nowNanos - rateSamples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
       rateSamples.addLast(new RateSample(nowNanos, workers.getRepairedCount()));

@@ -64,9 +64,9 @@ final class ShardPoller {
     }
   }
 
-  void sendHeartbeats(long nowNanos, long hostEventSequence) { boolean allShardsIdle = shards.stream().allMatch(shard -> shard.isIdle(hostEventSequence));
+  void sendHeartbeats(long nowNanos) {
     for (TrackedShard shard : shards) {
-      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos, allShardsIdle)) {
+      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos)) {
         sendPoll(shard, 0, 0, nowNanos);
       }
     }

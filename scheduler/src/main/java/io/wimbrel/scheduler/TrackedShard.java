@@ -20,7 +20,7 @@ final class TrackedShard {
   /** Dispatch relies on no report, and ignores no lowered minimum, that is older than this. */
   static final long MAX_STALENESS_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long HEARTBEAT_NANOS = Duration.ofMillis(75).toNanos(); private static final long IDLE_HEARTBEAT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long HEARTBEAT_NANOS = Duration.ofMillis(75).toNanos();
 
   /** One failure is not enough: a pause of this process also makes a request time out. */
   private static final int SILENT_FAILURE_COUNT = 2;
@@ -104,10 +104,9 @@ final class TrackedShard {
     return pollPending;
   }
 
-  /** Returns whether the shard has applied hostEventSequence and has nothing to repair. */
-boolean isIdle(long hostEventSequence) { return !hasFailedPoll() && getOverallMinimum() == Healths.NONE && report.getHostEventSequence() >= hostEventSequence; }
-
-boolean isHeartbeatDue(long nowNanos, boolean allShardsIdle) { return nowNanos - pollSentNanos >= (allShardsIdle ? IDLE_HEARTBEAT_NANOS : HEARTBEAT_NANOS); }
+  boolean isHeartbeatDue(long nowNanos) {
+    return nowNanos - pollSentNanos >= HEARTBEAT_NANOS;
+  }
 
   /** Returns the least health among returned chunks that no report covers. */
   int getReturnedMinimum() {

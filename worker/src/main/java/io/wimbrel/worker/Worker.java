@@ -79,8 +79,7 @@ public final class Worker {
     executor.runStep(nowNanos);
     collectResults();
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
-    if (pollPending && executor.getActiveCount() == 0) { return HEARTBEAT_NANOS; }
-if (pollPending || lease.getHolderAddress().isEmpty()) {
+    if (pollPending || lease.getHolderAddress().isEmpty()) {
       return delayNanos;
     }
     int freeCount = slots.getFreeCount(nowNanos);

@@ -1,7 +1,5 @@
 package io.wimbrel.protocol.rpc;
 
-import java.util.concurrent.Executor;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -52,7 +50,8 @@ public final class RpcTransport implements AutoCloseable {
   private final NetworkInterceptors interceptors;
   private final Map<Endpoint, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final List<Server> servers = new CopyOnWriteArrayList<>();
-  private final Executor executor;
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("rpc", true));
   // Separate groups keep heartbeats and leases from queueing behind piece transfers.
   private final EventLoopGroup controlGroup = createEventLoopGroup("rpc-io", 8);
   private final EventLoopGroup pieceGroup = createEventLoopGroup("piece-io", 4);
@@ -61,8 +60,6 @@ public final class RpcTransport implements AutoCloseable {
   public RpcTransport(Role role, Credentials credentials, NetworkInterceptors interceptors) {
     this.credentials = credentials;
     this.interceptors = interceptors;
-// These roles only pass each call to their state machine's thread, so they need no other.
-executor = role == Role.SCHEDULER || role == Role.WORKER ? MoreExecutors.directExecutor() : Executors.newCachedThreadPool(new DefaultThreadFactory("rpc", true));
     headers.put(CALLER_ROLE, role.toString());
     reconnectTask =
         PeriodicTask.start("rpc-reconnect", Duration.ofMillis(500), this::reconnectChannels);
