@@ -41,7 +41,33 @@ the resulting record so that followers need not read.
 24,400 chunks/s on one VM, below the two-worker rate. With 16 slots each, workers send small
 requests. CPU per repair rose from about 23 to 93 µs in workers, 11 to 26 µs in the scheduler and 110
 to 159 µs in metadata. About 40% of the workers' share is threads waiting and waking, which would
-be spread over 1,000 machines in production. This was not optimized.
+be spread over 1,000 machines in production. The limit is the one VM's CPU and not the scheduler:
+on separate machines, 1,000 workers with 1,000 slots each were as fast as 24.
+
+In a second profile, `futex` calls took 40% of the workers' CPU time and 39% of the scheduler's.
+Commit `6bfd6c3` runs their gRPC callbacks on the network thread, and lets idle workers sleep
+longer. In two alternating pairs with 1 million chunks it gave 15,800 and 24,900 chunks/s against
+23,900 and 15,500. Scheduler CPU per repair fell by about a third, but it is under a tenth of the
+total, and a callback that blocked would stall all connections. It was removed. With
+`--worker-slots 256`, one run reached 36,000 chunks/s before another job disturbed it.
+
+## Idle CPU
+
+An idle metadata node of a 60-host cluster used 19% to 30% of a core in its first half minute, and 11%
+to 19% after 85 s. No thread spins. A task that does almost nothing ten times a second takes 0.2% on
+these VMs, and most of the rest is gRPC threads that handle Raft heartbeats, shard polls and long
+polls. The figures are percent of a core, summed over three nodes after 60 s, with the three builds
+running side by side. Threads that exited during a sample are missed.
+
+| Build | Runs |
+| --- | --- |
+| 0.1.0 | 37.8, 29.6, 29.6 |
+| Replica supervisors sleep until an early election could be due (`b2734f6`) | 36.0, 31.6, 28.3 |
+| Also shard polls every 400 ms while nothing needs repair (`6bfd6c3`) | 32.3, 28.5, 25.6 |
+
+The first change halves its threads' time, but the total is within the noise. The second saves about
+1% of a core per node and delays the first repair of a degraded upload, so it was removed. One
+heartbeat per pair of nodes instead of per group was not tried.
 
 ## Full size
 

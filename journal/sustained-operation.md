@@ -6,7 +6,7 @@ The index, the Raft log, disk and memory must stay bounded while repair replaces
 
 ## Method
 
-One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
+The first runs used a harsher version of the scenario. One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
 
 ## The first run failed
 
@@ -64,3 +64,17 @@ Ranges of samples taken every 10 s in the first run. Files are those of one repl
 | Worker, resident MiB | 568–1,032 | 1,071–1,303 |
 
 The index and the metadata and scheduler memory levelled off. The run is too short to show a bound for the log, which is kept back to the snapshot before the last. Worker memory was still rising; resident size does not distinguish heap growth from a leak.
+
+## Twenty minutes
+
+The scenario now runs ten turnovers at 60% of that churn, and a heap histogram was taken every minute. Both runs passed; [docs/capacity.md](../docs/capacity.md#sustained-operation) has the second one's series. Values are at minute 20, in the largest process.
+
+| What grew | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| Host records, in every process | They were never deleted | They expire once no shard records a piece on the host (`313f5f1`) | About 2,200, calculated | 380 |
+| Metadata file descriptors | A connection to a silent host closed only when a further call timed out | It closes when the record expires (`b4a8bb0`) | 2,290 | 575 |
+| Worker heap | Each of the timeout wheel's 1,024 lists kept the capacity of its largest burst | They are trimmed on every revolution (`b4a8bb0`) | 53 MiB | 32 MiB |
+
+Expiry by age alone was rejected, because an unavailable chunk needs its old hosts however late they return. A timer on the leader was rejected because each failover would restart it; the last pass is a replicated record instead.
+
+Wrong guess: the gateway's steady 0.5 MiB per minute looked like the same connection leak, but continued after the fix. The histograms attribute it to `FillerElement` arrays, which are dead space that the collector leaves in place.
