@@ -12,7 +12,20 @@ The history checker needs every event of every process, including the last ones 
 | A `write` call per event, or a socket to the runner | Not built: a system call per event on the I/O threads, and a slow runner would block the nodes. |
 | A memory-mapped log per process start, with the record size written last | Chosen. A test kills a process while it records, and finds every completed event. |
 
-`System.nanoTime` is the machine's monotonic clock, so logs merge by timestamp. That is also the limit: the logs of several machines cannot be merged, and a run on an external cluster records its clients only.
+`System.nanoTime` is the machine's monotonic clock, so logs merge by timestamp.
+
+## Several machines
+
+The checker needs causal order across processes: a piece is stored before its commit, and a grant is issued before it is received.
+
+| Option | Result |
+| --- | --- |
+| Wall clocks | Not built: their error is unknown, and they can step. |
+| Logical clocks in every message | Not built: exact, but the piece protocol would carry a field for tests only. |
+| A tolerance in the checker | Not built: it weakens every rule, also on one machine. |
+| Offset bounds from heartbeats, and the line with the largest margin inside them | Chosen. The checker is unchanged. |
+
+Averaging each round trip would fail under load, because a busy node delays one direction only. In a unit test with 200 ms of such delay for 40 s, the fitted line stays within 0.1 ms. On saturated one-core VMs the proven bound had a median of 4 to 7 ms and a maximum of 41 ms. False violations were expected at that size. None occurred, in histories of up to 1.15 million events from 200 VMs.
 
 ## Cost
 

@@ -29,7 +29,8 @@ class DistributedScenarioIT {
        "initial_health": [{"live_pieces": 15, "chunks": 20}],
        "traffic": {"reads_per_s": 5, "uploads_per_s": 2},
        "events": [{"at_s": 0, "action": "hosts_offline", "count": 4},
-                  {"at_s": 7, "action": "process_kill", "role": "scheduler", "duration_s": 1}],
+                  {"at_s": 7, "action": "process_kill", "role": "scheduler", "select": "leader",
+                   "duration_s": 1}],
        "duration_s": 8}\
       """;
 

@@ -191,7 +191,11 @@ final class ProcessFaultInjector {
   /** The metadata leader is the leader of the cluster group: the node that accepts a write. */
   private CompletableFuture<Boolean> probeLeadership(NodeSpec node) {
     Channel channel =
-        cluster.getClient().getContext().transport().getChannel(node.toEndpoint(), node.role());
+        cluster
+            .getClient()
+            .getContext()
+            .transport()
+            .getChannel(processes.getEndpoint(node), node.role());
     CompletableFuture<Boolean> answer =
         node.role() == Role.SCHEDULER
             ? Rpcs.callUnary(
