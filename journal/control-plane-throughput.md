@@ -46,8 +46,8 @@ on separate machines, 1,000 workers with 1,000 slots each were as fast as 24.
 
 In a second profile, `futex` calls took 40% of the workers' CPU time and 39% of the scheduler's.
 Commit `6bfd6c3` runs their gRPC callbacks on the network thread, and lets idle workers sleep
-longer. In two alternating pairs with 1 million chunks it gave 15,800 and 24,900 chunks/s against
-23,900 and 15,500. Scheduler CPU per repair fell by about a third, but it is under a tenth of the
+longer. In three alternating pairs with 1 million chunks it gave 15,800, 24,900 and 17,600 chunks/s
+against 23,900, 15,500 and 20,000. Scheduler CPU per repair fell by about a third, but it is under a tenth of the
 total, and a callback that blocked would stall all connections. It was removed. With
 `--worker-slots 256`, one run reached 36,000 chunks/s before another job disturbed it.
 
@@ -107,7 +107,8 @@ or less. The outage had been committed as six host events. The inferred cause is
 after an early event committed after the check's baseline; one such commit at health 21 gives that
 count. This was not confirmed. The check now exempts one commit per slot for 2 s. A second outage was
 meant to test it, but the metadata nodes had by then been restarted with a newer piece protocol than
-the hosts, and could probe none of them.
+the hosts, and could probe none of them. An outage on one VM, with 6 million chunks in 12 shards,
+then counted no overtaken chunk.
 
 **The scheduler nearly ran out of heap.** It held 66 MiB after collections, against 14 MiB in a small
 cluster, and needed a full collection when 1,000 workers connected. The level was reached when the
@@ -117,3 +118,8 @@ tools receive subscribers now. That was not measured again at full size.
 **The rate dips at the end of each health level**, to 87,000/s without moves and 20,000/s with them.
 The likely cause is that shards get equal refills, so the small ones finish a level first and the
 largest continue alone. Refills in proportion to each shard's backlog were not tried.
+
+**A possible regression.** On one VM, the default benchmark gave 47,400 chunks/s with 0.1.0 and, 90
+minutes later, 39,900 with `e439fc4`. Those are single runs, with different namespaces, on a VM where
+one build varied by half. CPU per repair was about a fifth higher in the metadata nodes, scheduler and
+workers alike. The builds were not alternated.
