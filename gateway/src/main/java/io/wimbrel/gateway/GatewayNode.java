@@ -12,6 +12,7 @@ import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.transfer.Transfers;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The gateway role: serves S3 over HTTP on loopback, and over TLS on any other address. */
 public final class GatewayNode implements Node {
@@ -34,7 +35,9 @@ public final class GatewayNode implements Node {
   private void startComponents(NodeContext context) {
     ClusterView view = resources.addResource(ClusterView.start(context.metadata()));
     view.awaitSnapshot();
-    Transfers transfers = resources.addResource(Transfers.open(context, view).startWarmup());
+    Transfers transfers =
+        resources.addResource(
+            Transfers.open(context, view).startWarmup(CompletableFuture.completedFuture(true)));
 
     ClusterConfig config = context.config();
     var store =

@@ -32,8 +32,11 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
     storedPieces = new byte[totalPieces][];
   }
 
-  static void runWarmup(ClusterConfig config) {
+  static void runWarmup(ClusterConfig config, CompletableFuture<Boolean> startsIdle) {
     CodecWarmup.runWarmup();
+    if (!startsIdle.join()) {
+      return;
+    }
     TransferWarmup hosts = new TransferWarmup(config.totalPieces());
     try (Transfers transfers =
         new Transfers(config, new byte[32], hosts, hosts, new SimpleMeterRegistry())) {

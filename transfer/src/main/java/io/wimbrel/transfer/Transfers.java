@@ -12,6 +12,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -79,12 +80,15 @@ public final class Transfers implements AutoCloseable {
   /**
    * Starts compiling the data path and connecting to every host, in the background, and returns
    * this object. Processes that serve transfers call it once.
+   *
+   * @param startsIdle false limits the warm-up to the codec, because real transfers compile the
+   *     rest
    */
-  public Transfers startWarmup() {
+  public Transfers startWarmup(CompletableFuture<Boolean> startsIdle) {
     Thread.ofPlatform()
         .name("transfer-warmup")
         .daemon()
-        .start(() -> TransferWarmup.runWarmup(context.config()));
+        .start(() -> TransferWarmup.runWarmup(context.config(), startsIdle));
     HostConnector connector = new HostConnector(context.client(), context.hosts());
     tasks.addResource(
         PeriodicTask.start(

@@ -26,9 +26,14 @@ import io.wimbrel.transfer.Transfers;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Runs a {@link Worker} on its own thread, with the system clock and gRPC. */
 public final class WorkerNode implements Node {
+  /** A repair within this time makes the transfer warm-up harmful; see journal/start-up.md. */
+  private static final int FIRST_REPAIR_TIMEOUT_S = 2;
+
+  private final CompletableFuture<Boolean> startsIdle = new CompletableFuture<>();
   private final StateMachineLoop loop = new StateMachineLoop();
   private final ResourceStack resources;
   private final NodeContext context;
@@ -55,8 +60,11 @@ public final class WorkerNode implements Node {
       view.awaitSnapshot();
       // The whole memory budget consists of piece buffers.
       PieceBuffers.setMaxPoolBytes((long) context.config().workerMemoryMib() << 20);
-      Transfers transfers = resources.addResource(Transfers.open(context, view).startWarmup());
-      return new WorkerNode(context, view, transfers.getRepairer(), resources).startLoop();
+      Transfers transfers = resources.addResource(Transfers.open(context, view));
+      var node = new WorkerNode(context, view, transfers.getRepairer(), resources);
+      transfers.startWarmup(
+          node.startsIdle.completeOnTimeout(true, FIRST_REPAIR_TIMEOUT_S, TimeUnit.SECONDS));
+      return node.startLoop();
     } catch (RuntimeException e) {
       resources.close();
       throw e;
@@ -152,6 +160,7 @@ public final class WorkerNode implements Node {
     @Override
     public Runnable transferPieces(
         RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback) {
+      startsIdle.complete(false);
       CompletableFuture<RepairResult> result = repairer.repairChunk(request, progressListener);
       loop.forwardResult(result, callback);
       return () -> result.cancel(false);
