@@ -102,7 +102,7 @@ VM's busy time (steal) since boot, so elapsed times vary more than CPU times.
 ### Results of the whole benchmark
 
 `wimbrel bench health --chunks 300000000 --files 40000000 --hosts 5000 --offline-hosts 400` with
-`-Xmx3g`, on a shared 8-core AMD EPYC VM. Every run was verified. **The 1 s target is not met.**
+`-Xmx3g`, on a shared 8-core AMD EPYC VM. Every run was verified. This version missed the 1 s target.
 
 | Run | Outage, ms | Outage CPU, s | One host: median (first), ms | Memory, GB |
 | --- | --- | --- | --- | --- |
@@ -114,3 +114,59 @@ VM's busy time (steal) since boot, so elapsed times vary more than CPU times.
 
 With a cold cache the outage reads 1.1 GB in blocks of about 7 kB, eight at a time. The pool may have
 made that worse, because each shard used to read on its own thread; the old version was not measured cold.
+
+## Third round
+
+The goal was 1 s with margin. This VM was faster: the unchanged code (commit 2571f7b) took 1,005 to
+1,202 ms in five runs of the benchmark, with 67 to 99 ms for one host and 1.96 to 2.07 GB.
+
+Variants reopened one set of full-size checkpoints, in three alternated processes each. The first
+event of a process also pays for page faults and deoptimization. Each row adds to the one above.
+
+| Variant | First outage, ms | Next five 400-host events, ms | One host returns, ms |
+| --- | --- | --- | --- |
+| Unchanged | 1,288-1,685 | 900-1,061 | 140-196 |
+| Decoding and update fused; small batches in parallel (6ca74da) | 833-1,021 | 703-837 | 134-179 |
+| Four pages per pass | 891-1,045 | 628-832 | 153-249 |
+| Prefix sums by multiplication; sibling prefetch | 940-965 | 661-873 | 126-164 |
+
+The 1,685 ms event read 472 MiB from disk.
+
+- **Fusing** needed a way to skip the tombstone filter. The states of chunks with newer entries are
+  saved, the oldest run is applied unfiltered, and those chunks are then overwritten. Making entries
+  additive would also have worked, but needs a new format and gives up idempotent entries.
+- **Cold cache.** The kernel's 8 MiB read-ahead turned 1.1 GB of blocks into 10,814 MiB of disk
+  reads, and 16.8 s. With `posix_fadvise` on the exact ranges it was 1,143 MiB and 1.4 s (one run each).
+- **`impact`** of 400 hosts on all shards shares the fused loop: 2.6-3.0 s became 1.1 s.
+- **Four pages and the multiplication** are each within the noise; together they gain about 3%.
+- **Parallel small batches** did not speed up one host with 32 shards on 8 cores (55 to 75 ms once
+  compiled). They are meant for a node with one large shard, which was not measured.
+- **Reused buffers** (21cd014) halved an outage's 404 MiB of allocation. The first outage took 718 to
+  914 ms against 790 to 944, in five alternated pairs.
+
+### Wrong guesses
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| Reduced inlining slows these loops | Default inlining limits | 687-813 ms against 682-833 |
+| The update loop waits for the L2 cache | Offsets masked to 16 KiB | 1.14 CPU s against 1.38, too little for smaller tiles |
+| It waits for its own stores | Four loads before four stores | 1.64 CPU s against 1.67 |
+| Long extents miss the cache unprefetched | Also prefetch their last byte | The time moved to the prefetch loop |
+
+Of about 5.8 CPU s, 1.7 remain in the update loop, 2.3 in the tree sweep and 0.8 in reading. In
+isolation, scalar decoding alone takes 0.8 ns per entry, and 1.5 to 1.8 with the update. Vector
+decoding and a sweep in chunk order were not tried.
+
+### Memory
+
+The benchmark used to write a checkpoint before measuring, which empties the deltas. Releasing their
+arrays at each flush then showed 1.77 GB, a figure that no running node would have. With the
+checkpoint moved to the end it was 1.97 GB, because G1 rounds each 4 MiB array up to whole regions.
+
+Deltas in 16 KiB pages (91dfe1d) gave 1.82 to 1.86 GB, at two costs. The single-host median rose to
+105-110 ms in three runs of 21cd014. Reusing the pages during a bulk load (e21895c) restored 69-72 ms;
+the likely cause, not confirmed, is that dead pages had scattered the tree over the heap. Loading
+takes 94 to 101 s instead of 78, and reuse did not change that.
+
+[Health tracking](../docs/health.md#results) has the final figures. With every chunk repaired once,
+a84f725 took 921 ms and the final code 1,317 ms, in one run each; the difference is unexplained.
