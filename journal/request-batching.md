@@ -87,3 +87,14 @@ Default inlining, with 2,000 flushes/s, gave ~42 s against ~39 s: the first 20 s
 - `bench repair` with 4 KiB pieces stayed at 12,000 chunks/s, on 5.6 cores. We blamed the log writer. The benchmark lists its files just before it starts, which the new CPU throttle took for client reads. Counting only concurrent reads, and letting a host flush before it defers a request, gave 16,000.
 
 What remains: the first 10 s complete only 25,000 repairs, because of detection and cold code. The rate then settles near 11,000 per second, or 0.7 ms of CPU per repair: 35% in workers, 27% in metadata and 25% in hosts. Decoding and the piece cipher are 4%; most of the rest is cache misses and system calls.
+
+## Checked runs
+
+The scenarios were cut to 70 s and 52 s. Every run passed. The first of each is commit 6475f05; the others are b2734f6 with a throttle target of 60%, which applies only to safe chunks.
+
+| Measure | Runs |
+| --- | --- |
+| `critical-backlog.json`, seeds 101, 6 and 102: time to safety, s | 29.9, 40.0, 38.8 |
+| `bandwidth-bound.json`, seeds 101, 7 and 102: time to safety, s | 39.3, 39.5, 41.7 |
+| `bench repair`, 10-of-14, 4 KiB pieces, `--passes 1`, second round: chunks/s | 14,947, 15,786; 16,047 just before de8f4b4 |
+| The same, first round | 11,966, 11,584; 10,783 |

@@ -1,1 +1,44 @@
 # Restore latency during an outage
+
+## Problem
+
+Read p99 during `mass-outage.json` should be at most twice its value without the outage. All 16 processes share 8 cores. Figures are from three 8-core AMD EPYC VMs, one run per row.
+
+## Separating the causes
+
+The scenario was cut to 200,000 chunks and 40 s, except in the first row (500,000 and 45 s). The outage is at 15 s, and detection ends at about 18.4 s. Cells are p50 / p99 in ms; a short window holds 120 to 400 reads.
+
+| Variant | 5–15 s | 15–18 s | 18–24 s | Later | Later repairs/s |
+| --- | --- | --- | --- | --- | --- |
+| Commit 2571f7b | 13 / 31 | 37 / 164 | 54 / 173 | 71 / 275 | 2,800 |
+| 32 repairs per worker | 11 / 32 | 69 / 314 | 18 / 110 | 16 / 55 | 1,000 |
+| Workers and C2 threads under `SCHED_IDLE` | 11 / 32 | 67 / 421 | 20 / 195 | 17 / 168 | 7,000 |
+| Spare pieces and the CPU throttle | 10 / 27 | 10 / 577 | 16 / 344 | 16 / 134 | 2,600 |
+| The same, with smaller young generations; a profiler attached at 11 s | 11 / 423 | 10 / 74 | 16 / 438 | 11 / 199 | 5,500 |
+
+The last row's later p99 is one 250 ms stall that we did not explain; in the 12 s before it, p99 was 35 to 40 ms. There were four causes:
+
+1. **Dead hosts.** A read waited about 150 ms for its hedge, which used a prediction instead of the other pieces' actual durations. Reads of small pieces now use the median alone, and request 4 spare pieces: with a hedge, or at once while 5 hosts are silent. Large pieces are unchanged, and were not measured.
+2. **CPU saturation by repair.** Fewer repairs help, but unbatched repairs cost three times as much CPU. `SCHED_IDLE` keeps the rate, but even `nice` [lost chunks](sustained-operation.md) on a saturated machine. So `CpuThrottle` limits safe, small repairs to 70% machine load and lengthens their batches.
+3. **Young collections** of 100 to 250 ms in gateways, metadata nodes and hosts. A fixed 256 MiB young generation, early promotion and four collector threads cut them to 20 to 80 ms. This concerns only the local cluster's JVM options.
+4. **The first host event** blocked linearizable reads for about 450 ms, while nine replicas ran cold index code and linked native functions. With a filter in the delta scan and linking at start-up, one run had at most 126 ms at that point.
+
+## Full-length runs
+
+`read_p99_ms` of the whole 180 s, with 500 chunks read back. No request failed. The quiet period after the drain and the cold first seconds count in both columns.
+
+| Build | VM | p99 (ms) | Without the outage | Safety (s) | Drain (s) |
+| --- | --- | --- | --- | --- | --- |
+| Just before 5fcd0bc: 70% load, at least 250 repairs/s | A | 64 | 29 | 4.4 | 43 |
+| b2734f6 with 60% load | A | 83 | | 5.5 | 76 |
+| The same | B | 109 | 41 | 5.3 | 84 |
+| Just before 9f9f954: 70% load, at least 1,000 repairs/s | C | 77 | 35 | 5.6 | 57 |
+| The same, with less inlining in the gateway and two compiler threads per worker | C | 97 | | 5.0 | 46 |
+| Just before 9f9f954 | A | 229 | | 5.8 | 63 |
+| **9f9f954:** also at least 512 slots while throttled | B | 147 | | 6.0 | 67 |
+
+**The target is missed:** the ratio is 2.2, 2.7 and 2.2 in the three pairs, and the two last runs are worse. The largest remaining term is the second after detection: the chunks at risk are repaired unthrottled, by cold code, while every JVM compiles. Its 40 reads take 100 to 400 ms, and 72 reads decide the p99. Two attempts did not shorten it: fewer slots for safe chunks at that time (kept), and C2 threads under `SCHED_IDLE`. A 60% target only doubled the drain. Exercising the real repair path before an outage was not tried.
+
+The higher floors are a trade. With 250 repairs/s, `docs/examples/unreliable-hosts.json` drained in 27 s instead of 14.4 s without a throttle. With 1,000 it took 20.5 s, and with 512 slots as well, 15.3 s. We kept the faster repair, and accept that it may raise the p99 above.
+
+The throttle also lets a backlog of safe chunks grow. In 70 s of `docs/examples/sustained-churn.json` on 8 cores it peaked at 29,500 chunks, against 8,800 at commit 2571f7b; the worst sampled health was 21 in both. With the 60% target and the low floor, health fell to 14.
