@@ -52,3 +52,22 @@ Removing the reservation that allowed only 11 range reads at once made them slow
 | Also count that time against reconstruction in the first choice (kept) | 1,288 | 47 ms |
 
 These phases last seconds and include compilation. A warm gateway served 4,500 to 6,100 ranges/s, with or without the later hedge. The cost is 120 ms more for a range on a host that has failed and is not yet suspected.
+
+## Result
+
+Two alternating pairs of `bench client`, both with the new client:
+
+| Measure | 2571f7b | f155782 |
+| --- | --- | --- |
+| 4 KiB PUT/s | 776, 614 | 838, 729 |
+| 4 KiB GET/s | 1,587, 1,323 | 2,117, 1,863 |
+| Ranges/s of 16 MiB objects | 757, 968 | 2,806, 2,303 |
+| 16 MiB PUT, MiB/s | 253, 172 | 260, 197 |
+| 1 GiB PUT, MiB/s | 295, 264 | 294, 283 |
+| 1 GiB GET, MiB/s | 906, 941 | 1,293, 1,437 |
+
+The old commit stored 1 GiB 3 to 4 times as fast as it had 90 minutes earlier. Probably the VM's memory had been touched by then; that was not isolated from the change of client. So the rise from 70 MiB/s is not a gain of the product, and the direct I/O figures above hold only while page faults are slow. Data pieces stay cached.
+
+## Real clients
+
+The slowest case was boto3's `download_file`, which starts threads and sends a HEAD for each file: about 16,000 files in 252 s, when the run was stopped. `get_object` fetched 100,000 in 360 s, and `put_object` cut the upload from 996 s to 628 s. That changed the test program, not the gateway. The largest gap that the server controls is the latency of a small PUT, which limits rclone's four transfers to 170 files/s. It remains.
