@@ -59,7 +59,7 @@ Only the cluster group's leader probed. Cut off from the hosts but not from its 
 | Every node probes all the time | Not built. Probe traffic grows with the node count, and observers overwrite each other's boot ids. |
 | The isolated leader delegates to one peer, for 3 s at a time (chosen) | No cost until it is needed. A delegate that is isolated too refuses, and the next peer is tried. |
 
-`RepairIT` cuts each metadata node off from the hosts in turn, and requires that exactly the failed hosts are marked offline.
+`RepairIT` cuts each metadata node off from the hosts in turn, and requires that exactly the failed hosts are marked offline. It once saw returned hosts go offline again. Leader and delegate overlap for up to 3 s after a partition, and a delegate reused its old confirmation when the leader marked a host online. A unit test reproduced that; a confirmation now counts once.
 
 ## Details that came from thinking through failures
 

@@ -129,7 +129,10 @@ final class ProbeTracker {
       HostState state = getState(status.getHostId(), nowNanos);
       if (state.phase == Phase.ANSWERING) {
         addObservedChange(host, state, statisticsDue, actions.changes());
-      } else if (status.getOnline() && state.isSuspect(nowNanos)) {
+      } else if (!status.getOnline()) {
+        // A confirmation counts once: another observer may mark the host online again.
+        state.phase = Phase.UNANSWERED;
+      } else if (state.isSuspect(nowNanos)) {
         advanceSuspect(status.getHostId(), state, nowNanos, actions);
       }
       boolean scheduled =
@@ -138,9 +141,7 @@ final class ProbeTracker {
       // Repeated probes keep a host online that dropped requests for less than the confirmation
       // time.
       boolean repeated =
-          status.getOnline()
-              && state.phase != Phase.ANSWERING
-              && state.phase != Phase.UNANSWERED
+          (state.phase == Phase.CONFIRMING || state.phase == Phase.CONFIRMED_SILENT)
               && nowNanos - state.probeSentNanos >= MIN_SUSPICION_NANOS;
       if (scheduled || repeated) {
         startProbe(status.getHostId(), state, nowNanos);

@@ -107,6 +107,18 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void confirmsAgainAfterAnotherObserverMarksHostOnline() {
+    latencyMs = hostId -> hostId == 1 ? SILENT : 20;
+    advanceTime(6000);
+    assertThat(markedOffline).containsExactly(1);
+    markedOffline.clear();
+    latencyMs = _ -> 20;
+    applyChange(HostChange.newBuilder().setHostId(1).setOnline(true).setBootId(bootId).build());
+    advanceTime(10_000);
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @Test
   void reportsNothingWhileIsolated() {
     latencyMs = _ -> SILENT;
     advanceTime(30_000);
