@@ -30,5 +30,21 @@
         <includes><include>jvm*.options</include></includes>
       </resource>
     </resources>
+    <plugins>
+      <!-- The simulation shares these fixtures with the metadata module's tests. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals><goal>add-source</goal></goals>
+            <configuration>
+              <sources><source>../metadata/src/test/java/io/wimbrel/metadata/fixtures</source></sources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -3,7 +3,7 @@ package io.wimbrel.benchmarks.shard;
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.raft.UnreplicatedLog;
+import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;

@@ -2,7 +2,7 @@ package io.wimbrel.metadata.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.metadata.raft.UnreplicatedLog;
+import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;

@@ -2,8 +2,8 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.raft.ReplicatedStateMachine;
-import io.wimbrel.metadata.raft.UnreplicatedLog;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;

@@ -2,7 +2,7 @@ package io.wimbrel.testkit.simulation;
 
 import io.grpc.Status;
 import io.wimbrel.metadata.AlertRegistry;
-import io.wimbrel.metadata.raft.UnreplicatedLog;
+import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.repair.RepairCoordinator;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
