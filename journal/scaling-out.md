@@ -49,6 +49,10 @@ Workers also connected to all hosts in the same order, at a fixed rate. With 200
 - Cold code was suspected in the first attempt. JIT compilation was 17% of a worker's samples during repair on 200 VMs, but only 4% of its core.
 - Probes were suspected. Serving 500 hosts instead of 25 raised an idle VM's load from 5% to 14%, which does not explain a loss of 40%.
 
+## Missing measurements
+
+Access to the 1,000 VMs (commit 5a9366d) ended before the logs of the control plane and of 200 other VMs were gathered. That lost the history check of that run, and the results of three repetitions of `repair-10.json` and two of `repair-200.json` that were queued behind it. The 81% therefore rests on one run, of a build with the two changes above behind switches. Commit 69d5dc0's code gave 4.12 and 4.13 on 10 VMs.
+
 ## Time to safety on shared cores
 
-With a worker and 25 hosts on each of 200 VMs and 30,000 chunks, an outage of 400 hosts was safe only after 29 s of a 31 s drain, without any violation. The workers started 3,558 repairs at once, a quarter of the backlog, so the 25 unsafe chunks shared the cores with all of those. The last one took 12 s to download, and its 11 uploads were all repeated, 10 s after the hosts had stored them. On separate VMs it took 8.2 s with 22,000 chunks. A slow start of the concurrency limit for large repairs is the likely fix, and was not tried.
+With a worker and 25 hosts on each of 200 VMs and 30,000 chunks, an outage of 400 hosts was safe only after 29 s of a 31 s drain, without any violation. (Its report failed, because two planned machine failures were not injected.) The workers started 3,558 repairs at once, a quarter of the backlog, so the 25 unsafe chunks shared the cores with all of those. The last one took 12 s to download, and its 11 uploads were all repeated, 10 s after the hosts had stored them. On separate VMs it took 8.2 s with 22,000 chunks. A slow start of the concurrency limit for large repairs is the likely fix, and was not tried.
