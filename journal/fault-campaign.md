@@ -38,7 +38,33 @@ The seven files on three seeds and 20 generated scenarios of 75 s passed at the 
 | 511 | 4.3 reads per repair | The previous change removed adoptions from the denominator, but their commits still counted as repair reads. | Those reads count as reconciliation: 2.1 to 2.2 in three runs. |
 | 413, with 5 metadata nodes | `hosts_join` failed | The runner listed the running host processes twice, and a fault came in between. | It lists them once. |
 
-After these changes, 10 reruns and 10 new seeds passed. The longest inversion in any round was 16.5 s (seed 415 with 5 metadata nodes), against a limit of 60 s; its cause was not examined.
+After these changes, 10 reruns and 10 new seeds passed. The longest inversion in any round was 16.5 s (seed 415 with 5 metadata nodes), against a limit of 60 s.
+
+That inversion remains unexplained, and its history was not kept. Eleven reruns on commit 2571f7b gave at most 0.41 s. A run that repeated the seed's events from 113 to 136 s nine times gave 0.39 s; they include a 15 s partition of a metadata node from the scheduler, the unconfirmed suspect. Three of the reruns failed `durable_upload` with read timeouts, in separate clusters at the same moment, while four clusters overloaded one VM.
+
+## Generated scenarios with large pieces
+
+29 runs of 120 or 200 s used seeds from 1001 to 1037, pieces of 64 bytes to 2 MiB, three or five metadata nodes, and commits from 71a21a8 to f155782. 26 passed, and the longest inversion was 0.93 s. The other three failed only `bounded_reads`:
+
+| Seed | Piece | Reads per repair | State |
+| --- | --- | --- | --- |
+| 1005 | 2 MiB | 5.3 | 3.2 after commit 6475f05 |
+| 1007 | 256 KiB | 5.2 | 2.8 after commit 6475f05 |
+| 1037 | 2 MiB | 4.3, from 129 reads and 30 commits | **Open**: it failed after that commit |
+
+## Soaks
+
+A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario generate --seed N --duration-s 3600`. These two ran on a 4-core AMD EPYC VM, and both passed.
+
+| Seed | Production code | Duration | Piece | Repairs | Longest inversion | Reads per repair |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9001 | 2571f7b | 3,600 s | 512 B | 231,821 | 0.30 s | 2.05 |
+| 9003 | 385e91d | 1,620 s | 140,000 B | 8,099 | 0.17 s | 2.17 |
+
+- Seed 9001 had 820 events and 61,422 client requests, of which 14,056 failed during faults. No chunk was lost, all 22,618 files read back, and `fsck` found no mismatch. The history took 891 MB, the nodes 2.0 GB, and the check about 2 minutes with a 1.5 GiB heap.
+- Seed 9003 searched for leaks, so it paused processes instead of killing them, except schedulers. Netty's leak detector reported nothing and thread counts were stable. Peak RSS was 1,747 MiB for a gateway and 1,357 MiB for a worker.
+
+The generator assumes that a metadata node recovers within 15 s. A soak of seed 9102 broke that assumption on a machine with a load average of 50: a node with an old disk was still starting when the next event emptied another node's disk. All groups stopped and raised `metadata_replica_waiting`, as documented, and the run was abandoned.
 
 ## Observed and not changed
 

@@ -30,6 +30,11 @@ The rejected options were rejected by reasoning; none was built or timed.
 - The first FIFO variant passed, with an inversion of 3.3 s. It was not FIFO: the scheduler evicted
   887 queued chunks after the outage, although every refill and report had the same health. Workers'
   results also carry a health, so the variant now rewrites those too.
+- A `hosts_corrupt` fault that ended while its host process was down never ended for the checker,
+  which could have excused failed reads. The first soak exposed it with a drain time of 2,504 s. After
+  the fix, the same history passed with 153 s.
+- `host-scarcity` reported `stale_health` as `missed`, although too few hosts accepted pieces for the
+  chunk to reach 20. That case is now `inconclusive`.
 
 ## Observations
 
@@ -45,5 +50,17 @@ The rejected options were rejected by reasoning; none was built or timed.
   `bounded_reads`, with 71 reads of blocked chunks and no commit. Shards were then changed to find
   blocked chunks in the host piece index.
 - All ten variants took 274 s on an 8-core AMD EPYC VM that also ran those eight scenarios.
-- Checking `mass-outage`, shortened to 100 s, took 68 s with a 1.5 GiB heap, against a goal of 60 s. It
-  was not profiled. Both passes parse the 1.1 GB file on the thread that also checks it.
+
+## Speed
+
+`scenario check` with `-Xmx1536m`, on a 1.15 GB history of `mass-outage` and an 8-core AMD EPYC VM.
+The two builds ran alternately and wrote identical reports.
+
+| Commit | Three runs (s) |
+| --- | --- |
+| 2571f7b | 40.6, 40.7, 43.3 |
+| f155782 | 22.0, 22.7, 21.1 |
+
+In single profiled runs, parsing lines on other threads took it from 50.6 s to 27.2 s, and an index of
+chunks by host to 20.8 s. The factor of 1.9 misses the goal of several times faster. The rest is the
+replay, which runs on one thread.

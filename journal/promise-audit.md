@@ -1,76 +1,80 @@
 # Promise audit
 
-The product's promises were tested independently of the implementation, through the command line and S3 only. The clients saw no wrong byte, stale read or lost acknowledged write. Reading the code found three product defects and one gap in the history checker; all are fixed.
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. One guarantee does not always hold: a generated scenario made 4.3 metadata reads per repair, against a bound of 4.
 
 ## Method
 
-A separate Python program, which shares no code with the testkit and is not in the repository, drove a local cluster on an 8-core AMD EPYC VM:
+| Source | Independent of the testkit | What ran |
+| --- | --- | --- |
+| Audit | Yes | [`scripts/audit`](../docs/guarantees.md#client-audit): eight boto3 clients on two gateways, through eight fault phases, while `gc --grace-s 2` repeats |
+| Once | Yes | Single checks through boto3 and the command line on commit 5a9366d, with a script that is not in the repository |
+| Checker | No | [Generated scenarios and soaks](fault-campaign.md#generated-scenarios-with-large-pieces) on new seeds, for what clients cannot observe |
 
-```sh
-wimbrel cluster start --data-dir D --hosts 100 --set piece_bytes=70000 --set gc_interval_s=10 \
-  --set backup_interval_s=60 --set backup_retention_count=1 --set trash_retention_s=150
-```
+The audit records each request and response, compares every byte read, and searches each key's history for a linearization. The search can fail: in every run it rejected all 12 contended keys once their reads were moved 5 s later.
 
-Eleven threads sent puts, multipart uploads with a replaced part, deletes, whole and range reads, and paginated listings, on 16 contended keys and on keys written once. Another thread repeated `wimbrel gc --grace-s 1`, except during the rolling restart.
+| Commit | Successful actions | Operations checked | Violations |
+| --- | --- | --- | --- |
+| 71a21a8, without replica moves | 33,466 | 49,423 | 0 |
+| 665de82 | 15,437 | 22,887 | 0 |
+| 5a9366d, `--seed 31 --piece-bytes 140000` | 44,210 | 66,220 | 0 |
 
-Every byte and ETag read was compared with what was sent. Each read or listing entry had to match a write that no acknowledged write had superseded before it began; a failed write may take effect at any later time. This is a necessary condition for linearizability, not a full search. The check can fail: it rejected 475 of 500 observations of contended keys whose times were shifted by 5 s.
+The last run took 967 s on 4 cores of an overloaded machine. It had 2,372 connection errors, all in the two phases that stop gateways. Six copies got 503 because their source was overwritten or deleted meanwhile. No other action failed; the slowest took 18 s.
 
-| Phase | Faults |
-| --- | --- |
-| Ten pieces | 20 holders of a chunk offline; after repair, its other 10 |
-| Hosts | 15 offline, 5 corrupt, 3 dropping half their pieces, 3 wiped, 5 slow |
-| Drain | 4 hosts drained and removed |
-| Pause | SIGSTOP of each role for 8 s, during a host outage |
-| Kill | SIGKILL of every process just after 10 hosts were wiped; then of the host process and a worker |
-| Disks | An old metadata disk beside a lagging replica; then an empty metadata disk |
-| Old host disk | All hosts rolled back past one upload, with the load stopped |
-| Restore | After a backup: a quarter of the files deleted, 24 hosts wiped, repair, collection, then all metadata destroyed |
-| Rolling restart | SIGTERM of each trusted process in turn |
+## Guarantees
 
-| Run | Phases | Duration | Successful requests | Observations checked | Pieces trashed by `wimbrel gc` | Violations |
-| --- | --- | --- | --- | --- | --- | --- |
-| `214f446`, beside benchmarks | All | 781 s | 37,061 | 50,500 | 263,831 | 0 |
-| `6641463` | Hosts, pause, kill, restore | 277 s | 9,761 | 13,599 | 71,569 | 0 |
-| `6641463` | All | 470 s | 24,832 | 33,098 | 149,256 | 0 |
+| Promise | Source | Result |
+| --- | --- | --- |
+| `durable_upload` | All | Held. With 19 hosts online, an overwrite got 503 and the old version stayed. |
+| `exact_read`, and linearizable keys | Audit, checker | Held, including ranges, multipart uploads, copies, conditional writes and listings. |
+| `safe_replacement` | Checker | Held. |
+| `priority_order` | Checker | Held. |
+| `bounded_queue` | Checker | Held. |
+| `bounded_reads` | Checker | **Violated** in 3 of 29 generated scenarios. Two pass after a fix; seed 1037 is open. |
+| No recoverable chunk is lost | Audit, checker | Held. |
 
-Requests failed only in phases that stopped the single gateway or the single host process, and for 16 writes that outlasted the 1 s collection grace period; the fence rejected those with 503.
+## Other promises
 
-An earlier run was abandoned because the program waited for the replica phase `running`, as the operations page said. The phase is `active`; the page is corrected.
+| Promise | Source | Result |
+| --- | --- | --- |
+| A chunk at 10 pieces is readable, returns to 30, and reads from rebuilt pieces alone | Audit | Held. |
+| Slow, flapping, full, corrupt and wiped hosts cause no wrong read | Audit | Held, with no failed request. |
+| `host drain` and `host remove` lose nothing | Audit | Held. |
+| `cluster start` resumes with every file after SIGKILL of all processes | Audit | Held. |
+| An old or empty metadata disk loses no write | Audit | Held, with no failed request. |
+| Reads and writes continue during `metadata add` and `retire`, which survive a restart | Audit | Held. |
+| A rolling restart fails no request behind a load balancer | Audit | Partly checked: there was no load balancer. Only connections failed, apart from three of the copies above. |
+| Collection deletes no referenced piece, and converges | Audit, once | Held. The final dry run found no garbage or missing piece. |
+| Cached health is right | Audit, once | `fsck` found no mismatch. |
+| No secret is logged | Audit | Held for the S3 secret key, admin token, master key and host keys. |
+| An upload on 20 hosts has health 20, as do its ancestors | Once | Held. |
+| Keys are up to 1,024 bytes of any UTF-8, never normalized, and listed in byte order | Once | Held. |
+| A write with a wrong checksum does not become visible | Once | Held for `Content-MD5`. |
+| Buckets are isolated; a rotated key stops working; the admin API needs its token; key files have mode 0600 | Once | Held. |
+| `subscriber delete` requires an empty bucket | Once | Held, also in four races with uploads. |
+| A restore returns deleted files from the trash | Once | Held for 11 files, one of 2,600 chunks. |
+| A truncated backup is refused with its cause and exit status 2 | Once | Held. |
+| `metadata recover` rebuilds from one survivor | Once | Held. |
+| Two bad metadata disks at once stop a group and raise an alert | Soak | Held, [by accident](fault-campaign.md#soaks). |
 
-## Results
-
-Rows marked † were checked once, on commits before `6641463`.
-
-| Promise | Result |
-| --- | --- |
-| `durable_upload` | Held. † With 19 hosts online, an overwrite got 503 and the old version stayed. |
-| `exact_read` | Held. The file that the host rollback destroyed showed health 0, and its read got 503. |
-| `safe_replacement` | No client-visible loss. The order of store and commit was checked by reading only. |
-| `bounded_queue` | Not stressed: too few chunks, and only samples of `status`. |
-| `priority_order`, `bounded_reads` | Not checked independently; clients cannot observe them. |
-| A chunk at 10 pieces is readable, returns to 30, and reads from rebuilt pieces alone | Held. |
-| `cluster start` resumes with every file after SIGKILL of all processes | Held. |
-| An upload on 20 hosts shows health 20 on every ancestor † | Held, with one blocked chunk and the alert `repair_blocked`. |
-| Empty files; a 1 GiB file † | Read back exactly; the latter with curl. |
-| An old or empty metadata disk loses no write | Held. |
-| `metadata recover` rebuilds from one survivor † | Held. |
-| Collection deletes no referenced piece, and converges | Held: the final dry run found no garbage or missing piece, and `fsck` no mismatch. |
-| A restore returns deleted files and moved chunks | Held. The first run restored 10,016 pieces from the trash and adopted 7. |
-| A truncated or damaged backup, or a wrong master key, is refused † | Held, with the cause and exit status 2. |
-| Audits quarantine failing hosts | Two hosts were quarantined in the first run; frequent collection passes also found missing pieces. The 2-minute bound was not measured. |
-| `host remove` never takes a chunk below 20 pieces | **Failed** for concurrent commands; fixed. |
-| A rolling restart fails no client operation | Only connections were refused, as the single gateway restarted. Two gateways were not tested. |
-| No secret in logs, command output or process lists | Held for the S3 secret key, admin token and master key; host keys were not searched for by value. `demo` prints its temporary admin token in the dashboard address. |
-| Key files have mode 0600; `init` never overwrites; buckets are isolated; a rotated key stops working; the admin API needs its token † | Held. |
-| Documented commands and JSON keys † | Held for the operator commands, `scenario run`, `scenario check`, five benchmarks, `scripts/package` and the deployment guide on loopback. Other command lines in the docs were compared with `--help`. |
-| Exit status 2 for bad input † | Held, except that `host release` of an unknown id exits with 1. |
-| The demo takes under 90 s † | 58 s, beside a loaded cluster. |
-
-Not checked here: the 5,000-host scenarios and their time bounds; network partitions, power loss, clock steps and several machines; the AWS CLI, SDKs, restic and rclone; the dashboard, alert rules and systemd unit; TLS beyond loopback; fuzzing; and a build from a fresh clone.
+Not checked here: the published times to safety and other performance figures; 300 million chunks; several machines, power loss and clock steps; audit detection rates; quotas and fairness between subscribers; clients other than boto3; the demo, dashboard, alert rules and systemd units; upgrades from 0.1.0; and a build from a fresh clone. Partitions were injected only by the scenario runner.
 
 ## Defects
 
-The reading covered collection and its fence, shard commit rules and index reuse, host log recovery and compaction, buffer reuse, the gateway's commit and read paths, the replica start-up rule, restore, and the operator commands.
+The [library assumptions](library-assumptions.md) were compared with the libraries' source. The production changes from commit 2571f7b to 41f1ae9 were read, except the replica placement planner and most of the admin API and command line. All of these defects are fixed:
+
+| Defect | Found by | Fix |
+| --- | --- | --- |
+| A snapshot with a truncated RocksDB `MANIFEST` loaded without an error | Experiment | 5baf185 |
+| A kill during a Raft log truncation restored a discarded configuration | Experiment | 5baf185 |
+| `subscriber delete` could race with an acknowledged upload | Reading | 5baf185 |
+| A shard was created again, empty, if all three of its nodes lost their data | Reading | ad353ea |
+| Hosts never closed the connections of vanished clients | Reading | 172629a; not tested under packet loss |
+| Urgent repair reads had client priority | Reading | 385e91d |
+| Repairs were retried until a killed host process was detected: 5.3 reads per repair | Generated scenarios | 6475f05 |
+| Merged histories accepted unconverted logs and an unbounded clock error | Reading | 6842200 |
+| The checker missed the end of a corruption fault | Soak | 9700850 |
+
+An earlier audit, up to commit 6641463, found these by reading:
 
 | Defect | Fix | Regression test |
 | --- | --- | --- |
@@ -78,5 +82,3 @@ The reading covered collection and its fence, shard commit rules and index reuse
 | The search for moved pieces ran only when the count of unavailable chunks rose. A chunk that became unavailable while another was recovered stayed unreadable until the next collection pass. | A pass that adopts pieces is followed by another search. | `GarbageCollectionTest` |
 | Adoption rewrites a piece, which a host at capacity refused. That also ended the host's collection pass. | An overwrite needs no capacity. A full file system still refuses it. | `PieceProtocolTest` |
 | The history checker accepted a commit without a grant for any chunk, if an adoption event named the piece. | The chunk must have been unavailable by the checker's own count. | `SafeReplacementTest` |
-
-The first three tests failed before their fixes.

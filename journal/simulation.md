@@ -33,6 +33,15 @@ the resulting health as known since before the repair, although it is known from
 first correction reset every health level to the latest event, which an independent review found too
 lenient. Each level now dates from the event that brought the missing pieces to its count.
 
+A second review, by a model, compared the corrected and the original checker on 1,500 seeds from
+700,000. The correction follows the definition of "known", at a small cost in sensitivity:
+
+| Production code | Failing seeds, corrected | Failing seeds, original |
+| --- | --- | --- |
+| Unchanged | 0 | 2 |
+| Returned chunks do not gate dispatch | 154 | 158 |
+| Partial repairs do not gate dispatch | 3 | 8 |
+
 ## Can it fail?
 
 Each row removes one mechanism from the production code.
