@@ -119,7 +119,43 @@ tools receive subscribers now. That was not measured again at full size.
 The likely cause is that shards get equal refills, so the small ones finish a level first and the
 largest continue alone. Refills in proportion to each shard's backlog were not tried.
 
-**A possible regression.** On one VM, the default benchmark gave 47,400 chunks/s with 0.1.0 and, 90
-minutes later, 39,900 with `e439fc4`. Those are single runs, with different namespaces, on a VM where
-one build varied by half. CPU per repair was about a fifth higher in the metadata nodes, scheduler and
-workers alike. The builds were not alternated.
+**The run was not repeated.** A repeat with one build on all nodes was prepared, but the VMs became
+unavailable before it started. Only its rehearsal ran, with `7651c0d` on loopback: 30,000 chunks in 4
+shards, and 8 of 100 hosts stopped. It was verified, with no overtaken chunk and 2.00 reads per repair.
+After a SIGKILL of all metadata nodes, `metadata add` and `metadata retire`, with no repair running, fsck
+found no mismatch. That size tests neither the amended check nor the scheduler's heap. A repeat should
+log the health histogram with each shard's host event sequence, which could confirm the inferred cause.
+
+## A probable regression
+
+Each row is one run of `bench scheduler`, and each was verified. The first two ran 90 minutes apart, on
+a VM where one build varied by half. The other two ran consecutively under `nice`, on an 8-core machine
+shared with other jobs; its load average was 0.7 before them and 43 a minute after them, so their
+rates are not comparable.
+
+| Build | Chunks | Chunks/s | Metadata CPU per repair, µs | Scheduler, µs | Workers, µs |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 2,000,000 | 47,400 | | | |
+| `e439fc4` | 2,000,000 | 39,900 | about 20% more | about 20% more | about 20% more |
+| 0.1.0 | 700,000 | 41,000 | 95 | 11.2 | 28.1 |
+| `7651c0d` | 700,000 | 22,600 | 115 | 13.2 | 30.6 |
+
+Both pairs point the same way, but contention also raises CPU time, and the newer build ran second in
+both. **The cause was not isolated**, and no code was changed. The differences between the builds:
+
+| Difference | Finding |
+| --- | --- |
+| The workers' CPU throttle | Excluded by reading. It needs client reads and repairs of at most 128 KiB; the benchmark has no clients, and its repairs reserve 1 MiB. |
+| Purging deleted chunks | Excluded by reading. The benchmark deletes nothing. |
+| `config/jvm.options` | Unchanged. |
+| Batch delays grow with the bytes of running transfers | Unlikely, because synthetic transfers complete at once. Not measured. |
+| Local workers no longer run under `nice` | A candidate: workers that are scheduled sooner may send smaller batches, which costs CPU in all three roles. Not measured alone. |
+| Local metadata nodes have a young generation of at most 256 MiB, and a tenuring threshold of 1 | A candidate: one node collected about every 2 s instead of every 5 s. Peak resident memory of the role fell from 1,611 to 1,041 MiB. Not measured alone. |
+| The namespace is up to 32 directories deep instead of 16 | Could affect only the metadata nodes. Not measured. |
+
+In profiles with 500,000 chunks, the metadata nodes' RPC handler threads used 0.42 times the CPU of the
+applying threads with 0.1.0, and 0.77 times with `7651c0d`. That fits smaller batches, but is weak
+evidence: the load average was over 40, and the second run was stopped halfway, so it has more warm-up.
+
+Both candidates are settings of local clusters, which `wimbrel server` does not use. The next step is to
+revert each by itself in `testkit.cluster`, and to alternate the builds on an idle machine.

@@ -32,3 +32,5 @@ Each node keeps a copy of the record and answers for it without a leader, becaus
 | Two snapshots can truncate the log that a slow replica still needs | A follower of the largest shard needed a new snapshot at least twice, and once filled its disk | Snapshots are deferred while a peer receives entries from before the last one. Not measured alone, and no test forces it. |
 
 Deferring costs replay time: a leader killed during a long transfer took 23 s to replay that shard, while all others led within 12 s of the start.
+
+No fsck finished after these moves, and the run [was not repeated](control-plane-throughput.md#full-size-with-one-namespace).
