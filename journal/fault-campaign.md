@@ -52,6 +52,8 @@ That inversion remains unexplained, and its history was not kept. Eleven reruns 
 | 1007 | 256 KiB | 5.2 | 2.8 after commit 6475f05 |
 | 1037 | 2 MiB | 4.3, from 129 reads and 30 commits | **Open**: it failed after that commit |
 
+A rerun of seed 1037 on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt reads the record again. Nothing bounds the attempts per chunk.
+
 ## Soaks
 
 A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario generate --seed N --duration-s 3600`. These two ran on a 4-core AMD EPYC VM, and both passed.
@@ -64,7 +66,7 @@ A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario g
 - Seed 9001 had 820 events and 61,422 client requests, of which 14,056 failed during faults. No chunk was lost, all 22,618 files read back, and `fsck` found no mismatch. The history took 891 MB, the nodes 2.0 GB, and the check about 2 minutes with a 1.5 GiB heap.
 - Seed 9003 searched for leaks, so it paused processes instead of killing them, except schedulers. Netty's leak detector reported nothing and thread counts were stable. Peak RSS was 1,747 MiB for a gateway and 1,357 MiB for a worker.
 
-The generator assumes that a metadata node recovers within 15 s. A soak of seed 9102 broke that assumption on a machine with a load average of 50: a node with an old disk was still starting when the next event emptied another node's disk. All groups stopped and raised `metadata_replica_waiting`, as documented, and the run was abandoned.
+The generator assumes that a metadata node recovers within 15 s. A soak of seed 9102 broke that assumption on a machine with a load average of 50: a node with an old disk was still starting when the next event emptied another node's disk. All groups stopped and raised `metadata_replica_waiting`, as documented, and the run was abandoned. In the rerun of seed 1037, all nodes restarted before an emptied one had rejoined, with the same effect. After `wimbrel metadata recover`, all its files read back.
 
 ## Observed and not changed
 

@@ -1,6 +1,6 @@
 # Promise audit
 
-A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. One guarantee does not always hold: a generated scenario made 4.3 metadata reads per repair, against a bound of 4.
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. One guarantee does not always hold: a generated scenario made 4.3 and 6.6 metadata reads per repair in two runs, against a bound of 4.
 
 ## Method
 
@@ -54,6 +54,7 @@ The last run took 967 s on 4 cores of an overloaded machine. It had 2,372 connec
 | A restore returns deleted files from the trash | Once | Held for 11 files, one of 2,600 chunks. |
 | A truncated backup is refused with its cause and exit status 2 | Once | Held. |
 | `metadata recover` rebuilds from one survivor | Once | Held. |
+| With two survivors, `metadata recover` loses nothing | Checker | Held in one run. |
 | Two bad metadata disks at once stop a group and raise an alert | Soak | Held, [by accident](fault-campaign.md#soaks). |
 
 Not checked here: the published times to safety and other performance figures; 300 million chunks; several machines, power loss and clock steps; audit detection rates; quotas and fairness between subscribers; clients other than boto3; the demo, dashboard, alert rules and systemd units; upgrades from 0.1.0; and a build from a fresh clone. Partitions were injected only by the scenario runner.
