@@ -25,7 +25,7 @@ All 13,952 files read back correctly. The checker found no violation in 21,055 r
 
 ## Limits
 
-These nodes recorded no history, so only client-visible behaviour was checked here. `docs/scaling.md` has a power loss of a metadata machine under every check.
+These nodes recorded no history, so only client-visible behaviour was checked here. `docs/scaling.md` has a power loss of a metadata machine under every check. Hosts began to write parity and rebuilt pieces with direct I/O after this test. That path ends in the same fdatasync, but no host has lost power with it.
 
 ## Found while preparing runs on several machines
 
