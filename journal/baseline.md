@@ -23,7 +23,7 @@ All nine runs passed the history checker, lost no chunk, had no client error and
 
 ## The baseline against `ce8a880`
 
-The two commits ran alternately, three times each, on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `ce8a880`. The baseline's `critical-backlog` had a `duration_s` of 170 instead of 75. A ratio is the median of `ce8a880` divided by the baseline's, over the runs that gave a value.
+The two commits ran alternately, three times each, on one 32-core VM. `git show 02765df:docs/benchmarks.md` has the method and every run of `ce8a880`. The baseline's `critical-backlog` had a `duration_s` of 170 instead of 75. A ratio is the median of `ce8a880` divided by the baseline's, over the runs that gave a value.
 
 | Measure | Baseline, each run | `ce8a880`, median | Ratio | Ranges overlap |
 | --- | --- | --- | --- | --- |
@@ -58,3 +58,42 @@ Timeouts of 251 to 293 s ended the baseline's first two `mass-outage` runs and a
 - **4 KiB GETs regressed** by a quarter, and were slower in every run. The cause was not investigated.
 - The medians of second-round repair and of 4 KiB and 16 MiB PUTs also fell, with overlapping ranges. The commits reach each benchmark at different times, so they did not have the same concurrent load: `bench repair` and `bench client` overlapped for 10 to 17 s at the baseline, and 24 to 38 s at `ce8a880`. These runs cannot separate that from a regression.
 - Part of the lower CPU cost of `bench repair` is in the benchmark, which [polls less often](repair-throughput.md).
+
+## The baseline against `02765df`
+
+Again three alternating runs on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `02765df`. The baseline had a 250 s timeout, and a `duration_s` of 125 for `critical-backlog`. A dash is a run without a result.
+
+| Measure | Baseline, each run | `02765df`, median | Ratio |
+| --- | --- | --- | --- |
+| `mass-outage`: time to safety, s | 15–20; 10.6; 10–15 | 4.8 | 0.32–0.45 |
+| Read p99, ms | –; 584; – | 244 | 0.42 |
+| CPU, s | –; 244; – | 204 | 0.84 |
+| Chunks repaired | –; 119,357; – | 204,897 | 1.72 |
+| `critical-backlog`: time to safety, s | 80–85; 70–75; 85–90 | 37.3 | 0.44–0.47 |
+| `bandwidth-bound`: time to safety, s | 43.9; 43.2; 44.0 | 41.1 | 0.94 |
+| Drain, s | 51.9; 50.7; 51.5 | 48.6 | 0.94 |
+| Read p99, ms | 3,133; 3,518; 3,518 | 1,892 | 0.54 |
+| CPU, s | 289; 267; 292 | 196 | 0.68 |
+| `bench scheduler`: chunks/s | –; –; 60,837 | 69,271, one run | 1.14 |
+| `bench health`, 30 million chunks: outage, ms | 761; 726; 685 | – | |
+| `bench repair`: chunks/s, first round | 21; 63; 53 | 75 | 1.41 |
+| Chunks/s, second round | 31; 79; 78 | 148 | 1.90 |
+| CPU s per rebuilt GiB | 22.0; 15.1; 15.0 | 6.14 | 0.41 |
+| `bench codec`, out of cache, GB/s: 10 to 2 | 7.42; 6.33; 4.73 | 7.44, one run | 1.18 |
+| 10 to 8 | 1.76; 1.73; 1.31 | 3.06, one run | 1.77 |
+| 10 to 20 | 0.66; 0.69; 0.60 | 1.28, one run | 1.94 |
+| `bench client`: 4 KiB PUT/s | 949; 907; 800 | 1,235 | 1.36 |
+| 4 KiB GET/s | 2,491; 2,346; 2,287 | 3,407 | 1.45 |
+| 1 MiB PUT/s | 275; 264; 238 | 334 | 1.27 |
+| 1 MiB GET/s | 708; 768; 692 | 1,120 | 1.58 |
+| 16 MiB PUT/s | 15.2; 13.9; 14.2 | 20.4 | 1.43 |
+| 16 MiB GET/s | 44.2; 41.4; 39.1 | 109 | 2.65 |
+
+The timeout ended five of the baseline's scenario runs before a report, so they are unchecked. Their ranges start at the last progress line with an unsafe chunk; in `mass-outage`, those lines showed only 1 and 7 chunks. The other four passed. In four of six runs, `bench scheduler` found no free port range. `bench repair` now makes about 3,000 repairs per round and measures a roofline, so its workload differs from the baseline's. It took about 160 to 170 s, which left too little of the timeout for `bench codec` and `bench health`.
+
+No measure in the table regressed against the baseline. `ce8a880` ran on another VM with a different grouping, so these comparisons with it are weaker:
+
+- **Read p99 in `critical-backlog` regressed**, from 201–334 ms to 356–2,449 ms. The cause was not investigated.
+- Three medians are worse, with overlapping ranges: `mass-outage` time to safety (4.3 to 4.8 s), its read p99 (211 to 244 ms), and first-round repair (109 to 75 chunks/s).
+- The baseline's own `critical-backlog` was about 20 s faster this time, so part of the gain from 55–58 s to 37 s is not due to the code.
+- The regression of 4 KiB GETs is gone.
