@@ -68,6 +68,14 @@ A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario g
 
 The generator assumes that a metadata node recovers within 15 s. A soak of seed 9102 broke that assumption on a machine with a load average of 50: a node with an old disk was still starting when the next event emptied another node's disk. All groups stopped and raised `metadata_replica_waiting`, as documented, and the run was abandoned. In the rerun of seed 1037, all nodes restarted before an emptied one had rejoined, with the same effect. After `wimbrel metadata recover`, all its files read back.
 
+**Failed: the soak of commit 5a9366d.** It was seed 9102 cut to 2,880 s, with only two old or empty metadata disks. It ran on 4 shared cores of an 8-core machine whose load average was 60 to 67 in the first 9 minutes. In 124,915 repairs and 49,240 client requests, of which 19,574 failed, no read was wrong and no chunk was lost. All 15,248 files read back, the longest inversion was 0.75 s, and a repair took 2.29 reads.
+
+| Violations | When | Cause |
+| --- | --- | --- |
+| 143 of `durable_upload` | Three bursts in the first 481 s | Reads got 503 because no metadata leader answered for 20 s, each time around a fault of one metadata node. CPU starvation is likely, but no rerun on an idle machine confirmed it. |
+| 1 of `no_stall` | 273 s | It coincides with the second burst. The longest stall was 36.8 s. |
+| 1 of `consistent_history` | 2,836 s | Probably a checker defect, which is not fixed. The shard committed one piece of the chunk 88 ms before the worker reported success. That piece had also been proposed for adoption, so the checker did not count the commit as a repair. |
+
 ## Observed and not changed
 
 - While half the hosts were paused in seed 511, one reconciliation pass adopted 9,844 pieces, each read and rewritten. That is safe, but wasted if the hosts return.

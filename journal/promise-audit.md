@@ -1,6 +1,6 @@
 # Promise audit
 
-A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. One guarantee does not always hold: a generated scenario made 4.3 and 6.6 metadata reads per repair in two runs, against a bound of 4.
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. One guarantee does not always hold: a generated scenario made 4.3 and 6.6 metadata reads per repair in two runs, against a bound of 4. The [last soak](fault-campaign.md#soaks), on an overloaded machine, also failed: on read timeouts, a repair stall and a probable checker defect.
 
 ## Method
 
@@ -24,7 +24,7 @@ The last run took 967 s on 4 cores of an overloaded machine. It had 2,372 connec
 
 | Promise | Source | Result |
 | --- | --- | --- |
-| `durable_upload` | All | Held. With 19 hosts online, an overwrite got 503 and the old version stayed. |
+| `durable_upload` | All | No saved file was lost. **143 reads timed out** in the last soak although their pieces were reachable. With 19 hosts online, an overwrite got 503 and the old version stayed. |
 | `exact_read`, and linearizable keys | Audit, checker | Held, including ranges, multipart uploads, copies, conditional writes and listings. |
 | `safe_replacement` | Checker | Held. |
 | `priority_order` | Checker | Held. |
