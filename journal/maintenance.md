@@ -51,3 +51,9 @@ Restoring from the trash is not enough after a metadata restore: repair may have
 Recording such a piece directly would race with a delayed trash request for its old epoch. It is rewritten in the current epoch first, and then committed like a repair.
 
 Adoption cannot be tied to the first reconciliation either. A restored cluster believes that dead hosts are online until probes fail, so the chunks become unavailable only afterwards. Any rise in the unavailable count now starts a search.
+
+## Slow hosts in a pass
+
+A pass used `Gatherers.mapConcurrent(16, …)`, in the belief that it keeps 16 hosts in progress. Its source shows an ordered window: it starts no new task while the oldest one runs. One host that did not answer therefore stopped the pass after 15 more, for its 10 s timeout, and such waits added up. A pool of 16 threads replaced it. `GarbageCollectionTest` blocks one of 40 hosts and expects the other 39 to start.
+
+Adoption had no bound at all. A host could list 65,536 entries for an unavailable chunk and answer each read just before its 25 s timeout, which computes to 19 days. It now has the same 2 minutes as the listing.

@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import io.grpc.Status;
 import io.wimbrel.cli.bench.BenchCommand;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.FatalErrors;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -44,6 +45,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    FatalErrors.installHandler();
     if (arguments.length == 0 || !arguments[0].equals("server")) {
       System.setProperty("wimbrel.log.level", "WARN");
     }

@@ -117,9 +117,7 @@ final class Auditor {
     List<ShardInventory> led =
         inventories.stream().filter(inventory -> inventory.getShard().isLeader()).toList();
     long ledChunkCount =
-        led.stream()
-            .mapToLong(inventory -> MaintenanceContext.countChunks(inventory.getShard()))
-            .sum();
+        led.stream().mapToLong(inventory -> inventory.getShard().countChunks()).sum();
     if (led.equals(sampledInventories) && ledChunkCount <= sampledChunkCount * 1.5) {
       return;
     }
@@ -141,10 +139,7 @@ final class Auditor {
     List<ShardSamples> drawn = new ArrayList<>();
     for (ShardInventory inventory : led) {
       double share =
-          Math.min(
-              1,
-              MaintenanceContext.countChunks(inventory.getShard())
-                  / (double) Math.max(1, totalChunkCount));
+          Math.min(1, inventory.getShard().countChunks() / (double) Math.max(1, totalChunkCount));
       var sampler =
           new AuditSampler(
               inventory.getShard(),

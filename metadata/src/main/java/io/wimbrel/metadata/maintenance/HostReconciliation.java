@@ -8,25 +8,19 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
-import io.wimbrel.protocol.v1.PieceAdoptionProposed;
-import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
-import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.StoredPiece;
-import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -38,7 +32,10 @@ import java.util.stream.IntStream;
  */
 final class HostReconciliation {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration LISTING_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Bounds how long a host can delay a pass, once by its listing and once by adoption. */
+  private static final Duration PHASE_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int REQUEST_ENTRY_COUNT = 512;
 
   /** Bounds the memory that a host can occupy by listing pieces that do not exist. */
@@ -84,16 +81,18 @@ final class HostReconciliation {
       adoptPieces();
     }
     // Chunks may have become unavailable since the scan, and their spare pieces must stay.
-    boolean settled =
-        ReferenceBatch.countUnavailableChunks(shard)
+    boolean unavailableCountStable =
+        shard.countUnavailableChunks()
             <= (missing.isEmpty() ? batch.getInitialUnavailableCount() : 0);
-    if (pass.options.mode() != Mode.RECONCILE && settled && batch.listsAllUnavailableChunks()) {
+    if (pass.options.mode() != Mode.RECONCILE
+        && unavailableCountStable
+        && batch.listsAllUnavailableChunks()) {
       collectGarbage();
     }
   }
 
   private void listInventory() {
-    long deadlineNanos = System.nanoTime() + LISTING_TIMEOUT.toNanos();
+    long deadlineNanos = System.nanoTime() + PHASE_TIMEOUT.toNanos();
     long cursor = 0;
     do {
       InventoryClient.InventoryPage page =
@@ -176,78 +175,21 @@ final class HostReconciliation {
         .size();
   }
 
-  /** Records unreferenced pieces of unavailable chunks, such as those moved since a backup. */
   private void adoptPieces() {
+    var adoption = new PieceAdoption(pass.context, shard, batch, host);
+    long deadlineNanos = System.nanoTime() + PHASE_TIMEOUT.toNanos();
+    // A random order, so that invalid pieces cannot hide valid ones pass after pass.
+    Collections.shuffle(adoptable);
     for (List<InventoryEntry> entries :
         Lists.partition(adoptable, pass.context.getReadBatchSize())) {
       restoreEntries(entries);
-      List<RepairCommit> commits =
-          entries.stream().map(this::prepareAdoption).flatMap(Optional::stream).toList();
-      if (!commits.isEmpty()) {
-        int count =
-            Rpcs.await(shard.commitRepairs(commits)).stream()
-                .mapToInt(Shard.RepairResult::replacedPieceCount)
-                .sum();
-        report.setAdoptedPieces(report.getAdoptedPieces() + count);
+      report.setAdoptedPieces(
+          report.getAdoptedPieces() + adoption.adoptPieces(entries, deadlineNanos));
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new HostException(
+            HostException.Code.TIMEOUT, "adoption took longer than " + PHASE_TIMEOUT);
       }
     }
-  }
-
-  private Optional<RepairCommit> prepareAdoption(InventoryEntry entry) {
-    int chunkIndex = batch.findUnavailableChunk(entry.chunkId());
-    ChunkRecord record =
-        shard.readChunks(ReadPurpose.RECONCILIATION, new int[] {chunkIndex}).getFirst();
-    int hostId = host.getStatus().getHostId();
-    if (record == null
-        || record.getChunkId() != entry.chunkId()
-        || entry.pieceIndex() >= record.getHostIdsCount()
-        || record.getHostIdsList().contains(hostId)) {
-      return Optional.empty();
-    }
-    var piece = new PieceLocation(shard, chunkIndex, record, entry.pieceIndex(), host);
-    if (piece.isLive()) {
-      return Optional.empty();
-    }
-    byte[] sealedPiece = Rpcs.await(pass.context.checker().readPiece(piece));
-    if (!pass.context.checker().openPiece(piece, sealedPiece.clone())) {
-      return Optional.empty();
-    }
-    // Rewriting it in the current epoch makes a delayed trash request miss the piece.
-    long epoch = shard.getWriteEpoch();
-    long bootId =
-        Rpcs.await(
-            client.writePiece(
-                host,
-                piece.getKey(),
-                epoch,
-                sealedPiece,
-                HostClient.Priority.BACKGROUND,
-                HostClient.Caching.UNCACHED,
-                PieceChecker.TIMEOUT));
-    pass.context
-        .events()
-        .recordEvent(() ->
-            PieceAdoptionProposed.newBuilder()
-                .setChunkId(entry.chunkId())
-                .setPieceIndex(entry.pieceIndex())
-                .setHostId(hostId)
-                .build());
-    var stored =
-        StoredPiece.newBuilder()
-            .setPieceIndex(entry.pieceIndex())
-            .setHostId(hostId)
-            .setBootId(bootId);
-    return Optional.of(
-        RepairCommit.newBuilder()
-            .setAdoption(true)
-            .setChunkIndex(chunkIndex)
-            .setChunkId(entry.chunkId())
-            .setEpoch(epoch)
-            .addReplacements(
-                PieceReplacement.newBuilder()
-                    .setPiece(stored)
-                    .setReplacedHostId(record.getHostIds(entry.pieceIndex())))
-            .build());
   }
 
   private void collectGarbage() {

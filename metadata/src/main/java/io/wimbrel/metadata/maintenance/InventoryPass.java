@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import io.grpc.Status;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
@@ -12,9 +13,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +67,7 @@ final class InventoryPass {
     boolean indexed =
         options.mode == Mode.RECONCILE
             && hosts.size() <= MAX_INDEXED_HOST_COUNT
-            && ReferenceBatch.countUnavailableChunks(shard) == 0;
+            && shard.countUnavailableChunks() == 0;
     ReadPurpose purpose =
         options.mode == Mode.RECONCILE
             ? ReadPurpose.RECONCILIATION
@@ -75,12 +77,7 @@ final class InventoryPass {
           indexed
               ? ReferenceBatch.readHostIndex(shard, hosts.get(start))
               : ReferenceBatch.scanChunkTable(this, purpose, hosts.subList(start, hosts.size()))) {
-        total =
-            batch.getHosts().stream()
-                .gather(
-                    Gatherers.mapConcurrent(
-                        CONCURRENT_HOST_COUNT, host -> reconcileHost(batch, host)))
-                .reduce(total, InventoryReports::addReports);
+        total = InventoryReports.addReports(total, reconcileHosts(batch));
         start += batch.getHosts().size();
       }
       checkLeadership(shard);
@@ -107,6 +104,23 @@ final class InventoryPass {
       throw Status.UNAVAILABLE
           .withDescription("this replica does not lead shard " + shard.getShardId())
           .asRuntimeException();
+    }
+  }
+
+  /** A host that does not answer occupies one thread, and delays no other host. */
+  private InventoryReport reconcileHosts(ReferenceBatch batch) {
+    try (var executor =
+        Executors.newFixedThreadPool(CONCURRENT_HOST_COUNT, Thread.ofVirtual().factory())) {
+      try {
+        return batch.getHosts().stream()
+            .map(host -> CompletableFuture.supplyAsync(() -> reconcileHost(batch, host), executor))
+            .toList()
+            .stream()
+            .map(Rpcs::await)
+            .reduce(InventoryReport.getDefaultInstance(), InventoryReports::addReports);
+      } finally {
+        executor.shutdownNow();
+      }
     }
   }
 

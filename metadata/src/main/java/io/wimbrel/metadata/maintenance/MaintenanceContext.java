@@ -1,12 +1,10 @@
 package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.metadata.AlertRegistry;
-import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /** The collaborators that all maintenance jobs of a metadata node share. */
 record MaintenanceContext(
@@ -17,9 +15,6 @@ record MaintenanceContext(
     AlertRegistry alerts,
     EventSink events,
     Path spillDirectory) {
-  static long countChunks(Shard shard) {
-    return shard.callLocked(health -> Arrays.stream(health.getHistogram()).sum());
-  }
 
   /** Returns how many whole pieces a job may read at once: up to 16 MiB. */
   int getReadBatchSize() {

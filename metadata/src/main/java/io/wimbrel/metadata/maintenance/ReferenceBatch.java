@@ -30,7 +30,7 @@ final class ReferenceBatch implements AutoCloseable {
   private int bufferedCount;
 
   private ReferenceBatch(Shard shard, List<HostRecord> candidates) {
-    initialUnavailableCount = countUnavailableChunks(shard);
+    initialUnavailableCount = shard.countUnavailableChunks();
     hosts = new ArrayList<>(candidates);
     hosts.forEach(host -> referencesByHost.put(host.getStatus().getHostId(), new HostReferences()));
   }
@@ -87,10 +87,6 @@ final class ReferenceBatch implements AutoCloseable {
           .forEach(piece -> batch.addChunk(piece.chunkIndex(), piece.record()));
     }
     return batch;
-  }
-
-  static long countUnavailableChunks(Shard shard) {
-    return shard.callLocked(health -> health.getUnavailableCount());
   }
 
   List<HostRecord> getHosts() {

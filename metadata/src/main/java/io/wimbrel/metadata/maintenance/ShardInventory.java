@@ -106,7 +106,7 @@ final class ShardInventory implements ShardListener {
     if (!shard.isLeader() || startNanos - state.reconcileTimeNanos < 0) {
       return;
     }
-    long unavailableCount = ReferenceBatch.countUnavailableChunks(shard);
+    long unavailableCount = shard.countUnavailableChunks();
     state.searchedUnavailableCount = Math.min(state.searchedUnavailableCount, unavailableCount);
     boolean searchAll =
         unavailableCount > state.searchedUnavailableCount
@@ -123,7 +123,7 @@ final class ShardInventory implements ShardListener {
       return;
     }
     // An empty shard has nothing to compare.
-    boolean empty = MaintenanceContext.countChunks(shard) == 0;
+    boolean empty = shard.countChunks() == 0;
     var pass = new InventoryPass(context, shard, InventoryPass.Options.RECONCILE);
     state.reconcileTimeNanos = startNanos + RETRY_DELAY.toNanos();
     long adoptedCount = empty ? 0 : runPass(pass, hosts).getAdoptedPieces();
@@ -211,10 +211,7 @@ final class ShardInventory implements ShardListener {
   }
 
   private InventoryReport runFullPass(Mode mode, long fenceEpoch, long maxPieces) {
-    long cap =
-        maxPieces > 0
-            ? maxPieces
-            : Math.max(MIN_DEFAULT_CAP, MaintenanceContext.countChunks(shard));
+    long cap = maxPieces > 0 ? maxPieces : Math.max(MIN_DEFAULT_CAP, shard.countChunks());
     List<HostRecord> hosts = new ArrayList<>(context.cluster().listReachableHosts());
     // A random order spreads the cap over all hosts.
     Collections.shuffle(hosts);

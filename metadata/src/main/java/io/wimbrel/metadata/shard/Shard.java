@@ -5,6 +5,7 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -50,6 +51,14 @@ public interface Shard {
    * loading a snapshot replaces it.
    */
   <T extends @Nullable Object> T callLocked(Function<ShardHealth, T> action);
+
+  default long countChunks() {
+    return callLocked(health -> Arrays.stream(health.getHistogram()).sum());
+  }
+
+  default long countUnavailableChunks() {
+    return callLocked(ShardHealth::getUnavailableCount);
+  }
 
   /** Under the lock, this is the log index that cached health reflects. */
   long getAppliedIndex();

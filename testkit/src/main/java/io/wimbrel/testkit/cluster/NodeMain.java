@@ -5,6 +5,7 @@ import io.wimbrel.admin.RoleLauncher;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.FatalErrors;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
@@ -29,6 +30,7 @@ public final class NodeMain {
 
   /** Runs the node until the process ends. A trusted role is started by launcher. */
   public static void runNode(String[] arguments, Function<NodeContext, Node> launcher) {
+    FatalErrors.installHandler();
     try {
       var layout = new ClusterLayout(Path.of(arguments[0]));
       Topology topology = Topology.readTopology(layout);

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -185,6 +188,30 @@ class GarbageCollectionTest {
     fixture.reconcileHosts();
 
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 2);
+  }
+
+  @Test
+  void reconcilesAllOtherHostsWhileOneIsBlocked() throws Exception {
+    fixture.addHosts(32);
+    List<HostRecord> hosts = fixture.getSnapshot().getHosts();
+    var otherHostsStarted = new CountDownLatch(hosts.size() - 1);
+    var blockedHostReleased = new CompletableFuture<Void>();
+    fixture.hostLookupListener =
+        hostId -> {
+          if (hostId == 1) {
+            blockedHostReleased.join();
+          } else {
+            otherHostsStarted.countDown();
+          }
+        };
+    var pass = new InventoryPass(fixture.context, fixture.shard, InventoryPass.Options.RECONCILE);
+
+    var report = CompletableFuture.supplyAsync(() -> pass.runPass(hosts));
+    boolean allStarted = otherHostsStarted.await(30, TimeUnit.SECONDS);
+    blockedHostReleased.complete(null);
+
+    assertThat(report.join().getCheckedHosts()).isEqualTo(hosts.size());
+    assertThat(allStarted).isTrue();
   }
 
   private void advanceCollection(Duration duration) {

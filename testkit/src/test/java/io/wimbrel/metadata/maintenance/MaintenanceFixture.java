@@ -55,8 +55,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A real shard over an unreplicated log, real hosts and a fake cluster group, with 2-of-4 coding.
@@ -90,6 +92,9 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   /** Runs before each scan of the chunk table. */
   Runnable scanListener = () -> {};
 
+  /** Runs with a host's id before a job contacts that host. */
+  IntConsumer hostLookupListener = _ -> {};
+
   Shard shard;
   ShardInventory inventory;
 
@@ -121,8 +126,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             EventSink.DISABLED,
             directory);
     restoreBackup(0);
+    addHosts(8);
+  }
+
+  void addHosts(int count) {
     for (HostRecord host :
-        control.addHosts(Collections.nCopies(8, HostSpec.getDefaultInstance()))) {
+        control.addHosts(Collections.nCopies(count, HostSpec.getDefaultInstance()))) {
       var record = host.toBuilder();
       record
           .getStatusBuilder()
@@ -318,6 +327,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   @Override
+  public @Nullable HostRecord findReachableHost(int hostId) {
+    hostLookupListener.accept(hostId);
+    return HostRegistry.super.findReachableHost(hostId);
+  }
+
+  @Override
   public void updateHost(HostChange change) {
     var host = snapshot.findHost(change.getHostId()).toBuilder();
     var status = host.getStatusBuilder();
@@ -332,7 +347,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   @Override
   public CompletableFuture<Long> countChunks(int shardId) {
-    return CompletableFuture.completedFuture(MaintenanceContext.countChunks(shard));
+    return CompletableFuture.completedFuture(shard.countChunks());
   }
 
   private CompletableFuture<ShardResult> commitCommand(
