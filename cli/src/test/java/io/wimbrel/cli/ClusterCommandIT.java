@@ -3,18 +3,21 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class ClusterCommandIT {
+  @AutoClose private final ResourceStack reservations = new ResourceStack();
   private Path directory;
 
   @BeforeEach
@@ -43,6 +47,7 @@ class ClusterCommandIT {
     assertThat(runCommand("fault hosts_offline --hosts 3,52")).isZero();
     assertThat(runCommand("fault hosts_offline --hosts 53")).isEqualTo(2);
     try (var cluster = LocalCluster.attachCluster(directory)) {
+      reservePorts(cluster);
       CompletableFuture<Void> uploads =
           CompletableFuture.runAsync(
               () -> {
@@ -88,6 +93,15 @@ class ClusterCommandIT {
             .start();
     assertThat(shell.inputReader().readLine())
         .isEqualTo(directory.resolve("cluster.json").toString());
+  }
+
+  /** Keeps concurrent tests from taking the ports while the cluster has no process. */
+  private void reservePorts(LocalCluster cluster) {
+    IntStream.concat(
+            IntStream.rangeClosed(
+                cluster.listGatewayUris().getFirst().getPort(), cluster.getAdminUri().getPort()),
+            cluster.getHosts().listHosts().stream().mapToInt(LocalHost::port))
+        .forEach(port -> reservations.addResource(TestPorts.awaitPorts(port, 1)));
   }
 
   private List<Long> listProcessIds() {

@@ -87,7 +87,7 @@ class DistributedScenarioIT {
   void checksEveryGuaranteeFromGatheredLogs() throws IOException {
     String configFile = directory.resolve("wimbrel.json").toString();
     Path outputDirectory = directory.resolve("output");
-    try (PortRange ports = PortRange.reservePorts(0, 70)) {
+    try (PortRange ports = PortRange.reserveFreePorts(70)) {
       String runnerAddress = "127.0.0.1:" + ports.getBasePort();
       int firstNodePort = ports.getBasePort() + 1;
       assertSuccess(

@@ -1,7 +1,7 @@
 package io.wimbrel.cli;
 
 import io.wimbrel.protocol.config.Json;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.testkit.cluster.BucketClient;
@@ -33,10 +34,18 @@ class StoredDataIT {
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
   private static final String FIRST_HOST_ADDRESS = "127.0.0.1:1740";
   private static final String GATEWAY_ADDRESS = "127.0.0.1:1732";
+  private static final int PORT_COUNT = 41;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
+
+  /** Waits for any concurrent run of this test, which needs the same ports. */
+  @BeforeEach
+  void reservePorts() {
+    resources.addResource(
+        TestPorts.awaitPorts(Endpoint.parse(METADATA_ADDRESS).port(), PORT_COUNT));
+  }
 
   @BeforeEach
   void extractArchive() throws Exception {

@@ -10,7 +10,7 @@ import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.wimbrel.benchmarks.policy;
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkResult.Metrics;
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkResult.Run;
 import io.wimbrel.protocol.config.Json;
-import io.wimbrel.testkit.cluster.ChartPage;
+import io.wimbrel.testkit.util.ChartPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

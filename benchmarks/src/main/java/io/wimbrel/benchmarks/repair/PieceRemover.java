@@ -9,7 +9,7 @@ import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.LocalCluster;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import io.wimbrel.transfer.host.InventoryClient;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.time.Duration;

@@ -13,7 +13,7 @@ import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.ProcessUsage;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.wimbrel.benchmarks.transport;
 
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.security.Secrets;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.StandardSocketOptions;

@@ -2,7 +2,7 @@ package io.wimbrel.cli.bench;
 
 import io.wimbrel.benchmarks.failover.FailoverBenchmark;
 import io.wimbrel.cli.OutputOption;
-import io.wimbrel.testkit.cluster.FileTrees;
+import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import io.wimbrel.benchmarks.repair.RepairBenchmark;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkOptions;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkResult;
 import io.wimbrel.cli.OutputOption;
-import io.wimbrel.testkit.cluster.FileTrees;
+import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import io.wimbrel.cli.OutputOption;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.testkit.cluster.ClusterClient;
-import io.wimbrel.testkit.cluster.FileTrees;
+import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

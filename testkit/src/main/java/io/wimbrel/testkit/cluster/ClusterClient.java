@@ -23,6 +23,7 @@ import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.testkit.util.Waits;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

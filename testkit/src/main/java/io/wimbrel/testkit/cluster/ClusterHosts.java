@@ -17,6 +17,8 @@ import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
+import io.wimbrel.testkit.util.ConcurrentCalls;
+import io.wimbrel.testkit.util.Waits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
 /** Adds hosts to the host processes of a cluster, registers them and injects host faults. */
@@ -39,18 +42,22 @@ public final class ClusterHosts implements AutoCloseable {
   private final ClusterClient client;
   private final EventSink events;
   private final int firstPort;
+  private final IntUnaryOperator portAllocator;
   private final Map<NodeSpec, HostControlClient> controls = new LinkedHashMap<>();
 
+  /** For each new host, portAllocator receives the lowest acceptable port and returns its port. */
   public ClusterHosts(
       Function<NodeSpec, HostControlClient> controlFactory,
       ProcessControl processes,
       ClusterClient client,
       EventSink events,
-      int firstPort) {
+      int firstPort,
+      IntUnaryOperator portAllocator) {
     this.processes = processes;
     this.client = client;
     this.events = events;
     this.firstPort = firstPort;
+    this.portAllocator = portAllocator;
     for (NodeSpec node : processes.listNodes(Role.HOST)) {
       controls.put(node, controlFactory.apply(node));
     }
@@ -125,9 +132,7 @@ public final class ClusterHosts implements AutoCloseable {
             .orElse(firstPort);
     var specsByProcess = new LinkedHashMap<NodeSpec, List<HostSpec>>();
     for (HostSpec spec : specs) {
-      while (!PortRange.isFree(port)) {
-        port++;
-      }
+      port = portAllocator.applyAsInt(port);
       NodeSpec process =
           Collections.min(hostCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
       hostCounts.merge(process, 1, Integer::sum);

@@ -94,9 +94,13 @@ public final class ClusterOptions {
     return processCounts.getOrDefault(role, role == Role.HOST ? hostProcessCount : 0);
   }
 
-  /** Returns the number of ports for the nodes, the admin API and the hosts. */
-  int countPorts() {
-    return Arrays.stream(Role.values()).mapToInt(this::getProcessCount).sum() + 1 + hosts.size();
+  /** Reserves the ports of the nodes, the admin API and the hosts. */
+  PortRange reservePorts() {
+    int portCount =
+        Arrays.stream(Role.values()).mapToInt(this::getProcessCount).sum() + 1 + hosts.size();
+    return basePort == 0
+        ? PortRange.reserveFreePorts(portCount)
+        : PortRange.reservePorts(basePort, portCount);
   }
 
   Class<?> getMainClass(Role role) {
@@ -109,10 +113,6 @@ public final class ClusterOptions {
 
   public List<HostSpec> getHosts() {
     return hosts;
-  }
-
-  int getBasePort() {
-    return basePort;
   }
 
   boolean isShortLived() {

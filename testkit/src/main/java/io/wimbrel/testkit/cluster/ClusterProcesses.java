@@ -6,6 +6,8 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.SecretFiles;
+import io.wimbrel.testkit.util.FileTrees;
+import io.wimbrel.testkit.util.Waits;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.testkit.util.Resources;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

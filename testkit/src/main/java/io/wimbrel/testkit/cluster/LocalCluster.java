@@ -39,9 +39,6 @@ import java.util.function.IntConsumer;
 public final class LocalCluster implements ControlledCluster, AutoCloseable {
   public static final String DEFAULT_BUCKET = "backup";
 
-  /** The process name under which the launcher records its events. */
-  public static final String RUNNER_NAME = "runner";
-
   private final ClusterLayout layout;
   private final Topology topology;
   private final ResourceStack resources;
@@ -52,7 +49,11 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
   private final Map<NodeSpec, PartitionTable> partitionTables = new ConcurrentHashMap<>();
 
   private LocalCluster(
-      ClusterLayout layout, ClusterProcesses processes, EventSink events, ResourceStack resources) {
+      ClusterLayout layout,
+      ClusterProcesses processes,
+      PortRange ports,
+      EventSink events,
+      ResourceStack resources) {
     this.layout = layout;
     this.processes = processes;
     this.resources = resources;
@@ -66,7 +67,8 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
                 processes,
                 client,
                 events,
-                topology.firstHostPort()));
+                topology.firstHostPort(),
+                ports::reserveNextPort));
     httpClient = BucketClient.createHttpClient(client.getContext().credentials());
     resources.addResource(httpClient::shutdownNow);
   }
@@ -95,7 +97,9 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
       throw new IllegalStateException(
           "the cluster in " + directory + " is not running; start it with 'wimbrel cluster start'");
     }
-    var cluster = new LocalCluster(layout, processes, EventSink.DISABLED, new ResourceStack());
+    var resources = new ResourceStack();
+    PortRange ports = resources.addResource(PortRange.createEmpty());
+    var cluster = new LocalCluster(layout, processes, ports, EventSink.DISABLED, resources);
     try {
       Rpcs.await(cluster.client.getView().refreshSnapshot());
       return cluster;
@@ -116,10 +120,10 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
       ClusterLayout layout, ClusterOptions options, boolean detached) {
     var resources = new ResourceStack();
     try {
-      if (!detached || !Files.exists(layout.getTopologyFile())) {
-        PortRange ports =
-            resources.addResource(
-                PortRange.reservePorts(options.getBasePort(), options.countPorts()));
+      boolean creating = !detached || !Files.exists(layout.getTopologyFile());
+      PortRange ports =
+          resources.addResource(creating ? options.reservePorts() : PortRange.createEmpty());
+      if (creating) {
         ClusterFiles.createCluster(layout, options, ports.getBasePort());
       }
       var processes = new ClusterProcesses(layout, detached);
@@ -132,7 +136,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
         // The other roles would only poll for a metadata leader, and slow its start on few cores.
         processes.startNodes(missingNodes.stream().filter(NodeSpec::storesData).toList());
         processes.launchNodes(missingNodes);
-        var cluster = new LocalCluster(layout, processes, options.getEvents(), resources);
+        var cluster = new LocalCluster(layout, processes, ports, options.getEvents(), resources);
         cluster.completeStart(options.getHosts());
         return cluster;
       } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.cluster;
 
+import io.wimbrel.protocol.node.ResourceStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -10,12 +11,13 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive free loopback ports. Ports are unbound until their node starts, so a lock on the same
- * byte range of a per-user file keeps concurrent launchers from choosing overlapping ranges.
+ * Reserved loopback ports. A port is unbound until its node starts and while that node is down, so
+ * a lock on the same byte range of a per-user file keeps concurrent launchers from choosing it.
  */
 public final class PortRange implements AutoCloseable {
   private static final int MIN_PORT = 1024;
@@ -24,48 +26,87 @@ public final class PortRange implements AutoCloseable {
   private static final int SEARCH_STEP = 50;
   private static final int MAX_START_OFFSET = 4000;
 
-  /** Reserved after the range, for hosts that join later. */
-  private static final int SPARE_PORT_COUNT = 32;
-
   /** Never closed: closing any descriptor of a file releases all of the process's locks on it. */
   private static @Nullable FileChannel lockChannel;
 
   private final int basePort;
-  private final @Nullable FileLock lock;
+  private final int endPort;
+  private final ResourceStack locks = new ResourceStack();
 
-  private PortRange(int basePort, @Nullable FileLock lock) {
+  private PortRange(int basePort, int portCount) {
     this.basePort = basePort;
-    this.lock = lock;
+    endPort = basePort + portCount;
   }
 
-  /** Reserves portCount ports from basePort or, if it is 0, a free range below 16384. */
-  public static synchronized PortRange reservePorts(int basePort, int portCount) {
-    if (basePort != 0) {
-      if (basePort < MIN_PORT || basePort > MAX_END_PORT - portCount) {
-        throw new IllegalArgumentException(
-            "base port must be from %d to %d, but was %d"
-                .formatted(MIN_PORT, MAX_END_PORT - portCount, basePort));
-      }
-      return new PortRange(basePort, tryLockRange(basePort, portCount));
-    }
-    int reservedCount = portCount + SPARE_PORT_COUNT;
+  /** Reserves portCount free ports below 16384. */
+  public static PortRange reserveFreePorts(int portCount) {
     // A random start makes it unlikely that a new cluster takes the ports of a stopped one.
     int startOffset =
         portCount < MAX_START_OFFSET
             ? ThreadLocalRandom.current().nextInt(MAX_START_OFFSET - portCount)
             : 0;
-    for (int port = SEARCH_END_PORT - reservedCount - startOffset;
+    for (int port = SEARCH_END_PORT - portCount - startOffset;
         port >= MIN_PORT;
         port -= SEARCH_STEP) {
-      var range = new PortRange(port, tryLockRange(port, reservedCount));
-      if (range.lock != null
-          && IntStream.range(port, port + reservedCount).allMatch(PortRange::isFree)) {
+      var range = new PortRange(port, portCount);
+      if (range.tryReserve(port, portCount, PortRange::isFree)) {
         return range;
       }
-      range.close();
     }
     throw new IllegalStateException(
-        "no " + reservedCount + " consecutive ports are free below " + SEARCH_END_PORT);
+        "no " + portCount + " consecutive ports are free below " + SEARCH_END_PORT);
+  }
+
+  /** Reserves portCount ports from basePort, whether or not they are bound. */
+  public static PortRange reservePorts(int basePort, int portCount) {
+    if (basePort < MIN_PORT || basePort > MAX_END_PORT - portCount) {
+      throw new IllegalArgumentException(
+          "base port must be from %d to %d, but was %d"
+              .formatted(MIN_PORT, MAX_END_PORT - portCount, basePort));
+    }
+    var range = new PortRange(basePort, portCount);
+    if (!range.tryReserve(basePort, portCount, _ -> true)) {
+      throw new IllegalArgumentException(
+          "another cluster has reserved some of the ports from %d to %d"
+              .formatted(basePort, range.endPort - 1));
+    }
+    return range;
+  }
+
+  /** Returns a range that holds only the ports that {@link #reserveNextPort} adds. */
+  static PortRange createEmpty() {
+    return new PortRange(0, 0);
+  }
+
+  /** Reserves and returns the first free port from minimumPort that no other range holds. */
+  int reserveNextPort(int minimumPort) {
+    return IntStream.range(minimumPort, MAX_END_PORT)
+        .filter(port ->
+            port >= basePort && port < endPort
+                ? isFree(port)
+                : tryReserve(port, 1, PortRange::isFree))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no port from " + minimumPort + " is free"));
+  }
+
+  /** Tests condition under the lock, because {@link #isFree} could make a holder's bind fail. */
+  private boolean tryReserve(int firstPort, int portCount, IntPredicate condition) {
+    try {
+      FileLock lock = getLockChannel().tryLock(firstPort, portCount, false);
+      if (lock == null) {
+        return false;
+      }
+      if (IntStream.range(firstPort, firstPort + portCount).allMatch(condition)) {
+        locks.addResource(lock);
+        return true;
+      }
+      lock.release();
+      return false;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static boolean isFree(int port) {
@@ -77,21 +118,15 @@ public final class PortRange implements AutoCloseable {
     }
   }
 
-  private static @Nullable FileLock tryLockRange(int basePort, int portCount) {
-    try {
-      if (lockChannel == null) {
-        Path file =
-            Path.of(
-                System.getProperty("java.io.tmpdir"),
-                "wimbrel-ports-" + System.getProperty("user.name") + ".lock");
-        lockChannel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      }
-      return lockChannel.tryLock(basePort, portCount, false);
-    } catch (OverlappingFileLockException _) {
-      return null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static synchronized FileChannel getLockChannel() throws IOException {
+    if (lockChannel == null) {
+      Path file =
+          Path.of(
+              System.getProperty("java.io.tmpdir"),
+              "wimbrel-ports-" + System.getProperty("user.name") + ".lock");
+      lockChannel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
+    return lockChannel;
   }
 
   public int getBasePort() {
@@ -100,12 +135,6 @@ public final class PortRange implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      if (lock != null) {
-        lock.release();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    locks.close();
   }
 }

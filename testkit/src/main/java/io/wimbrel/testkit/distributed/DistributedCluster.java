@@ -44,7 +44,8 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
                 processes,
                 client,
                 options.getEvents(),
-                lastNodePort + 1));
+                lastNodePort + 1,
+                port -> port));
     client.refreshSnapshot();
     hosts.addHosts(options.getHosts());
     hosts.awaitOnline();

@@ -29,7 +29,7 @@ import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.testkit.cluster.ClusterClient;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import io.wimbrel.transfer.ChunkWriter;
 import io.wimbrel.transfer.Transfers;
 import java.time.Duration;

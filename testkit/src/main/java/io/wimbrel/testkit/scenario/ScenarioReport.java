@@ -2,7 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.testkit.checker.HistoryChecker;
-import io.wimbrel.testkit.cluster.ChartPage;
+import io.wimbrel.testkit.util.ChartPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

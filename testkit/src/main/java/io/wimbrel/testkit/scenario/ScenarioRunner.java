@@ -14,12 +14,12 @@ import io.wimbrel.protocol.v1.ScenarioStarted;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterLayout;
 import io.wimbrel.testkit.cluster.ClusterOptions;
-import io.wimbrel.testkit.cluster.FileTrees;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.distributed.DistributedCluster;
 import io.wimbrel.testkit.history.EventRecorder;
 import io.wimbrel.testkit.history.LogMerger;
+import io.wimbrel.testkit.util.FileTrees;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +35,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ScenarioRunner {
   private static final String MARKER_FILE = ".scenario";
   private static final int MAX_LOCAL_PROCESS_COUNT = 64;
+
+  /** The process name under which the runner records its events. */
+  private static final String RUNNER_NAME = "runner";
 
   private ScenarioRunner() {}
 
@@ -211,10 +214,9 @@ public final class ScenarioRunner {
       ClusterLayout layout,
       ScenarioStarted started,
       BiFunction<EventSink, ScenarioFinished.Builder, ObjectNode> run) {
-    try (var recorder = EventRecorder.open(layout.getEventDirectory(), LocalCluster.RUNNER_NAME)) {
+    try (var recorder = EventRecorder.open(layout.getEventDirectory(), RUNNER_NAME)) {
       recorder.recordEvent(() -> started);
-      var finished =
-          ScenarioFinished.newBuilder().putIncarnationCounts(LocalCluster.RUNNER_NAME, 1);
+      var finished = ScenarioFinished.newBuilder().putIncarnationCounts(RUNNER_NAME, 1);
       ObjectNode figures = run.apply(recorder, finished);
       Json.MAPPER.writeValue(outputDirectory.resolve(ScenarioReport.FIGURES_FILE), figures);
       recorder.recordEvent(finished::build);

@@ -1,7 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;

@@ -43,7 +43,7 @@ class PartitionInterceptorsTest {
     credentials = Credentials.createCredentials(directory.resolve("credentials"), List.of());
     endpoint =
         new Endpoint(
-            NodeSpec.LOOPBACK, resources.addResource(PortRange.reservePorts(0, 1)).getBasePort());
+            NodeSpec.LOOPBACK, resources.addResource(PortRange.reserveFreePorts(1)).getBasePort());
     openTransport(Role.METADATA)
         .startServer(
             endpoint,

@@ -8,7 +8,7 @@ import io.wimbrel.protocol.v1.ClockSampled;
 import io.wimbrel.protocol.v1.ScenarioFinished;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import io.wimbrel.protocol.v1.ScenarioVerificationEnded;
-import io.wimbrel.testkit.cluster.Waits;
+import io.wimbrel.testkit.util.Waits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

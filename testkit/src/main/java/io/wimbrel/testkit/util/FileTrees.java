@@ -1,4 +1,4 @@
-package io.wimbrel.testkit.cluster;
+package io.wimbrel.testkit.util;
 
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
@@ -22,7 +22,7 @@ public final class FileTrees {
   }
 
   /** Replaces target with a copy of source. */
-  static void copyTree(Path source, Path target) {
+  public static void copyTree(Path source, Path target) {
     deleteTree(target);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {

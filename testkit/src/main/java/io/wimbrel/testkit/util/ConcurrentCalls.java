@@ -1,4 +1,4 @@
-package io.wimbrel.testkit.cluster;
+package io.wimbrel.testkit.util;
 
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.util.Collection;
@@ -13,7 +13,7 @@ public final class ConcurrentCalls {
   private ConcurrentCalls() {}
 
   /** Returns the results in the order of targets, or throws the first failure in that order. */
-  static <T, R> Map<T, R> mapTargets(Collection<T> targets, Function<T, R> call) {
+  public static <T, R> Map<T, R> mapTargets(Collection<T> targets, Function<T, R> call) {
     var futures = new LinkedHashMap<T, CompletableFuture<R>>();
     for (T target : targets) {
       futures.put(

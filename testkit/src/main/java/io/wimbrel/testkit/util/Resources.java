@@ -1,4 +1,4 @@
-package io.wimbrel.testkit.cluster;
+package io.wimbrel.testkit.util;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;

@@ -1,4 +1,4 @@
-package io.wimbrel.testkit.cluster;
+package io.wimbrel.testkit.util;
 
 import tools.jackson.databind.JsonNode;
 
