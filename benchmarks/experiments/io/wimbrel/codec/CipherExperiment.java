@@ -16,7 +16,13 @@ public final class CipherExperiment {
       default -> Security.getProvider("SunJCE");
     };
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding", provider);
-    for (int length : new int[] {600, 600, 184, 4152, 65536}) {
+    for (int call = 0; call < 400_000; call++) {
+      byte[] content = new byte[call % 512 == 0 ? 65536 : call % 2 == 0 ? 184 : 1080];
+      byte[] sealed = new byte[content.length + 33];
+      sealed[6] = (byte) call;
+      for (int operation = 0; operation < 3; operation++) runOperation(cipher, operation, content, sealed);
+    }
+    for (int length : new int[] {184, 4152, 65536}) {
       byte[] content = new byte[length];
       byte[] sealed = new byte[length + 33];
       System.out.print(" " + length + ":");
@@ -32,6 +38,9 @@ public final class CipherExperiment {
     System.out.println();
   }
 
+  private static final boolean DIRECT = Boolean.getBoolean("direct");
+  private static final java.nio.ByteBuffer INPUT = java.nio.ByteBuffer.allocateDirect(66000).alignedSlice(64);
+  private static final java.nio.ByteBuffer OUTPUT = java.nio.ByteBuffer.allocateDirect(66000).alignedSlice(64);
   private static final SecretKeySpec KEY = new SecretKeySpec(new byte[32], "AES");
 
   private static void runOperation(Cipher cipher, int operation, byte[] content, byte[] sealed) throws Exception {
@@ -44,7 +53,12 @@ public final class CipherExperiment {
     sealed[5] += (byte) (1 - operation);
     cipher.init(operation == 0 ? Cipher.ENCRYPT_MODE : Cipher.DECRYPT_MODE, KEY, new GCMParameterSpec(128, sealed, 5, 12));
     cipher.updateAAD(new byte[21]);
-    if (operation == 0) {
+    if (DIRECT) {
+      byte[] source = operation == 0 ? content : sealed;
+      int offset = 17 * operation;
+      int count = cipher.doFinal(INPUT.clear().put(source, offset, source.length - offset).flip(), OUTPUT.clear());
+      OUTPUT.get(0, operation == 0 ? sealed : content, 17 - offset, count);
+    } else if (operation == 0) {
       cipher.doFinal(content, 0, content.length, sealed, 17);
     } else {
       cipher.doFinal(sealed, 17, content.length + 16, content, 0);
