@@ -1,44 +1,95 @@
 package io.wimbrel.testkit.checker;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.PieceAdoptionProposed;
-import io.wimbrel.protocol.v1.PiecesReplaced;
+import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Tells the commits of workers' repairs from those of pieces that reconciliation adopted. */
 final class Adoptions implements EventHandler {
-  private final Set<PieceAdoptionProposed> proposals = new HashSet<>();
+  private record Copy(long chunkId, int pieceIndex, int hostId) {}
+
+  private final ClusterModel model;
+  private final RunOutline outline;
+  private final Set<Copy> proposals = new HashSet<>();
+
+  /**
+   * When hosts acknowledged each uncommitted copy of a committed chunk, except for the writes of
+   * reconciliation.
+   */
+  private final ListMultimap<Copy, Long> workerWriteTimes = ArrayListMultimap.create();
+
+  Adoptions(ClusterModel model, RunOutline outline) {
+    this.model = model;
+    this.outline = outline;
+  }
 
   @Override
   public void handleEvent(HistoryEvent event) {
-    if (event.message() instanceof PieceAdoptionProposed proposal) {
-      proposals.add(proposal);
+    switch (event.message()) {
+      case HostPiecesChanged changed when changed.getChange() == HostPiecesChanged.Change.STORED ->
+          addWrites(changed, event.timeNanos());
+      case PieceAdoptionProposed proposal -> {
+        var copy = new Copy(proposal.getChunkId(), proposal.getPieceIndex(), proposal.getHostId());
+        proposals.add(copy);
+        // Reconciliation rewrites the piece just before it proposes it.
+        if (workerWriteTimes.containsKey(copy)) {
+          workerWriteTimes.get(copy).removeLast();
+        }
+      }
+      default -> {}
     }
   }
 
+  @Override
+  public void handleChange(ShardModel shard, ShardChange change, long time) {
+    Replacement.listReplacements(shard, change.getPiecesReplaced())
+        .forEach(replacement -> listCopies(replacement).forEach(workerWriteTimes::removeAll));
+  }
+
   /**
-   * Returns the chunks of replaced, except where the only new piece was proposed for adoption into
-   * a chunk that has been unavailable.
+   * Returns whether the only new piece of replacement was proposed for adoption into a chunk that
+   * has been unavailable.
    */
-  List<Long> listRepairedChunkIds(ShardModel shard, PiecesReplaced replaced) {
-    var chunkIds = new ArrayList<Long>();
-    int hostOffset = 0;
-    for (int index = 0; index < replaced.getChunkIdsCount(); index++) {
-      long pieceMask = replaced.getPieceMasks(index);
-      var firstPiece =
-          PieceAdoptionProposed.newBuilder()
-              .setChunkId(replaced.getChunkIds(index))
-              .setPieceIndex(Long.numberOfTrailingZeros(pieceMask));
-      if (Long.bitCount(pieceMask) != 1
-          || !shard.getChunk(replaced.getChunkIds(index)).wasUnavailable
-          || !proposals.contains(firstPiece.setHostId(replaced.getHostIds(hostOffset)).build())) {
-        chunkIds.add(replaced.getChunkIds(index));
-      }
-      hostOffset += Long.bitCount(pieceMask);
+  boolean mayBeAdoption(Replacement replacement) {
+    if (!replacement.chunk().wasUnavailable) {
+      return false;
     }
-    return chunkIds;
+    List<Copy> copies = listCopies(replacement);
+    return copies.size() == 1 && proposals.containsAll(copies);
+  }
+
+  /**
+   * Returns when a worker last stored the first new piece of replacement, or {@link Times#ORIGIN}.
+   * Call it before {@link #handleChange} receives the commit.
+   */
+  long getWorkerWriteTime(Replacement replacement) {
+    List<Long> times = workerWriteTimes.get(listCopies(replacement).getFirst());
+    return times.isEmpty() ? Times.ORIGIN : times.getLast();
+  }
+
+  private void addWrites(HostPiecesChanged stored, long time) {
+    for (int index = 0; index < stored.getDiskIdsCount(); index++) {
+      long chunkId = stored.getChunkIds(index);
+      if (model.getShard(stored.getShardIds(index)).getChunk(chunkId).committed) {
+        int hostId = outline.hostIdsByDiskId.get(stored.getDiskIds(index));
+        workerWriteTimes.put(new Copy(chunkId, stored.getPieceIndexes(index), hostId), time);
+      }
+    }
+  }
+
+  private static List<Copy> listCopies(Replacement replacement) {
+    IntList hostIds = replacement.newHostIds();
+    return IntStream.range(0, hostIds.size())
+        .filter(piece -> hostIds.getInt(piece) != 0)
+        .mapToObj(piece -> new Copy(replacement.chunk().id, piece, hostIds.getInt(piece)))
+        .toList();
   }
 }

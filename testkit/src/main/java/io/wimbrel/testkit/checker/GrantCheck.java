@@ -109,8 +109,15 @@ final class GrantCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    for (long chunkId : adoptions.listRepairedChunkIds(shard, change.getPiecesReplaced())) {
-      ChunkModel chunk = shard.getChunk(chunkId);
+    for (Replacement replacement :
+        Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+      ChunkModel chunk = replacement.chunk();
+      if (adoptions.mayBeAdoption(replacement)) {
+        // Reconciliation can propose a piece that a worker has stored and not yet committed. Only
+        // a grant that precedes that write can then be the source of this commit.
+        lastCommitTimes.merge(chunk, adoptions.getWorkerWriteTime(replacement), Math::max);
+        continue;
+      }
       lastCommitTimes.put(chunk, time);
       GrantState grant = lastBegunGrants.get(chunk);
       if (grant == null) {

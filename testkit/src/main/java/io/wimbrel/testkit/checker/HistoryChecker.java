@@ -34,7 +34,7 @@ public final class HistoryChecker {
     findings = new Findings(outline.loadingEnd);
     model = new ClusterModel(outline.parameters);
     integrity = new IntegrityCheck(outline, findings);
-    var adoptions = new Adoptions();
+    var adoptions = new Adoptions(model, outline);
     grants = new GrantCheck(model, adoptions, findings);
     priority = new PriorityCheck(model, grants, outline, findings);
     queue = new QueueCheck(findings);
@@ -60,8 +60,8 @@ public final class HistoryChecker {
             new MetadataReplay(model, findings),
             new HostReplay(model, outline, findings),
             versions,
-            adoptions,
             grants,
+            adoptions,
             new UploadCheck(model, versions, findings),
             new ClientOperations(clientChecks, findings),
             linearizability,

@@ -61,7 +61,10 @@ final class ReadCountCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    repairCount += adoptions.listRepairedChunkIds(shard, change.getPiecesReplaced()).size();
+    repairCount +=
+        Replacement.listReplacements(shard, change.getPiecesReplaced()).stream()
+            .filter(replacement -> !adoptions.mayBeAdoption(replacement))
+            .count();
     replacedPieceCount += change.getPiecesReplaced().getHostIdsCount();
   }
 

@@ -4,9 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.wimbrel.protocol.v1.ClientInvoked;
-import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
-import io.wimbrel.protocol.v1.RepairsFinishedEvent;
 import io.wimbrel.protocol.v1.ShardEntryApplied;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -87,12 +85,7 @@ final class IntegrityTest {
   void rejectsSuccessfulOutcomeWithoutCommit() {
     history.addChunk(1, 25);
     int grantId = history.beginRepair(1, 25);
-    history.addEvent(
-        "worker-0",
-        RepairsFinishedEvent.newBuilder()
-            .addTerms(1)
-            .addGrantIds(grantId)
-            .addOutcomes(GrantOutcome.GRANT_OUTCOME_REPAIRED));
+    history.finishRepair(grantId);
     history.assertViolations(Rule.CONSISTENT_HISTORY);
   }
 }

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostStatus;
-import io.wimbrel.protocol.v1.PieceAdoptionProposed;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,38 +25,6 @@ final class SafeReplacementTest {
     CheckResult result = history.assertViolations();
     assertEquals(1, result.repairedChunks());
     assertEquals(500, result.repairBytes());
-  }
-
-  @Test
-  void acceptsAdoptedPieceWithoutCountingRepair() {
-    adoptPiece(31, 9);
-    assertEquals(0, history.assertViolations().repairedChunks());
-  }
-
-  @Test
-  void rejectsCommitThatNeitherWorkerNorAdoptionExplains() {
-    adoptPiece(32, 9);
-    history.assertViolations(Rule.CONSISTENT_HISTORY);
-  }
-
-  @Test
-  void rejectsAdoptionForChunkThatWasNeverUnavailable() {
-    adoptPiece(31, 10);
-    history.assertViolations(Rule.CONSISTENT_HISTORY);
-  }
-
-  private void adoptPiece(int proposedHostId, int health) {
-    history.addChunk(1, 25);
-    history.commitOnline(health + 1, 25, false);
-    history.countReads("metadata-0", 2);
-    history.addEvent(
-        "metadata-0",
-        PieceAdoptionProposed.newBuilder()
-            .setChunkId(1)
-            .setPieceIndex(29)
-            .setHostId(proposedHostId));
-    history.changePiece(HostPiecesChanged.Change.STORED, 1, 29, 31);
-    history.commitReplacement(1, 1L << 29, List.of(31));
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.wimbrel.protocol.v1.HostStatusesApplied;
 import io.wimbrel.protocol.v1.HostsRegistered;
 import io.wimbrel.protocol.v1.PiecesReplaced;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
+import io.wimbrel.protocol.v1.RepairsFinishedEvent;
 import io.wimbrel.protocol.v1.ScenarioFinished;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
 import io.wimbrel.protocol.v1.ScenarioHostsAdded;
@@ -269,6 +270,15 @@ final class TestHistory {
         RepairsBegunEvent.newBuilder().addTerms(1).addGrantIds(grantId).addChunkIds(chunkId));
     countReads("metadata-0", 1);
     return grantId;
+  }
+
+  void finishRepair(int grantId) {
+    addEvent(
+        "worker-0",
+        RepairsFinishedEvent.newBuilder()
+            .addTerms(1)
+            .addGrantIds(grantId)
+            .addOutcomes(GrantOutcome.GRANT_OUTCOME_REPAIRED));
   }
 
   void endGrant(int grantId, GrantOutcome outcome) {
