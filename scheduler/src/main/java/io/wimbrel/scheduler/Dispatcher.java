@@ -161,7 +161,6 @@ final class Dispatcher {
             .setTerm(getTerm())
             .setQueuedChunks(heap.getQueuedCount())
             .setPaused(settings.getRepairPaused())
-            .setMaxDispatchHealth(computeDispatchLimit(nowNanos))
             .setRepairsPerS(
                 (workers.getRepairedCount() - oldest.repairedCount()) * 1e9 / sampledNanos);
     for (TrackedShard shard : shards) {

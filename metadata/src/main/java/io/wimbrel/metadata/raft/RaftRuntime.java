@@ -161,10 +161,8 @@ public final class RaftRuntime implements AutoCloseable {
   }
 
   RaftStatus getStatus(RaftStatusRequest request) {
-    var status =
-        RaftStatus.newBuilder()
-            .setNodeName(context.name())
-            .setPlacementVersion(getPlacement().version());
+    var status = RaftStatus.newBuilder().setPlacementVersion(getPlacement().version());
+
     if (!request.hasGroupIndex()) {
       new TreeMap<>(replicas)
           .values()

@@ -100,15 +100,10 @@ class RaftRuntimeTest {
   @Test
   void oldDiskAndLaggingReplicaNeverFormMajority() throws IOException {
     startGroup();
-    group.stopNodes(1);
-    Path oldDisk = directory.resolve("old-disk");
-    FileUtils.copyDirectory(group.getDataDirectory(1).toFile(), oldDisk.toFile());
-    group.startNodes(1);
-    group.awaitConvergence();
+    Path oldDisk = copyDisk(1);
     group.isolateNode(2);
     group.writeValue("only on nodes 0 and 1");
-    eraseNodes(1);
-    Files.move(oldDisk, group.getDataDirectory(1));
+    restoreDisk(1, oldDisk);
     group.stopNodes(0);
     group.reconnectNode(2);
 
@@ -118,14 +113,7 @@ class RaftRuntimeTest {
     assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.WAITING);
     assertThat(group.listLeaders()).isEmpty();
 
-    // Node 0 answers the startup check but no Raft message, so only the fences prevent an election.
-    group.isolateNode(0);
-    group.startNodes(0);
-    waitUntilAsserted(
-        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
-    Awaitility.await()
-        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
-        .until(() -> group.listLeaders().isEmpty());
+    assertFencesPreventElection(0, 1);
 
     group.reconnectNode(0);
     assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
@@ -274,11 +262,7 @@ class RaftRuntimeTest {
   @Test
   void diskFromBeforeMoveAndLaggingNewVoterNeverFormMajority() throws IOException {
     startGroup();
-    group.stopNodes(1);
-    Path oldDisk = directory.resolve("old-disk");
-    FileUtils.copyDirectory(group.getDataDirectory(1).toFile(), oldDisk.toFile());
-    group.startNodes(1);
-    group.awaitConvergence();
+    Path oldDisk = copyDisk(1);
     // Node 2 never learns that it was removed.
     group.stopNodes(2);
     group.startNodes(3);
@@ -286,8 +270,7 @@ class RaftRuntimeTest {
     group.awaitConvergence();
     group.isolateNode(3);
     group.writeValue("only on nodes 0 and 1");
-    eraseNodes(1);
-    Files.move(oldDisk, group.getDataDirectory(1));
+    restoreDisk(1, oldDisk);
     group.stopNodes(0);
     group.reconnectNode(3);
 
@@ -296,13 +279,7 @@ class RaftRuntimeTest {
     group.startNodes(1, 2);
     group.awaitAlert(1, "metadata_replica_waiting");
     assertThat(group.listLeaders()).isEmpty();
-    group.isolateNode(0);
-    group.startNodes(0);
-    waitUntilAsserted(
-        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
-    Awaitility.await()
-        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
-        .until(() -> group.listLeaders().isEmpty());
+    assertFencesPreventElection(0, 1);
 
     group.placeGroup(0, 1, 3);
     group.reconnectNode(0);
@@ -314,6 +291,35 @@ class RaftRuntimeTest {
     group.writeValue("first");
     group.awaitConvergence();
     waitUntilAsserted(() -> assertThat(group.listLeaders()).containsExactly(0));
+  }
+
+  /**
+   * Copies the node's disk while it is stopped, and returns the copy once the node has rejoined.
+   */
+  private Path copyDisk(int nodeIndex) throws IOException {
+    group.stopNodes(nodeIndex);
+    Path copy = directory.resolve("old-disk");
+    FileUtils.copyDirectory(group.getDataDirectory(nodeIndex).toFile(), copy.toFile());
+    group.startNodes(nodeIndex);
+    group.awaitConvergence();
+    return copy;
+  }
+
+  private void restoreDisk(int nodeIndex, Path copy) throws IOException {
+    eraseNodes(nodeIndex);
+    Files.move(copy, group.getDataDirectory(nodeIndex));
+  }
+
+  /** Starts the node at currentIndex so that it answers the startup check but no Raft message. */
+  private void assertFencesPreventElection(int currentIndex, int rolledBackIndex) {
+    group.isolateNode(currentIndex);
+    group.startNodes(currentIndex);
+    waitUntilAsserted(() ->
+        assertThat(group.getMember(rolledBackIndex).getStatus().getPhase())
+            .isEqualTo(Phase.ACTIVE));
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+        .until(() -> group.listLeaders().isEmpty());
   }
 
   private long writeLargeValue() {
