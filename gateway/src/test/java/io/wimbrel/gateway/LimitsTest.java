@@ -136,6 +136,24 @@ class LimitsTest {
     assertConcurrentRangeReads(4);
   }
 
+  @Test
+  void refusesListingWhileUnreadListingsHoldTheirMemory() throws IOException {
+    startGateway(new GatewayLimits(100, 100, LONG_TIMEOUT, LONG_TIMEOUT));
+    // Escaping makes the page larger than the socket buffers.
+    for (int index = 0; index < 1000; index++) {
+      gateway.putObject("&".repeat(1020) + index, new byte[0]);
+    }
+    RawRequest unread = sendHeaders("GET", BUCKET, "", 0);
+    assertThat(unread.readHeaders()).startsWith("HTTP/1.1 200");
+
+    assertRefused("SlowDown", sendHeaders("GET", BUCKET, "", 0));
+    assertRoundTrip(BUCKET, CHUNK_BYTES);
+
+    unread.close();
+    awaitReservedChunks(0);
+    assertThat(sendHeaders("GET", BUCKET, "", 0).readResponse()).endsWith("</ListBucketResult>");
+  }
+
   private void assertConcurrentRangeReads(int expectedCount) throws IOException {
     gateway.chunks.startedReadCount.set(0);
     gateway.chunks.readBarrier = new CompletableFuture<>();

@@ -5,7 +5,6 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
-import io.wimbrel.gateway.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +45,7 @@ final class BucketOperations {
   }
 
   /** Succeeds for the caller's own bucket, as us-east-1 does, unless it is to be configured. */
-  static void createBucket(Exchange exchange, ObjectStore store) throws IOException {
+  static void createBucket(Exchange exchange) throws IOException {
     S3Request request = exchange.request();
     boolean hasBody =
         request.findHeader("transfer-encoding") != null
@@ -54,7 +53,6 @@ final class BucketOperations {
     List<XmlElement> settings =
         hasBody
             ? exchange.readDocument(
-                store,
                 "CreateBucketConfiguration",
                 exchange.body().getChecksumAlgorithm(),
                 XmlElement::children)

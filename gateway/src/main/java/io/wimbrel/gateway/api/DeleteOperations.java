@@ -5,7 +5,6 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
-import io.wimbrel.gateway.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -23,10 +22,10 @@ final class DeleteOperations {
     exchange.response().setStatus(204);
   }
 
-  static void deleteObjects(Exchange exchange, ObjectStore store) throws IOException {
+  static void deleteObjects(Exchange exchange) throws IOException {
     Batch batch =
         exchange.readDocument(
-            store, "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
+            "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
     exchange.getBucket().deleteFiles(batch.keys());
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
     if (!batch.quiet()) {
@@ -34,7 +33,7 @@ final class DeleteOperations {
           .keys()
           .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
     }
-    exchange.response().sendXml(document);
+    exchange.sendListing(document);
   }
 
   private static Batch parseBatch(XmlElement root) {

@@ -6,6 +6,7 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlElement;
+import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.Requester;
@@ -14,7 +15,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An authorized request on the caller's own bucket. */
-record Exchange(S3Request request, SignedBody body, S3Response response, Requester requester) {
+record Exchange(
+    S3Request request,
+    SignedBody body,
+    S3Response response,
+    Requester requester,
+    ObjectStore store) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
   /** Memory of the parsed tree per byte of a document. */
@@ -32,12 +38,17 @@ record Exchange(S3Request request, SignedBody body, S3Response response, Request
     return request.getParameter("uploadId");
   }
 
+  /** Sends a list of up to 1,000 entries, which a slow client may keep in memory for long. */
+  void sendListing(XmlWriter document) throws IOException {
+    byte[] bytes = document.finishDocument();
+    try (var _ = store.reserveListingMemory(requester, bytes.length)) {
+      response.writeXml(bytes, true);
+    }
+  }
+
   /** Verifies and parses the XML body under the memory budget, and returns converter's result. */
   <T> T readDocument(
-      ObjectStore store,
-      String rootName,
-      @Nullable ChecksumAlgorithm algorithm,
-      Function<XmlElement, T> converter)
+      String rootName, @Nullable ChecksumAlgorithm algorithm, Function<XmlElement, T> converter)
       throws IOException {
     long length = body.getLength();
     if (length > MAX_DOCUMENT_BYTES) {

@@ -97,7 +97,7 @@ final class ListOperations {
       document.endElement();
     }
     listing.addCommonPrefixes(document, page.getCommonPrefixesList());
-    exchange.response().sendXml(document);
+    exchange.sendListing(document);
   }
 
   /** Compares UTF-8 bytes, whose order differs from String's for supplementary characters. */

@@ -9,7 +9,6 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
-import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListUploadsResponse;
@@ -17,7 +16,6 @@ import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +73,11 @@ final class MultipartOperations {
     exchange.response().setStatus(204);
   }
 
-  static void completeUpload(Exchange exchange, ObjectStore store) throws IOException {
+  static void completeUpload(Exchange exchange) throws IOException {
     WriteCondition condition = Preconditions.parseWriteCondition(exchange.request());
     // This request's checksum headers describe the object, not the XML body.
     List<PartInfo> declaredParts =
-        exchange.readDocument(store, "CompleteMultipartUpload", null, PartAssembly::parseParts);
+        exchange.readDocument("CompleteMultipartUpload", null, PartAssembly::parseParts);
     FileInfo file = commitParts(exchange, declaredParts, condition);
     XmlWriter document =
         startDocument("CompleteMultipartUploadResult", exchange)
@@ -116,10 +114,8 @@ final class MultipartOperations {
     int marker = exchange.request().getNonNegativeParameter("part-number-marker", 0);
     UploadInfo upload = exchange.getBucket().getUpload(exchange.getKey(), exchange.getUploadId());
     List<PartInfo> remaining =
-        upload.getPartsList().stream()
-            .filter(part -> part.getPartNumber() > marker)
-            .sorted(Comparator.comparingInt(PartInfo::getPartNumber))
-            .toList();
+        upload.getPartsList().stream().filter(part -> part.getPartNumber() > marker).toList();
+
     List<PartInfo> page = remaining.subList(0, Math.min(maxParts, remaining.size()));
     XmlWriter document =
         startDocument("ListPartsResult", exchange)
@@ -139,7 +135,7 @@ final class MultipartOperations {
       ObjectAttributes.addChecksumElements(document, part.getAttributesMap());
       document.endElement();
     }
-    exchange.response().sendXml(document);
+    exchange.sendListing(document);
   }
 
   static void listUploads(Exchange exchange) throws IOException {
@@ -192,7 +188,7 @@ final class MultipartOperations {
     // The page that ended at keyMarker has already returned that key's common prefix.
     commonPrefixes.removeIf(keyMarker::startsWith);
     listing.addCommonPrefixes(document, commonPrefixes);
-    exchange.response().sendXml(document);
+    exchange.sendListing(document);
   }
 
   private static void addUploadElements(XmlWriter document, Bucket bucket, UploadInfo upload) {

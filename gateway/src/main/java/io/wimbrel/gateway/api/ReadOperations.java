@@ -7,7 +7,6 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
-import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadPipeline;
 import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -22,11 +21,9 @@ final class ReadOperations {
   private static final int MAX_VERSION_ATTEMPTS = 5;
   private static final ByteRange UNBOUNDED_RANGE = new ByteRange(0, Long.MAX_VALUE);
 
-  private final ObjectStore store;
   private final GatewayMetrics metrics;
 
-  ReadOperations(ObjectStore store, GatewayMetrics metrics) {
-    this.store = store;
+  ReadOperations(GatewayMetrics metrics) {
     this.metrics = metrics;
   }
 
@@ -58,20 +55,26 @@ final class ReadOperations {
   }
 
   private void sendCurrentVersion(Exchange exchange) throws IOException {
+    // A part's offset is unknown until the object's attributes arrive.
     ByteRange expectedRange =
         RangeHeader.parseHeader(exchange.request().getHeader("range"))
             .map(RangeHeader::estimateRange)
-            .orElse(UNBOUNDED_RANGE);
+            .orElse(
+                exchange.request().hasParameter("partNumber")
+                    ? ByteRange.FIRST_BYTE
+                    : UNBOUNDED_RANGE);
     GetFileResponse located =
-        store.locateObject(exchange.getBucket(), exchange.getKey(), expectedRange);
+        exchange.store().locateObject(exchange.getBucket(), exchange.getKey(), expectedRange);
     FileInfo file = located.getInfo();
     if (!evaluatePreconditions(exchange, file)) {
       return;
     }
     Optional<ByteRange> range = selectRange(exchange.request(), file);
     try (ReadPipeline pipeline =
-        store.openRange(
-            exchange.requester(), located, range.orElse(new ByteRange(0, file.getSize())))) {
+        exchange
+            .store()
+            .openRange(
+                exchange.requester(), located, range.orElse(new ByteRange(0, file.getSize())))) {
       // The first block precedes the headers, so that its failure is still an S3 error.
       ByteBuffer block = pipeline.hasNextBlock() ? pipeline.readBlock() : ByteBuffer.allocate(0);
       setObjectHeaders(exchange, file, range);

@@ -58,8 +58,8 @@ public final class S3Handler extends Handler.Abstract {
     authenticator = new Authenticator(subscribers);
     authorizer = new BucketAuthorizer(subscribers);
     metrics = new GatewayMetrics(registry, activeRequestCount::get, store::getReservedBytes);
-    reads = new ReadOperations(store, metrics);
-    writes = new WriteOperations(store, authorizer, metrics);
+    reads = new ReadOperations(metrics);
+    writes = new WriteOperations(authorizer, metrics);
   }
 
   @Override
@@ -89,7 +89,7 @@ public final class S3Handler extends Handler.Abstract {
       SupportedHeaders.checkHeaders(operation, request);
       admitRequest(
           operation,
-          new Exchange(request, caller.body(), response, new Requester(bucket, connection)));
+          new Exchange(request, caller.body(), response, new Requester(bucket, connection), store));
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
     } finally {
@@ -132,7 +132,7 @@ public final class S3Handler extends Handler.Abstract {
       case GET_BUCKET_LOCATION -> BucketOperations.getLocation(exchange);
       case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
       case HEAD_BUCKET -> BucketOperations.headBucket(exchange);
-      case CREATE_BUCKET -> BucketOperations.createBucket(exchange, store);
+      case CREATE_BUCKET -> BucketOperations.createBucket(exchange);
       case LIST_OBJECTS -> ListOperations.listObjects(exchange);
       case LIST_OBJECTS_V2 -> ListOperations.listObjectsV2(exchange);
       case GET_OBJECT -> reads.getObject(exchange);
@@ -143,9 +143,9 @@ public final class S3Handler extends Handler.Abstract {
       case UPLOAD_PART -> writes.uploadPart(exchange);
       case UPLOAD_PART_COPY -> writes.copyPart(exchange);
       case DELETE_OBJECT -> DeleteOperations.deleteObject(exchange);
-      case DELETE_OBJECTS -> DeleteOperations.deleteObjects(exchange, store);
+      case DELETE_OBJECTS -> DeleteOperations.deleteObjects(exchange);
       case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(exchange);
-      case COMPLETE_MULTIPART_UPLOAD -> MultipartOperations.completeUpload(exchange, store);
+      case COMPLETE_MULTIPART_UPLOAD -> MultipartOperations.completeUpload(exchange);
       case ABORT_MULTIPART_UPLOAD -> MultipartOperations.abortUpload(exchange);
       case LIST_PARTS -> MultipartOperations.listParts(exchange);
       case LIST_MULTIPART_UPLOADS -> MultipartOperations.listUploads(exchange);

@@ -11,7 +11,6 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.CopySource;
-import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ObjectTarget;
 import io.wimbrel.gateway.storage.PartTarget;
 import io.wimbrel.gateway.storage.StoredPayload;
@@ -26,12 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperations {
   private static final String SOURCE_HEADER_PREFIX = "x-amz-copy-source-";
 
-  private final ObjectStore store;
   private final BucketAuthorizer authorizer;
   private final GatewayMetrics metrics;
 
-  WriteOperations(ObjectStore store, BucketAuthorizer authorizer, GatewayMetrics metrics) {
-    this.store = store;
+  WriteOperations(BucketAuthorizer authorizer, GatewayMetrics metrics) {
     this.authorizer = authorizer;
     this.metrics = metrics;
   }
@@ -83,7 +80,8 @@ final class WriteOperations {
   }
 
   private void storeBody(Exchange exchange, WriteTarget target) throws IOException {
-    StoredPayload stored = store.writePayload(exchange.requester(), exchange.body(), target);
+    StoredPayload stored =
+        exchange.store().writePayload(exchange.requester(), exchange.body(), target);
     metrics.addUploadedBytes(stored.size());
     exchange.response().setHeader("ETag", S3Response.quoteEtag(stored.etag()));
     ObjectAttributes.setChecksumHeaders(exchange.response(), stored.checksums());
@@ -92,7 +90,7 @@ final class WriteOperations {
   private void storeCopy(Exchange exchange, CopySource source, WriteTarget target, String rootName)
       throws IOException {
     StoredPayload stored =
-        store.copyPayload(exchange.requester(), source, target, exchange.response());
+        exchange.store().copyPayload(exchange.requester(), source, target, exchange.response());
     XmlWriter document =
         XmlWriter.startDocument(rootName)
             .addElement("ETag", S3Response.quoteEtag(stored.etag()))
@@ -115,7 +113,7 @@ final class WriteOperations {
     }
     authorizer.checkAccess(exchange.getBucket(), address.bucket());
     GetFileResponse source =
-        store.locateObject(exchange.getBucket(), address.key(), new ByteRange(0, 1));
+        exchange.store().locateObject(exchange.getBucket(), address.key(), ByteRange.FIRST_BYTE);
     Preconditions.checkUnchanged(request, SOURCE_HEADER_PREFIX, source.getInfo());
     if (!Preconditions.isModified(request, SOURCE_HEADER_PREFIX, source.getInfo())) {
       throw S3Error.PRECONDITION_FAILED.createException(

@@ -149,6 +149,10 @@ public final class SignedBody implements Payload {
         "x-amz-trailer",
         request.getHeader("x-amz-trailer").toLowerCase(Locale.ROOT),
         String.join(",", trailers.keySet()));
+    if (!digest.checksums().keySet().containsAll(trailers.keySet())) {
+      throw S3Error.MALFORMED_TRAILER.createException(
+          "trailers %s are not supported in this request".formatted(trailers.keySet()));
+    }
     digest
         .checksums()
         .forEach((name, actual) -> {

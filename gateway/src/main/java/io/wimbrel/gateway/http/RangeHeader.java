@@ -1,5 +1,7 @@
 package io.wimbrel.gateway.http;
 
+import com.google.common.primitives.Longs;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,7 +10,7 @@ import java.util.regex.Pattern;
 public record RangeHeader(long first, long last) {
   private static final Pattern SYNTAX =
       Pattern.compile("bytes=(\\d*)-(\\d*)", Pattern.CASE_INSENSITIVE);
-  private static final int MAX_DIGITS = 18;
+  private static final long MAX_BOUND = Long.MAX_VALUE - 1;
 
   /** Returns empty for an absent or malformed value, which HTTP lets a server ignore. */
   public static Optional<RangeHeader> parseHeader(String value) {
@@ -20,7 +22,7 @@ public record RangeHeader(long first, long last) {
       return Optional.empty();
     }
     long first = parseBound(matcher.group(1), -1);
-    long last = parseBound(matcher.group(2), Long.MAX_VALUE - 1);
+    long last = parseBound(matcher.group(2), MAX_BOUND);
     return first > last ? Optional.empty() : Optional.of(new RangeHeader(first, last));
   }
 
@@ -28,12 +30,12 @@ public record RangeHeader(long first, long last) {
     if (digits.isEmpty()) {
       return defaultValue;
     }
-    return digits.length() > MAX_DIGITS ? Long.MAX_VALUE - 1 : Long.parseLong(digits);
+    return Math.min(MAX_BOUND, Objects.requireNonNullElse(Longs.tryParse(digits), MAX_BOUND));
   }
 
   /** Returns the bytes whose chunk records are worth fetching before the size is known. */
   public ByteRange estimateRange() {
-    return first < 0 ? new ByteRange(0, 1) : new ByteRange(first, last - first + 1);
+    return first < 0 ? ByteRange.FIRST_BYTE : new ByteRange(first, last - first + 1);
   }
 
   public ByteRange resolveRange(long objectSize) {

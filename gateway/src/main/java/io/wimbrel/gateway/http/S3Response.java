@@ -12,7 +12,7 @@ import org.eclipse.jetty.server.Response;
 
 /** Blocking access to one HTTP response. */
 public final class S3Response {
-  private static final String XML_DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(10);
 
   private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(10);
@@ -52,7 +52,7 @@ public final class S3Response {
   public void sendKeepAliveIfDue() throws IOException {
     if (System.nanoTime() - lastKeepAliveNanos >= KEEP_ALIVE_INTERVAL.toNanos()) {
       lastKeepAliveNanos = System.nanoTime();
-      writeXml(" ", false);
+      writeXml((XmlWriter.DECLARATION + " ").getBytes(UTF_8), false);
     }
   }
 
@@ -98,13 +98,18 @@ public final class S3Response {
     }
   }
 
-  private void writeXml(String text, boolean last) throws IOException {
-    String declaration = "";
-    if (!documentStarted) {
+  /** Sends text that starts with the XML declaration, which only the first call includes. */
+  public void writeXml(byte[] text, boolean last) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(text);
+    if (documentStarted) {
+      bytes.position(XmlWriter.DECLARATION.length());
+    } else {
       documentStarted = true;
       setHeader("Content-Type", "application/xml");
-      declaration = XML_DECLARATION;
+      if (last) {
+        setHeader("Content-Length", Integer.toString(text.length));
+      }
     }
-    writeBody(ByteBuffer.wrap((declaration + text).getBytes(UTF_8)), last);
+    writeBody(bytes, last);
   }
 }

@@ -1,5 +1,7 @@
 package io.wimbrel.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -13,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  * stream writer emits them raw, and a parser would then read a key's CR as LF.
  */
 public final class XmlWriter {
+  static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private final StringBuilder text = new StringBuilder();
+  private final StringBuilder text = new StringBuilder(DECLARATION);
   private final Deque<String> openElements = new ArrayDeque<>();
 
   private XmlWriter(String rootName, String attributes) {
@@ -68,11 +71,12 @@ public final class XmlWriter {
     return addElement(name, TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis)));
   }
 
-  String finishDocument() {
+  /** Closes the open elements, and returns the document in UTF-8. */
+  public byte[] finishDocument() {
     while (!openElements.isEmpty()) {
       endElement();
     }
-    return text.toString();
+    return text.toString().getBytes(UTF_8);
   }
 
   private void appendEscaped(char character) {

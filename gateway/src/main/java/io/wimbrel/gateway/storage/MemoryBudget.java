@@ -84,6 +84,17 @@ public final class MemoryBudget {
     return reservation.granted;
   }
 
+  /** Never waits. Without memory, it aborts a stalled holder, if any, and throws SlowDown. */
+  Reservation reserveBytesOrFail(Requester requester, long bytes) {
+    var reservation = new Reservation(requester, bytes);
+    if (tryGrantMemory(reservation)) {
+      return reservation;
+    }
+    abortStalledTransfer(reservation);
+    throw S3Error.SLOW_DOWN.createException(
+        bytes + " bytes of gateway_memory_mib are not available");
+  }
+
   /** Reserves memory for optional work, if nothing waits and half of the budget then stays free. */
   synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
     if (!waiters.isEmpty() || reservedBytes + bytes > capacityBytes / 2) {
@@ -107,10 +118,7 @@ public final class MemoryBudget {
     var reservation = new Reservation(requester, bytes);
     synchronized (this) {
       if ((waiters.isEmpty() || bytes <= capacityBytes / SMALL_RESERVATION_DIVISOR)
-          && fitsBudget(reservation)
-          && fitsShare(reservation)) {
-        grantMemory(reservation);
-        reservation.granted.complete(null);
+          && tryGrantMemory(reservation)) {
         return reservation;
       }
       waiters.add(reservation);
@@ -118,6 +126,23 @@ public final class MemoryBudget {
     notifyWaiters();
     scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
     return reservation;
+  }
+
+  private synchronized boolean tryGrantMemory(Reservation reservation) {
+    if (!fitsBudget(reservation) || !fitsShare(reservation)) {
+      return false;
+    }
+    grantMemory(reservation);
+    reservation.granted.complete(null);
+    return true;
+  }
+
+  private void abortStalledTransfer(Reservation waiter) {
+    for (Reservation reservation : listRevocableReservations(waiter)) {
+      if (reservation.requester.connection().abortIfStalled()) {
+        return;
+      }
+    }
   }
 
   private void scheduleCheck(Reservation waiter, long deadlineNanos) {
@@ -131,11 +156,7 @@ public final class MemoryBudget {
     }
     if (System.nanoTime() - deadlineNanos < 0) {
       scheduleCheck(waiter, deadlineNanos);
-      for (Reservation reservation : listRevocableReservations(waiter)) {
-        if (reservation.requester.connection().abortIfStalled()) {
-          break;
-        }
-      }
+      abortStalledTransfer(waiter);
     } else if (waiter.granted.completeExceptionally(
         S3Error.SLOW_DOWN.createException(
             "%d bytes of gateway_memory_mib did not become available within %d s"

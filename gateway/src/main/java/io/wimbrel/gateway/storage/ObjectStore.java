@@ -12,7 +12,8 @@ import java.time.Duration;
 
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
- * to clients; the other half is the working memory of chunk transfers.
+ * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
+ * may hold a further eighth.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -24,6 +25,7 @@ public final class ObjectStore {
   private final PlaintextBuffers buffers;
   private final Duration memoryTimeout;
   private final MemoryBudget workingMemory;
+  private final MemoryBudget listingMemory;
   private final ChunkTransfers transfers;
 
   public ObjectStore(
@@ -36,16 +38,24 @@ public final class ObjectStore {
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
     workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
+    listingMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
     transfers = new ChunkTransfers(reader, writer, workingMemory, chunkBytes);
   }
 
   public long getReservedBytes() {
-    return clientMemory.getReservedBytes() + workingMemory.getReservedBytes();
+    return clientMemory.getReservedBytes()
+        + workingMemory.getReservedBytes()
+        + listingMemory.getReservedBytes();
   }
 
   /** Reserves memory for a request that transfers no chunks. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
     return buffers.reserveBytes(requester, bytes);
+  }
+
+  /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */
+  public MemoryBudget.Reservation reserveListingMemory(Requester requester, int bytes) {
+    return listingMemory.reserveBytesOrFail(requester, bytes);
   }
 
   /** Returns the current version of key with its first chunk records in expectedRange. */

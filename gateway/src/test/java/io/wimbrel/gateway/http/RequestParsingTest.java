@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestParsingTest {
@@ -23,6 +24,18 @@ class RequestParsingTest {
   void rejectsMalformedDocument(String document) {
     assertThatThrownBy(() -> XmlElement.parseDocument(document.getBytes(UTF_8), "Delete"))
         .hasFieldOrPropertyWithValue("error", S3Error.MALFORMED_XML);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bytes=0000000000000000000002-0000000000000000000005,2,4",
+    "bytes=-0000000000000000000003,7,3",
+    "bytes=0-9223372036854775807,0,10",
+    "bytes=1-99999999999999999999999,1,9"
+  })
+  void resolvesRangeWithLongBounds(String header, long expectedOffset, long expectedLength) {
+    assertThat(RangeHeader.parseHeader(header).orElseThrow().resolveRange(10))
+        .isEqualTo(new ByteRange(expectedOffset, expectedLength));
   }
 
   @Test
