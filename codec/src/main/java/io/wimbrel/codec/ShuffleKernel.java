@@ -20,7 +20,6 @@ final class ShuffleKernel implements CodingKernel {
   private static final ByteOrder ORDER = ByteOrder.nativeOrder();
   private static final int LANE_COUNT = SPECIES.length();
   private static final int STEP_BYTES = 2 * LANE_COUNT;
-  private static final int CACHE_LINE_BYTES = 64;
 
   /**
    * For each coefficient, its products with the low and the high nibble. Each table repeats to fill
