@@ -94,7 +94,19 @@ final class Dispatcher {
   }
 
   void pollGrants(PollGrantsRequest request, Consumer<PollGrantsResponse> responder) {
-    workers.handlePoll(request, responder, environment.getTimeNanos());
+    workers.handlePoll(
+        request,
+        request.getRetrying() ? response -> responder.accept(addRetryLimits(response)) : responder,
+        environment.getTimeNanos());
+  }
+
+  /** Adds the state from which a worker decides which of its failed repairs to return. */
+  private PollGrantsResponse addRetryLimits(PollGrantsResponse response) {
+    var builder = response.toBuilder().setPaused(settings.getRepairPaused());
+    if (heap.getQueuedCount() > 0) {
+      builder.setQueuedMinimum(heap.getMinimumHealth());
+    }
+    return builder.build();
   }
 
   void runStep(long leaseDeadlineNanos) {

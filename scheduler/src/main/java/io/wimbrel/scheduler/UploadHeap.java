@@ -79,6 +79,11 @@ final class UploadHeap {
     }
   }
 
+  /** Returns the least health of a queued chunk. The heap must not be empty. */
+  int getMinimumHealth() {
+    return chunks.first().health();
+  }
+
   boolean hasChunkAtOrBelow(int health) {
     return !chunks.isEmpty() && chunks.first().health() <= health;
   }

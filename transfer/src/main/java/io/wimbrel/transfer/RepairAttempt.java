@@ -12,8 +12,6 @@ import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.transfer.PieceOperation.Statistics;
 import io.wimbrel.transfer.RepairResult.Outcome;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +19,6 @@ import org.slf4j.LoggerFactory;
 final class RepairAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairAttempt.class);
 
-  private static final long MAX_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(6);
-  private static final Executor DETECTION_POLLER =
-      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
-
-  private final long startNanos = System.nanoTime();
   private final TransferContext context;
   private final RepairRequest request;
   private final Runnable progressListener;
@@ -100,7 +93,7 @@ final class RepairAttempt {
     codingDelayNanos = System.nanoTime() - downloadEndNanos;
     applyEvidence(download);
     if (!download.sufficient()) {
-      return failAfterDetection();
+      return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     long targetMask = getTargetMask();
 
@@ -145,27 +138,6 @@ final class RepairAttempt {
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(pieces))
         .thenCompose(this::finishUpload);
-  }
-
-  /**
-   * Fails once every unreachable source has answered or is marked offline. A refused connection
-   * fails at once, and each new grant before its detection would read the record again.
-   */
-  private CompletableFuture<RepairResult> failAfterDetection() {
-    boolean undetected = false;
-    for (int index : PieceMasks.toIndexes(transportErrorMask)) {
-      TrackedHost host = context.hosts().findHost(request.record().getHostIds(index));
-      if (host == null || !host.isOnline()) {
-        transportErrorMask &= ~(1L << index);
-      } else {
-        undetected |= host.isSuspect();
-      }
-    }
-    if (undetected && !owner.isDone() && System.nanoTime() - startNanos < MAX_DETECTION_NANOS) {
-      return CompletableFuture.supplyAsync(this::failAfterDetection, DETECTION_POLLER)
-          .thenCompose(result -> result);
-    }
-    return finishRepair(Outcome.TOO_FEW_SOURCES);
   }
 
   /** Updates the masks as the shard will when it applies the reports. */
@@ -244,7 +216,7 @@ final class RepairAttempt {
         new RepairResult(
             outcome,
             commit.build(),
-            transportErrorMask,
+            transportErrorMask & liveMask,
             downloadStatistics.byteCount(),
             uploadStatistics.byteCount(),
             downloadStatistics.succeededCount() + uploadStatistics.succeededCount(),

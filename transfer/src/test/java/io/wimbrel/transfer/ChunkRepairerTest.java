@@ -21,8 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChunkRepairerTest {
@@ -104,12 +102,11 @@ class ChunkRepairerTest {
     assertThat(result.commit().getReplacementsList()).isEmpty();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"SILENT", "UNREACHABLE"})
-  void failsAsSoonAsTheTenthSourceIsMarkedOffline(Fault fault) {
+  @Test
+  void failsAsSoonAsTheTenthSourceIsMarkedOffline() {
     fixture.hosts.timeoutsEnabled = false;
     fixture.takeOffline(record, 0, 20);
-    fixture.injectFault(record, 20, 21, fault);
+    fixture.injectFault(record, 20, 21, Fault.SILENT);
     CompletableFuture<RepairResult> repair = fixture.startRepair(record);
     await().until(() -> fixture.suspectHostIds.contains(record.getHostIds(20)));
     assertThat(repair).isNotDone();

@@ -1,18 +1,30 @@
 package io.wimbrel.worker;
 
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.transfer.RepairResult;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A grant from its receipt to its outcome: begin, transfer, commit. */
+/** A grant from its receipt to its outcome: begin, then attempts of a transfer and a commit. */
 final class ActiveRepair {
+  /** Failure detection marks a silent host offline within this time. */
+  private static final long DETECTION_NANOS = Duration.ofSeconds(8).toNanos();
+
   final long term;
   final Grant grant;
   final long grantedNanos;
   int startConcurrency;
   long reservedBytes;
   long transferredBytes;
+  int failedAttemptCount;
+
+  /** The shard's answer that admitted the current attempt. */
+  BegunRepair admission = BegunRepair.getDefaultInstance();
+
+  /** The last transfer's result; null if it was cancelled. */
+  @Nullable RepairResult transferResult;
 
   private final AtomicBoolean progressed = new AtomicBoolean();
   private @Nullable Runnable cancelAction;
@@ -41,10 +53,16 @@ final class ActiveRepair {
 
   void recordTransferEnd(@Nullable RepairResult result, long nowNanos) {
     cancelAction = null;
+    transferResult = result;
     if (result != null) {
-      transferredBytes = result.downloadedBytes() + result.uploadedBytes();
+      transferredBytes += result.downloadedBytes() + result.uploadedBytes();
       serviceNanos = Math.max(0, nowNanos - transferStartNanos - result.queueDelayNanos());
     }
+  }
+
+  /** Returns whether a failure at this time is not explained by an outage that awaits detection. */
+  boolean isOverdue(long nowNanos) {
+    return nowNanos - grantedNanos >= DETECTION_NANOS;
   }
 
   /** Cancels the transfer if no piece has moved for timeoutNanos. */

@@ -49,11 +49,7 @@ final class CommitBatcher {
             RepairAttempt.newBuilder()
                 .setCommit(result.commit())
                 .setBlocked(outcome == RepairResult.Outcome.BLOCKED)
-                .setChecksumMismatch(outcome == RepairResult.Outcome.CHECKSUM_MISMATCH)
-                .setTransportErrorMask(
-                    outcome == RepairResult.Outcome.TOO_FEW_SOURCES
-                        ? result.transportErrorMask()
-                        : 0));
+                .setChecksumMismatch(outcome == RepairResult.Outcome.CHECKSUM_MISMATCH));
   }
 
   boolean hasUnsentAttempts() {

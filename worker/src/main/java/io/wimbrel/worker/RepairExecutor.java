@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
@@ -21,8 +22,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each grant through begin, transfer and commit, and produces its result. */
-final class RepairExecutor {
+/** Takes each grant through begin, transfer, commit and retries, and produces its result. */
+final class RepairExecutor implements RepairRetries.Listener {
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(25).toNanos();
   private static final long STALL_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -30,6 +31,7 @@ final class RepairExecutor {
   private final WorkerEnvironment environment;
   private final RepairSlots slots;
   private final CommitBatcher commits;
+  private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
   private long activeBytes;
   private long nextStallCheckNanos;
@@ -40,6 +42,7 @@ final class RepairExecutor {
     this.slots = slots;
     this.resultHandler = resultHandler;
     commits = new CommitBatcher(environment.operations(), this::handleCommitResponse);
+    retries = new RepairRetries(environment, this);
     nextStallCheckNanos = environment.getTimeNanos();
   }
 
@@ -54,6 +57,21 @@ final class RepairExecutor {
 
   boolean hasUnsentCommits() {
     return commits.hasUnsentAttempts();
+  }
+
+  boolean isRetrying() {
+    return retries.hasBackoffs();
+  }
+
+  /** Returns failed repairs while repair is paused, or if a worse chunk lacks a slot. */
+  void applyRetryLimits(PollGrantsResponse response) {
+    long nowNanos = environment.getTimeNanos();
+    if (response.getPaused()) {
+      retries.returnRepairs(_ -> true);
+    } else if (response.hasQueuedMinimum() && slots.isFull(nowNanos)) {
+      retries.returnRepairs(repair ->
+          repair.isOverdue(nowNanos) && repair.admission.getHealth() > response.getQueuedMinimum());
+    }
   }
 
   void beginGrants(long term, List<Grant> grants) {
@@ -79,6 +97,7 @@ final class RepairExecutor {
 
   void runStep(long nowNanos) {
     commits.sendDueBatches(nowNanos, repairs.size(), activeBytes);
+    retries.runStep(nowNanos);
     if (nowNanos - nextStallCheckNanos >= 0) {
       nextStallCheckNanos = nowNanos + STALL_CHECK_INTERVAL_NANOS;
       repairs.forEach(repair -> repair.cancelIfStalled(nowNanos, STALL_TIMEOUT_NANOS));
@@ -101,17 +120,43 @@ final class RepairExecutor {
     for (int i = 0; i < batch.size(); i++) {
       BegunRepair begun = response.getRepairs(i);
       if (begun.hasRecord()) {
-        startTransfer(batch.get(i), begun, response.getEpoch());
+        batch.get(i).admission = begun;
+        slots.recordStart(batch.get(i), estimateMemoryBytes(begun));
+        startTransfer(batch.get(i), response.getEpoch());
       } else {
-        GrantOutcome outcome =
-            begun.getBlocked()
-                ? GrantOutcome.GRANT_OUTCOME_BLOCKED
-                : GrantOutcome.GRANT_OUTCOME_OBSOLETE;
-        finishRepair(
-            batch.get(i),
-            GrantResult.newBuilder().setOutcome(outcome).setHealth(begun.getHealth()));
+        finishRefusedRepair(batch.get(i), begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
       }
     }
+  }
+
+  @Override
+  public void restartRepair(ActiveRepair repair, long epoch) {
+    // The repair needs more memory if the chunk has lost further pieces.
+    if (slots.tryResizeReservation(repair, estimateMemoryBytes(repair.admission))) {
+      startTransfer(repair, epoch);
+    } else {
+      failRepair(repair);
+    }
+  }
+
+  @Override
+  public void returnRepair(ActiveRepair repair, @Nullable BegunRepair answer) {
+    if (answer == null) {
+      failRepair(repair);
+    } else {
+      if (answer.getReassigned()) {
+        slots.recordReassignment(environment.getTimeNanos());
+      }
+      finishRefusedRepair(repair, answer, GrantOutcome.GRANT_OUTCOME_FAILED);
+    }
+  }
+
+  private void finishRefusedRepair(
+      ActiveRepair repair, BegunRepair answer, GrantOutcome unblockedOutcome) {
+    GrantOutcome outcome =
+        answer.getBlocked() ? GrantOutcome.GRANT_OUTCOME_BLOCKED : unblockedOutcome;
+    finishRepair(
+        repair, GrantResult.newBuilder().setOutcome(outcome).setHealth(answer.getHealth()));
   }
 
   private static RepairsBegunEvent createBegunEvent(
@@ -128,18 +173,22 @@ final class RepairExecutor {
     return event.build();
   }
 
-  private void startTransfer(ActiveRepair repair, BegunRepair begun, long epoch) {
+  private long estimateMemoryBytes(BegunRepair begun) {
     ChunkRecord record = begun.getRecord();
-    WorkerOperations operations = environment.operations();
     int rebuiltCount =
         record.getHostIdsCount() - Long.bitCount(begun.getLiveMask() & ~begun.getDrainingMask());
-    slots.recordStart(repair, operations.estimateMemoryBytes(record.getLength(), rebuiltCount));
+    return environment.operations().estimateMemoryBytes(record.getLength(), rebuiltCount);
+  }
+
+  private void startTransfer(ActiveRepair repair, long epoch) {
+    BegunRepair begun = repair.admission;
+    WorkerOperations operations = environment.operations();
     activeBytes += repair.reservedBytes;
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
             repair.grant.getChunkIndex(),
-            record,
+            begun.getRecord(),
             epoch,
             begun.getLiveMask(),
             begun.getDrainingMask());
@@ -154,9 +203,9 @@ final class RepairExecutor {
     long nowNanos = environment.getTimeNanos();
     activeBytes -= repair.reservedBytes;
     repair.recordTransferEnd(result, nowNanos);
-    slots.recordTransfer(result, nowNanos);
+    slots.recordTransfer(repair, nowNanos);
     if (result == null) {
-      failRepair(repair);
+      retryRepair(repair);
     } else {
       commits.addAttempt(repair, result, nowNanos);
     }
@@ -178,9 +227,27 @@ final class RepairExecutor {
                 ? GrantOutcome.GRANT_OUTCOME_REPAIRED
                 : GrantOutcome.GRANT_OUTCOME_PARTIAL;
         slots.recordCommit(batch.get(i), nowNanos);
+      } else if (health != Healths.NONE && isRetryable(batch.get(i).transferResult)) {
+        retryRepair(batch.get(i));
+        continue;
       }
       finishRepair(batch.get(i), GrantResult.newBuilder().setOutcome(outcome).setHealth(health));
     }
+  }
+
+  /**
+   * Rejected replacements show that the record may be outdated. A checksum mismatch may be this
+   * worker's fault, and the shard limits those attempts.
+   */
+  private static boolean isRetryable(@Nullable RepairResult result) {
+    return result != null
+        && result.commit().getReplacementsCount() == 0
+        && result.outcome() != RepairResult.Outcome.CHECKSUM_MISMATCH;
+  }
+
+  private void retryRepair(ActiveRepair repair) {
+    slots.recordRetry(repair);
+    retries.addRepair(repair);
   }
 
   private void failRepair(ActiveRepair repair) {

@@ -2,7 +2,6 @@ package io.wimbrel.worker;
 
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** Decides how many more repairs a worker can begin at once, from memory, delay and failures. */
 final class RepairSlots {
@@ -20,6 +19,7 @@ final class RepairSlots {
   private final CpuThrottle throttle;
   private long freeBytes;
   private int usedCount;
+  private int retryingCount;
   private double failureFraction;
   private long lastFailureNanos;
 
@@ -39,14 +39,23 @@ final class RepairSlots {
    * A chunk's length is unknown until its repair begins, so each slot has room for a full chunk.
    */
   int getFreeCount(long nowNanos) {
+    int freeCount = Math.min(countUnusedSlots(nowNanos), throttle.getAllowedCount(nowNanos));
     if (isFailing()) {
-      return usedCount == 0 && nowNanos - lastFailureNanos >= TRIAL_INTERVAL_NANOS ? 1 : 0;
+      boolean trialDue =
+          usedCount == retryingCount && nowNanos - lastFailureNanos >= TRIAL_INTERVAL_NANOS;
+      return trialDue ? Math.min(1, freeCount) : 0;
     }
+    return freeCount;
+  }
+
+  /** Returns whether no repair can begin until another one ends. */
+  boolean isFull(long nowNanos) {
+    return countUnusedSlots(nowNanos) == 0;
+  }
+
+  private int countUnusedSlots(long nowNanos) {
     int limit = Math.max(getLimit(), throttle.isActive(nowNanos) ? MIN_THROTTLED_LIMIT : 0);
-    return Math.clamp(
-        freeBytes / maxRepairBytes,
-        0,
-        Math.clamp(limit - usedCount, 0, throttle.getAllowedCount(nowNanos)));
+    return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, limit - usedCount));
   }
 
   int getLimit() {
@@ -71,6 +80,22 @@ final class RepairSlots {
     throttle.recordStart(classifyRepair(repair));
   }
 
+  /** Returns false, and changes nothing, if memoryBytes would exceed the budget. */
+  boolean tryResizeReservation(ActiveRepair repair, long memoryBytes) {
+    if (memoryBytes > repair.reservedBytes + Math.max(0, freeBytes)) {
+      return false;
+    }
+    resizeReservation(repair, memoryBytes);
+    return true;
+  }
+
+  /** Records that the repair keeps its slot after a failed attempt. */
+  void recordRetry(ActiveRepair repair) {
+    if (repair.failedAttemptCount++ == 0) {
+      retryingCount++;
+    }
+  }
+
   void recordClientRead(long nowNanos) {
     throttle.recordClientRead(nowNanos);
   }
@@ -83,14 +108,23 @@ final class RepairSlots {
 
   void releaseSlot(ActiveRepair repair) {
     usedCount--;
+    if (repair.failedAttemptCount > 0) {
+      retryingCount--;
+    }
     resizeReservation(repair, 0);
   }
 
-  void recordTransfer(@Nullable RepairResult result, long nowNanos) {
+  void recordTransfer(ActiveRepair repair, long nowNanos) {
+    RepairResult result = repair.transferResult;
     if (result == null
         || (result.commit().getReplacementsCount() == 0
             && result.failedRequestCount() > result.succeededRequestCount())) {
-      recordFailure(nowNanos);
+      if (repair.failedAttemptCount == 0) {
+        recordFailure(nowNanos);
+      } else if (repair.isOverdue(nowNanos)) {
+        // Retries do not postpone the next trial, which is of another chunk.
+        raiseFailureFraction();
+      }
     } else if (result.succeededRequestCount() > 0 || result.commit().getReplacementsCount() > 0) {
       // One successful trial ends the failing state; a few more failures restore it.
       failureFraction = Math.min(0.4, failureFraction * (1 - FAILURE_WEIGHT));
@@ -98,11 +132,25 @@ final class RepairSlots {
   }
 
   void recordFailure(long nowNanos) {
-    failureFraction += (1 - failureFraction) * FAILURE_WEIGHT;
+    raiseFailureFraction();
     lastFailureNanos = nowNanos;
   }
 
+  /** Enters the failing state, so that the reassigned chunk is granted to another worker. */
+  void recordReassignment(long nowNanos) {
+    failureFraction = 1;
+    lastFailureNanos = nowNanos;
+  }
+
+  private void raiseFailureFraction() {
+    failureFraction += (1 - failureFraction) * FAILURE_WEIGHT;
+  }
+
   void recordCommit(ActiveRepair repair, long nowNanos) {
+    if (repair.failedAttemptCount > 0) {
+      // Its duration includes backoffs, which are not congestion.
+      return;
+    }
     concurrency.recordRepair(
         classifyRepair(repair),
         repair.startConcurrency,

@@ -139,6 +139,7 @@ public final class Worker {
             .addAllResults(unacknowledgedResults)
             .setConcurrencyLimit(slots.getLimit())
             .setFailing(slots.isFailing())
+            .setRetrying(executor.isRetrying())
             .build();
     pollPending = true;
     pollSentNanos = nowNanos;
@@ -177,6 +178,7 @@ public final class Worker {
     if (accepted) {
       acceptedSequence = sequence;
       unacknowledgedResults.subList(0, request.getResultsCount()).clear();
+      executor.applyRetryLimits(response);
       executor.beginGrants(response.getTerm(), response.getGrantsList());
     }
   }

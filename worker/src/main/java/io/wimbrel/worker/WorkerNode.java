@@ -1,6 +1,7 @@
 package io.wimbrel.worker;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.grpc.MethodDescriptor;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
@@ -17,6 +18,7 @@ import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.ChunkRepairer;
@@ -25,6 +27,7 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Transfers;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -132,29 +135,43 @@ public final class WorkerNode implements Node {
     @Override
     public void beginRepairs(
         BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
-      loop.forwardResult(
-          context
-              .metadata()
-              .callShard(
-                  request.getShardId(),
-                  ShardRepairServiceGrpc.getBeginRepairsMethod(),
-                  request,
-                  BEGIN_TIMEOUT),
+      callShard(
+          request.getShardId(),
+          ShardRepairServiceGrpc.getBeginRepairsMethod(),
+          request,
+          BEGIN_TIMEOUT,
+          callback);
+    }
+
+    @Override
+    public void retryRepairs(
+        RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+      callShard(
+          request.getShardId(),
+          ShardRepairServiceGrpc.getRetryRepairsMethod(),
+          request,
+          COMMIT_TIMEOUT,
           callback);
     }
 
     @Override
     public void commitRepairs(
         CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback) {
-      loop.forwardResult(
-          context
-              .metadata()
-              .callShard(
-                  request.getShardId(),
-                  ShardRepairServiceGrpc.getCommitRepairsMethod(),
-                  request,
-                  COMMIT_TIMEOUT),
+      callShard(
+          request.getShardId(),
+          ShardRepairServiceGrpc.getCommitRepairsMethod(),
+          request,
+          COMMIT_TIMEOUT,
           callback);
+    }
+
+    private <Q, R> void callShard(
+        int shardId,
+        MethodDescriptor<Q, R> method,
+        Q request,
+        Duration timeout,
+        ResultCallback<R> callback) {
+      loop.forwardResult(context.metadata().callShard(shardId, method, request, timeout), callback);
     }
 
     @Override

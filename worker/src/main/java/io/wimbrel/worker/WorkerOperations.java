@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
@@ -25,6 +26,8 @@ public interface WorkerOperations {
       ResultCallback<PollGrantsResponse> callback);
 
   void beginRepairs(BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback);
+
+  void retryRepairs(RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback);
 
   void commitRepairs(CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback);
 

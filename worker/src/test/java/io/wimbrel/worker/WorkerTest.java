@@ -20,6 +20,7 @@ import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
@@ -42,6 +43,7 @@ class WorkerTest {
     final ArrayDeque<Call<CommitRepairsRequest, CommitRepairsResponse>> commits =
         new ArrayDeque<>();
     final ArrayDeque<Call<Runnable, RepairResult>> transfers = new ArrayDeque<>();
+    final ArrayDeque<Call<RetryRepairsRequest, BeginRepairsResponse>> retries = new ArrayDeque<>();
     final List<Integer> cancelledIndexes = new ArrayList<>();
 
     @Override
@@ -54,6 +56,12 @@ class WorkerTest {
     public void beginRepairs(
         BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
       begins.add(callback);
+    }
+
+    @Override
+    public void retryRepairs(
+        RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+      retries.add(new Call<>(request, callback));
     }
 
     @Override
@@ -163,6 +171,64 @@ class WorkerTest {
     assertThat(getPoll().getFreeSlots()).isEqualTo(1);
   }
 
+  @Test
+  void failedRepairMakesAnotherAttemptWithoutANewGrant() {
+    startTransfers(1);
+    failAndAdmitRetries();
+    advanceTime(250);
+
+    assertThat(operations.transfers).hasSize(1);
+    assertThat(operations.begins).isEmpty();
+  }
+
+  @Test
+  void overdueRetriesYieldTheirSlotsOnlyToAWorseChunk() {
+    startTransfers(10);
+    advanceTime(8000);
+    failAndAdmitRetries();
+
+    answerPoll(PollGrantsResponse.newBuilder().setQueuedMinimum(20));
+    advanceTime(500);
+    assertThat(getPoll().getResultsList()).isEmpty();
+
+    failAndAdmitRetries();
+    answerPoll(PollGrantsResponse.newBuilder().setQueuedMinimum(19));
+    advanceTime(500);
+    assertThat(getPoll().getResultsList()).hasSize(10);
+  }
+
+  @Test
+  void pauseEndsRetries() {
+    startTransfers(1);
+    failAndAdmitRetries();
+    answerPoll(PollGrantsResponse.newBuilder().setPaused(true));
+    advanceTime(500);
+
+    assertThat(operations.transfers).isEmpty();
+    assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_FAILED);
+  }
+
+  private void answerPoll(PollGrantsResponse.Builder response) {
+    operations.polls.remove().callback().handleResult(response.setTerm(1).build());
+  }
+
+  private void failAndAdmitRetries() {
+    int count = operations.transfers.size();
+    operations.transfers.forEach(transfer -> transfer.callback().handleResult(null));
+    operations.transfers.clear();
+    advanceTime(50);
+    var admission =
+        BegunRepair.newBuilder().setRecord(ChunkRecord.getDefaultInstance()).setHealth(20).build();
+    operations
+        .retries
+        .remove()
+        .callback()
+        .handleResult(
+            BeginRepairsResponse.newBuilder()
+                .addAllRepairs(Collections.nCopies(count, admission))
+                .build());
+  }
+
   private Worker createWorker(int memoryMib) {
     ClusterConfig config =
         ConfigFiles.createConfig(
@@ -183,11 +249,11 @@ class WorkerTest {
   }
 
   private void grantChunks(int count) {
-    var response = PollGrantsResponse.newBuilder().setTerm(1);
+    var response = PollGrantsResponse.newBuilder();
     IntStream.range(0, count)
         .forEach(i ->
             response.addGrants(Grant.newBuilder().setGrantId(i).setChunkIndex(i).setHealth(20)));
-    operations.polls.remove().callback().handleResult(response.build());
+    answerPoll(response);
   }
 
   private void startTransfers(int count) {

@@ -6,15 +6,15 @@ import io.wimbrel.protocol.v1.RepairAttempt;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 
-/** Counts consecutive failed attempts per chunk, so that a chunk is not retried in a tight loop. */
+/** The evidence from attempts that committed no piece, per chunk. */
 final class FailedAttempts {
   private static final String MISMATCH_ALERT = "chunk_checksum_mismatch";
-  private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
+  private static final int MAX_MISMATCH_COUNT = 3;
 
   /** Beyond this the counts restart, which costs only extra attempts. */
   private static final int MAX_TRACKED_CHUNKS = 100_000;
 
-  private final Int2IntOpenHashMap failureCounts = new Int2IntOpenHashMap();
+  private final ReassignmentBudget reassignments = new ReassignmentBudget();
   private final Int2IntOpenHashMap mismatchCounts = new Int2IntOpenHashMap();
   private final BitSet undecodableChunks = new BitSet();
   private final int shardId;
@@ -32,19 +32,27 @@ final class FailedAttempts {
   void recordFailure(ShardHealth health, RepairAttempt attempt, long nowNanos) {
     int chunkIndex = attempt.getCommit().getChunkIndex();
     if (attempt.getChecksumMismatch()) {
-      if (incrementCount(mismatchCounts, chunkIndex) >= MAX_IMMEDIATE_ATTEMPTS) {
+      if (countMismatch(chunkIndex) >= MAX_MISMATCH_COUNT) {
         setUndecodable(health, chunkIndex, true);
         blocked.removeChunk(health, chunkIndex);
       }
-    } else if (attempt.getBlocked()
-        || incrementCount(failureCounts, chunkIndex) >= MAX_IMMEDIATE_ATTEMPTS) {
+    } else if (attempt.getBlocked()) {
       blocked.suspendChunkUntilRetry(health, chunkIndex, nowNanos);
     }
   }
 
+  void recordCommit(ShardHealth health, int chunkIndex) {
+    reassignments.recordCommit();
+    removeChunk(health, chunkIndex);
+  }
+
+  ReassignmentBudget getReassignments() {
+    return reassignments;
+  }
+
   /** Forgets a chunk that made progress or was deleted. */
   void removeChunk(ShardHealth health, int chunkIndex) {
-    failureCounts.remove(chunkIndex);
+    reassignments.removeChunk(chunkIndex);
     mismatchCounts.remove(chunkIndex);
     blocked.removeChunk(health, chunkIndex);
     setUndecodable(health, chunkIndex, false);
@@ -76,10 +84,10 @@ final class FailedAttempts {
     }
   }
 
-  private static int incrementCount(Int2IntOpenHashMap counts, int chunkIndex) {
-    if (counts.size() >= MAX_TRACKED_CHUNKS) {
-      counts.clear();
+  private int countMismatch(int chunkIndex) {
+    if (mismatchCounts.size() >= MAX_TRACKED_CHUNKS) {
+      mismatchCounts.clear();
     }
-    return counts.addTo(chunkIndex, 1) + 1;
+    return mismatchCounts.addTo(chunkIndex, 1) + 1;
   }
 }

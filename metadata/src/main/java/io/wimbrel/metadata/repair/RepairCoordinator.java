@@ -3,6 +3,7 @@ package io.wimbrel.metadata.repair;
 import io.grpc.Status;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.metadata.shard.ChunkRules;
 import io.wimbrel.metadata.shard.HostTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
@@ -16,18 +17,23 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +45,7 @@ public final class RepairCoordinator {
   /** Checks, from this process, pieces that a worker could not reach. Must not block. */
   @FunctionalInterface
   public interface SourceChecker {
-    void checkSources(int chunkIndex, long chunkId, long suspectMask);
+    void checkSources(int chunkIndex, ChunkRecord record, long suspectMask);
   }
 
   /** The state of one Raft term as leader. */
@@ -50,6 +56,7 @@ public final class RepairCoordinator {
   private static final long CAPACITY_EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Shard shard;
+  private final int totalPieces;
   private final LongSupplier clock;
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
@@ -61,8 +68,13 @@ public final class RepairCoordinator {
 
   /** Registers with shard. The clock returns monotonic nanoseconds. */
   public RepairCoordinator(
-      Shard shard, LongSupplier clock, AlertRegistry alerts, SourceChecker sourceChecker) {
+      Shard shard,
+      int totalPieces,
+      LongSupplier clock,
+      AlertRegistry alerts,
+      SourceChecker sourceChecker) {
     this.shard = shard;
+    this.totalPieces = totalPieces;
     this.clock = clock;
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
@@ -184,8 +196,73 @@ public final class RepairCoordinator {
     return repair.setLiveMask(hosts.computeLiveMask(record)).setDrainingMask(drainingMask);
   }
 
+  /**
+   * Decides which failed repairs make another attempt with the record that they hold. Reads no
+   * record, so the number of attempts does not affect bounded_reads.
+   *
+   * @param sourcesReachable tests whether this process reaches enough of a record's hosts
+   */
+  public BeginRepairsResponse retryRepairs(
+      RetryRepairsRequest request, Predicate<ChunkRecord> sourcesReachable) {
+    var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
+    return shard.callLocked(health -> {
+      Leadership current = requireLeadership(health);
+      IntStream waitingIndexes =
+          request.getRetriesList().stream()
+              .mapToInt(RepairRetry::getChunkIndex)
+              .filter(index -> RepairHealths.getWaitingHealth(health, index) != Healths.NONE);
+      var blockedIndexes =
+          new IntOpenHashSet(acceptingHosts.findBlockedChunks(health, waitingIndexes));
+      for (RepairRetry retry : request.getRetriesList()) {
+        int chunkIndex = retry.getChunkIndex();
+        var repair =
+            response
+                .addRepairsBuilder()
+                .setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
+        if (blockedIndexes.contains(chunkIndex)) {
+          current.blocked().suspendChunk(health, chunkIndex);
+          repair.setBlocked(true);
+        } else {
+          admitRetry(repair, retry, current.failures(), sourcesReachable);
+        }
+      }
+      return response.build();
+    });
+  }
+
+  /** Adds the record to repair, unless the record is outdated or the repair is reassigned. */
+  private void admitRetry(
+      BegunRepair.Builder repair,
+      RepairRetry retry,
+      FailedAttempts failures,
+      Predicate<ChunkRecord> sourcesReachable) {
+    HostTable hosts = shard.getHostTable();
+    ChunkRecord record = retry.getRecord();
+    for (PieceReport report : retry.getReportsList()) {
+      record = ChunkRules.applyReport(hosts, record, report);
+    }
+    // An outdated record of equal health is harmless, because each replacement is conditional.
+    if (hosts.computeHealth(record) != repair.getHealth()) {
+      return;
+    }
+    if (retry.getTransportErrorMask() != 0) {
+      sourceChecker.checkSources(retry.getChunkIndex(), record, retry.getTransportErrorMask());
+    }
+    boolean reassigned =
+        retry.getReassignable()
+            && sourcesReachable.test(record)
+            && failures.getReassignments().tryReassignChunk(retry.getChunkIndex());
+    if (reassigned) {
+      repair.setReassigned(true);
+    } else {
+      addPieceMasks(repair.setRecord(record), hosts);
+    }
+  }
+
   /** Replicates the attempts that change a record; the others cost no log entry and no read. */
-  public CompletableFuture<CommitRepairsResponse> commitRepairs(CommitRepairsRequest request) {
+  public CompletableFuture<CommitRepairsResponse> commitRepairs(CommitRepairsRequest received) {
+    CommitRepairsRequest request =
+        shard.callLocked(health -> removeObsoleteReplacements(health, received));
     List<RepairCommit> commits =
         request.getAttemptsList().stream()
             .map(RepairAttempt::getCommit)
@@ -199,6 +276,21 @@ public final class RepairCoordinator {
         results -> shard.callLocked(health -> finishAttempts(health, request, results)));
   }
 
+  /** No replacement applies to a chunk whose pieces are all live, so its record is not read. */
+  private CommitRepairsRequest removeObsoleteReplacements(
+      ShardHealth health, CommitRepairsRequest request) {
+    CommitRepairsRequest.Builder builder = request.toBuilder();
+    for (int i = 0; i < request.getAttemptsCount(); i++) {
+      int chunkIndex = request.getAttempts(i).getCommit().getChunkIndex();
+      if (chunkIndex >= 0
+          && !health.needsRepair(chunkIndex)
+          && health.getChunkHealth(chunkIndex) >= totalPieces) {
+        builder.getAttemptsBuilder(i).getCommitBuilder().clearReplacements();
+      }
+    }
+    return builder.build();
+  }
+
   private CommitRepairsResponse finishAttempts(
       ShardHealth health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
     FailedAttempts failures = requireLeadership(health).failures();
@@ -210,13 +302,9 @@ public final class RepairCoordinator {
       int chunkIndex = commit.getChunkIndex();
       if (replacedCount > 0) {
         lastCommitNanos = clock.getAsLong();
-        failures.removeChunk(health, chunkIndex);
+        failures.recordCommit(health, chunkIndex);
       } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
         failures.recordFailure(health, attempt, clock.getAsLong());
-        if (attempt.getTransportErrorMask() != 0) {
-          sourceChecker.checkSources(
-              chunkIndex, commit.getChunkId(), attempt.getTransportErrorMask());
-        }
       }
       response
           .addReplacedPieceCounts(replacedCount)
@@ -251,6 +339,7 @@ public final class RepairCoordinator {
       hostsChanged = false;
       AcceptingHosts previous = acceptingHosts;
       acceptingHosts = new AcceptingHosts(shard.getHostTable());
+      current.failures().getReassignments().handleHostEvent();
       current.blocked().resetRetryDelay();
       current.blocked().invalidateMinimum();
       if (!previous.containsAll(acceptingHosts)) {

@@ -15,12 +15,16 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
+import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -30,6 +34,7 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Map<Integer, RepairCoordinator> coordinators = new ConcurrentHashMap<>();
+  private final ClusterConfig config;
   private final CapacityCheck capacityCheck;
   private final ClusterView view;
   private final AlertRegistry alerts;
@@ -47,16 +52,18 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
     this.alerts = alerts;
     this.verifier = verifier;
     this.hostClient = hostClient;
+    this.config = config;
     capacityCheck =
         new CapacityCheck(
-            config.totalPieces(),
-            hostId -> {
-              HostRecord host = view.getSnapshot().findHost(hostId);
-              return host == null
-                  ? CompletableFuture.failedFuture(
-                      new NoSuchElementException("host " + hostId + " is not registered"))
-                  : hostClient.probeHost(host, CapacityCheck.PROBE_TIMEOUT);
-            });
+            config.totalPieces(), hostId -> probeHost(hostId, CapacityCheck.PROBE_TIMEOUT));
+  }
+
+  private CompletableFuture<HostClient.ProbeResult> probeHost(int hostId, Duration timeout) {
+    HostRecord host = view.getSnapshot().findHost(hostId);
+    return host == null
+        ? CompletableFuture.failedFuture(
+            new NoSuchElementException("host " + hostId + " is not registered"))
+        : hostClient.probeHost(host, timeout);
   }
 
   public void addShard(Shard shard) {
@@ -67,7 +74,8 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
             verifier,
             host -> hostClient.probeHost(host, PROBE_TIMEOUT));
     coordinators.put(
-        shard.getShardId(), new RepairCoordinator(shard, System::nanoTime, alerts, confirmer));
+        shard.getShardId(),
+        new RepairCoordinator(shard, config.totalPieces(), System::nanoTime, alerts, confirmer));
   }
 
   public void removeShard(Shard shard) {
@@ -95,6 +103,36 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   public void commitRepairs(
       CommitRepairsRequest request, StreamObserver<CommitRepairsResponse> observer) {
     Rpcs.respond(observer, () -> getCoordinator(request.getShardId()).commitRepairs(request));
+  }
+
+  @Override
+  public void retryRepairs(
+      RetryRepairsRequest request, StreamObserver<BeginRepairsResponse> observer) {
+    sendResult(
+        observer,
+        () -> {
+          RepairCoordinator coordinator = getCoordinator(request.getShardId());
+          Set<Integer> reachableHostIds = findReachableHosts(request);
+          return coordinator.retryRepairs(
+              request,
+              record ->
+                  record.getHostIdsList().stream().filter(reachableHostIds::contains).count()
+                      >= config.dataPieces());
+        });
+  }
+
+  /** Probes the hosts of the reassignable retries. Blocks for at most PROBE_TIMEOUT. */
+  private Set<Integer> findReachableHosts(RetryRepairsRequest request) {
+    var probes = new HashMap<Integer, CompletableFuture<Boolean>>();
+    request.getRetriesList().stream()
+        .filter(RepairRetry::getReassignable)
+        .flatMap(retry -> retry.getRecord().getHostIdsList().stream())
+        .distinct()
+        .forEach(hostId ->
+            probes.put(
+                hostId, probeHost(hostId, PROBE_TIMEOUT).handle((_, error) -> error == null)));
+    probes.values().removeIf(answered -> !answered.join());
+    return probes.keySet();
   }
 
   @Override

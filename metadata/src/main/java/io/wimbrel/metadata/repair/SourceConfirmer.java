@@ -2,7 +2,6 @@ package io.wimbrel.metadata.repair;
 
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -48,13 +47,13 @@ final class SourceConfirmer implements RepairCoordinator.SourceChecker {
   }
 
   @Override
-  public void checkSources(int chunkIndex, long chunkId, long suspectMask) {
+  public void checkSources(int chunkIndex, ChunkRecord record, long suspectMask) {
     if (pendingChunks.size() >= MAX_CONCURRENT_CHUNKS || !pendingChunks.add(chunkIndex)) {
       return;
     }
     Thread.startVirtualThread(() -> {
       try {
-        confirmSuspects(chunkIndex, chunkId, suspectMask);
+        confirmSuspects(chunkIndex, record, suspectMask);
       } catch (RuntimeException e) {
         LOGGER.warn(
             "Cannot check the sources of chunk {} in shard {}: {}",
@@ -68,11 +67,7 @@ final class SourceConfirmer implements RepairCoordinator.SourceChecker {
   }
 
   /** Blocks until the confirmed suspects are marked unreadable. */
-  void confirmSuspects(int chunkIndex, long chunkId, long suspectMask) {
-    ChunkRecord record = shard.readChunks(ReadPurpose.REPAIR, new int[] {chunkIndex}).getFirst();
-    if (record == null || record.getChunkId() != chunkId) {
-      return;
-    }
+  void confirmSuspects(int chunkIndex, ChunkRecord record, long suspectMask) {
     long checkedMask = suspectMask & shard.getHostTable().computeLiveMask(record);
     var checks = new LinkedHashMap<PieceReport, CompletableFuture<Boolean>>();
     for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
@@ -81,7 +76,7 @@ final class SourceConfirmer implements RepairCoordinator.SourceChecker {
         var report =
             PieceReport.newBuilder()
                 .setChunkIndex(chunkIndex)
-                .setChunkId(chunkId)
+                .setChunkId(record.getChunkId())
                 .setPieceIndex(pieceIndex)
                 .setHostId(record.getHostIds(pieceIndex));
         checks.put(report.build(), checkUnreadable(record, pieceIndex, host));

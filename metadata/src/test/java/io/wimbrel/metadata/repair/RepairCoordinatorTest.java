@@ -15,6 +15,8 @@ import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.io.IOException;
@@ -39,7 +41,7 @@ class RepairCoordinatorTest {
   @BeforeEach
   void openShard(@TempDir Path directory) {
     fixture = new ShardFixture(directory);
-    coordinator = new RepairCoordinator(fixture.shard, () -> timeNanos, alerts, (_, _, _) -> {});
+    coordinator = new RepairCoordinator(fixture.shard, 5, () -> timeNanos, alerts, (_, _, _) -> {});
   }
 
   @AfterEach
@@ -210,11 +212,58 @@ class RepairCoordinatorTest {
   }
 
   @Test
-  void repeatedFailureDelaysTheRetryWithoutHidingTheChunk() {
+  void retryUpdatesTheMasksWithoutARead() {
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    var retry = RepairRetry.newBuilder().setRecord(beginRepair(4).getRecord());
+    fixture.updateHosts(status -> status.setOnline(false), 2);
+    assertThat(retryRepair(retry, true).getLiveMask()).isEqualTo(0b1101);
+
+    PieceReport report = PieceReport.newBuilder().setChunkId(1).setHostId(1).build();
+    fixture.shard.reportPieces(List.of(report)).join();
+    assertThat(retryRepair(retry, true).hasRecord()).isFalse();
+    assertThat(retryRepair(retry.addReports(report), true).getLiveMask()).isEqualTo(0b1100);
+
+    fixture.updateHosts(status -> status.setFull(true), 1, 5, 6);
+    assertThat(retryRepair(retry, true).getBlocked()).isTrue();
+    assertThat(fixture.getRepairReadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void repairIsReassignedOncePerHostEventAndOnlyIfTheLeaderReachesItsSources() {
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    var retry =
+        RepairRetry.newBuilder().setRecord(beginRepair(4).getRecord()).setReassignable(true);
+    assertThat(retryRepair(retry, false).hasRecord()).isTrue();
+    assertThat(retryRepair(retry, true).getReassigned()).isTrue();
+    assertThat(retryRepair(retry, true).hasRecord()).isTrue();
+
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    assertThat(retryRepair(retry, true).getReassigned()).isTrue();
+  }
+
+  @Test
+  void twoCommitsAllowOneFurtherReassignment() {
+    var budget = new ReassignmentBudget();
+    budget.recordCommit();
+    assertThat(budget.tryReassignChunk(7)).isTrue();
+    assertThat(budget.tryReassignChunk(7)).isFalse();
+    budget.recordCommit();
+    assertThat(budget.tryReassignChunk(7)).isTrue();
+    assertThat(budget.tryReassignChunk(7)).isFalse();
+  }
+
+  @Test
+  void commitForAChunkWhoseHostsReturnedReadsNothing() {
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    assertThat(commitAttempt(createReplacement(0, 6)).getReplacedPieceCounts(0)).isZero();
+    assertThat(fixture.getRepairReadCount()).isZero();
+  }
+
+  @Test
+  void missingTargetDelaysTheNextGrantWithoutHidingTheChunk() {
     fixture.putFile("a", 1, 1, 2, 3);
-    for (int i = 0; i < 3; i++) {
-      commitAttempt(RepairAttempt.newBuilder());
-    }
+    commitAttempt(RepairAttempt.newBuilder().setBlocked(true));
+
     PollShardResponse response = pollShard(1);
     assertThat(response.getRefill().getMarkIdsList()).isEmpty();
     assertThat(response.getReport().getBlockedMinimum()).isEqualTo(3);
@@ -243,7 +292,7 @@ class RepairCoordinatorTest {
                     ? CompletableFuture.failedFuture(new IOException("timeout"))
                     : CompletableFuture.completedFuture(host));
 
-    confirmer.confirmSuspects(0, 1, 0b111);
+    confirmer.confirmSuspects(0, beginRepair(3).getRecord(), 0b111);
 
     assertThat(beginRepair(3).getRecord().getUnreadableMask()).isEqualTo(0b010);
   }
@@ -266,6 +315,13 @@ class RepairCoordinatorTest {
                 .addGrantedHealths(grantedHealth)
                 .build(),
             Set.of(fullHostIds))
+        .getRepairs(0);
+  }
+
+  private BegunRepair retryRepair(RepairRetry.Builder retry, boolean sourcesReachable) {
+    return coordinator
+        .retryRepairs(
+            RetryRepairsRequest.newBuilder().addRetries(retry).build(), _ -> sourcesReachable)
         .getRepairs(0);
   }
 

@@ -42,7 +42,12 @@ final class SimulatedShard extends SimulatedProcess implements AutoCloseable {
             _ -> CompletableFuture.completedFuture(ClusterSnapshot.EMPTY),
             () -> Instant.EPOCH.plusNanos(time.getTimeNanos()));
     coordinator =
-        new RepairCoordinator(replica, this::getClockNanos, new AlertRegistry(), (_, _, _) -> {});
+        new RepairCoordinator(
+            replica,
+            cluster.config.totalPieces(),
+            this::getClockNanos,
+            new AlertRegistry(),
+            (_, _, _) -> {});
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.worker.Worker;
@@ -26,6 +27,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   private final SimulatedCluster cluster;
   private final int slotCount;
   private Worker worker;
+  private boolean hostsReachable = true;
 
   SimulatedWorker(SimulatedCluster cluster, int slotCount) {
     super(cluster.time);
@@ -39,6 +41,11 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
         new WorkerEnvironment(cluster.config, this::getClockNanos, this, EventSink.DISABLED),
         time.getRandom().nextLong(),
         "worker");
+  }
+
+  /** While false, every transfer fails. */
+  void setHostsReachable(boolean reachable) {
+    hostsReachable = reachable;
   }
 
   @Override
@@ -83,6 +90,18 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   }
 
   @Override
+  public void retryRepairs(
+      RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+    SimulatedShard shard = cluster.shards.get(request.getShardId());
+    cluster.network.callProcess(
+        this,
+        shard,
+        COMMIT_TIMEOUT,
+        responder -> responder.accept(shard.coordinator.retryRepairs(request, _ -> true)),
+        callback);
+  }
+
+  @Override
   public void commitRepairs(
       CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback) {
     SimulatedShard shard = cluster.shards.get(request.getShardId());
@@ -117,7 +136,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
             .setChunkIndex(request.chunkIndex())
             .setChunkId(record.getChunkId())
             .setEpoch(request.epoch());
-    if (time.drawChance(cluster.getFaultProbability())) {
+    if (!hostsReachable || time.drawChance(cluster.getFaultProbability())) {
       return new RepairResult(RepairResult.Outcome.UPLOAD_FAILED, commit.build(), 0, 0, 0, 0, 1, 0);
     }
     long targetMask =
