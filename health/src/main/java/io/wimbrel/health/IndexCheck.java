@@ -12,7 +12,8 @@ import java.util.stream.LongStream;
 
 /**
  * Compares a snapshot of the host piece index with the chunk records, by each list's count and an
- * order-independent 64-bit hash. It needs no lock, and its memory depends only on the host count.
+ * order-independent 64-bit hash. It does not need the shard's lock, and its memory depends only on
+ * the host count.
  */
 public final class IndexCheck implements AutoCloseable {
   private static final class ListDigest {
@@ -22,6 +23,36 @@ public final class IndexCheck implements AutoCloseable {
     void addChunk(int chunkIndex) {
       chunkCount++;
       hashSum += HashCommon.murmurHash3(chunkIndex + 1L);
+    }
+  }
+
+  /** Collects records of the chunk table, as they were when the check was opened, on one thread. */
+  public final class RecordBatch implements AutoCloseable {
+    private final Long2ObjectOpenHashMap<ListDigest> digestsByListKey =
+        new Long2ObjectOpenHashMap<>();
+
+    private RecordBatch() {}
+
+    public void addRecord(int chunkIndex, ChunkPieces pieces) {
+      for (int i = 0; i < pieces.hostIds().length; i++) {
+        if (pieces.hostIds()[i] != 0) {
+          digestsByListKey
+              .computeIfAbsent(pieces.getListKey(i), _ -> new ListDigest())
+              .addChunk(chunkIndex);
+        }
+      }
+    }
+
+    /** Adds the records to the check. */
+    @Override
+    public void close() {
+      synchronized (expectedByListKey) {
+        for (var entry : digestsByListKey.long2ObjectEntrySet()) {
+          ListDigest expected = getExpectedDigest(entry.getLongKey());
+          expected.chunkCount += entry.getValue().chunkCount;
+          expected.hashSum += entry.getValue().hashSum;
+        }
+      }
     }
   }
 
@@ -43,13 +74,9 @@ public final class IndexCheck implements AutoCloseable {
     }
   }
 
-  /** Adds a record of the chunk table, as it was when this check was opened. */
-  public void addRecord(int chunkIndex, ChunkPieces pieces) {
-    for (int i = 0; i < pieces.hostIds().length; i++) {
-      if (pieces.hostIds()[i] != 0) {
-        getExpectedDigest(pieces.getListKey(i)).addChunk(chunkIndex);
-      }
-    }
+  /** Batches may be filled concurrently. Close all of them before {@link #reportMismatches}. */
+  public RecordBatch openBatch() {
+    return new RecordBatch();
   }
 
   /** Reads the whole index, and describes each list that is corrupt or differs from the records. */

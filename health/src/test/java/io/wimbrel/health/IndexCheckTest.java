@@ -79,7 +79,9 @@ class IndexCheckTest {
     var mismatches = new ArrayList<String>();
     try (check) {
       for (int chunkIndex = 0; chunkIndex < CHUNK_COUNT; chunkIndex++) {
-        check.addRecord(chunkIndex, new ChunkPieces(new int[] {HOST_ID, 0}, 0, 0));
+        try (var batch = check.openBatch()) {
+          batch.addRecord(chunkIndex, new ChunkPieces(new int[] {HOST_ID, 0}, 0, 0));
+        }
       }
       check.reportMismatches(mismatches::add);
     }

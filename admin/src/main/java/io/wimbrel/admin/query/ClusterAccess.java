@@ -13,7 +13,6 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.SchedulerLease;
-import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** Blocking access to the cluster group, the shards and the scheduler. Thread-safe. */
 public final class ClusterAccess {
@@ -88,10 +86,7 @@ public final class ClusterAccess {
   }
 
   public List<ShardStatus> fetchShardStatuses() {
-    return callAllShards(
-        ShardHealthServiceGrpc.getGetShardStatusMethod(),
-        ClusterAccess::createShardRequest,
-        MetadataClient.DEFAULT_TIMEOUT);
+    return startShardStatusCalls(MetadataClient.DEFAULT_TIMEOUT).stream().map(Rpcs::await).toList();
   }
 
   public static RequestHeader createHeader(Subscriber subscriber) {
@@ -109,18 +104,15 @@ public final class ClusterAccess {
     return Rpcs.await(context.metadata().callShard(shardId, method, request));
   }
 
-  /** Starts a call to every shard, and returns the futures by shard id. */
-  <Q, R> List<CompletableFuture<R>> startShardCalls(
-      MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
-    return IntStream.range(0, getConfig().shardCount())
-        .mapToObj(shardId ->
-            context.metadata().callShard(shardId, method, requestFactory.apply(shardId), timeout))
-        .toList();
+  List<CompletableFuture<ShardStatus>> startShardStatusCalls(Duration timeout) {
+    return context.metadata().fetchShardStatuses(timeout);
   }
 
   <Q, R> List<R> callAllShards(
       MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
-    return startShardCalls(method, requestFactory, timeout).stream().map(Rpcs::await).toList();
+    return context.metadata().callAllShards(method, requestFactory, timeout).stream()
+        .map(Rpcs::await)
+        .toList();
   }
 
   <Q, R> CompletableFuture<R> startSchedulerCall(

@@ -1,6 +1,5 @@
 package io.wimbrel.admin.query;
 
-import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import java.time.Duration;
@@ -21,10 +20,7 @@ public final class FsckQuery {
 
   public static Result checkCluster(ClusterAccess access) {
     // The short call finds every leader, or fails, before the long one waits on it.
-    access.callAllShards(
-        ShardHealthServiceGrpc.getGetShardStatusMethod(),
-        ClusterAccess::createShardRequest,
-        MetadataClient.DEFAULT_TIMEOUT);
+    access.fetchShardStatuses();
     List<ShardCheck> checks =
         access.callAllShards(
             ShardHealthServiceGrpc.getCheckShardMethod(),

@@ -13,7 +13,6 @@ import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerStatus;
-import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,11 +118,7 @@ public final class StatusQuery {
   }
 
   private static List<ShardStatus> fetchShards(ClusterAccess access, List<Alert> alerts) {
-    var calls =
-        access.startShardCalls(
-            ShardHealthServiceGrpc.getGetShardStatusMethod(),
-            ClusterAccess::createShardRequest,
-            SHARD_TIMEOUT);
+    var calls = access.startShardStatusCalls(SHARD_TIMEOUT);
     List<ShardStatus> shards = new ArrayList<>();
     List<Integer> omittedShardIds = new ArrayList<>();
     String lastError = "";

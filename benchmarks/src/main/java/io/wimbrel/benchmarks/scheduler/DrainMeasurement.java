@@ -42,10 +42,20 @@ public final class DrainMeasurement {
   @SuppressWarnings("ArrayRecordComponent")
   private record Sample(double timeSeconds, long[] histogram, long repairedChunks) {}
 
+  /** One shard in one sample. The histogram has the chunk count by health. */
+  public record ShardSample(
+      double timeS,
+      int shardId,
+      String leader,
+      long hostEventSequence,
+      long repairedChunks,
+      List<Long> healthHistogram) {}
+
   private final ClusterClient client;
   private final ClusterConfig config;
   private final @Nullable ClusterProcesses processes;
   private final Consumer<String> log;
+  private final Consumer<ShardSample> sampleListener;
   private final long startNanos = System.nanoTime();
   private final Map<Role, ProcessUsage> initialUsage;
   private final long initialOnlineHostCount;
@@ -53,12 +63,17 @@ public final class DrainMeasurement {
   private final List<String> failures = new ArrayList<>();
   private final Map<String, Long> repairReadsByReplica = new HashMap<>();
   private final long initialReadCount;
+  private long readCount;
   private @Nullable Double detectionSeconds;
   private int maxQueuedChunks;
 
   /** Starts the clock. With processes, the result includes CPU time, memory and a restart. */
   public DrainMeasurement(
-      ClusterClient client, @Nullable ClusterProcesses processes, Consumer<String> log) {
+      ClusterClient client,
+      @Nullable ClusterProcesses processes,
+      Consumer<String> log,
+      Consumer<ShardSample> sampleListener) {
+    this.sampleListener = sampleListener;
     this.client = client;
     this.processes = processes;
     this.log = log;
@@ -66,7 +81,7 @@ public final class DrainMeasurement {
     initialUsage = readUsage();
     initialOnlineHostCount = countOnlineHosts(client.refreshSnapshot());
     takeSample();
-    initialReadCount = countRepairReads();
+    initialReadCount = readCount;
   }
 
   /**
@@ -90,8 +105,7 @@ public final class DrainMeasurement {
     Map<Role, ProcessUsage> usage = readUsage();
     Sample last = samples.getLast();
     long repairedChunks = last.repairedChunks() - samples.getFirst().repairedChunks();
-    double readsPerRepair =
-        (double) (countRepairReads() - initialReadCount) / Math.max(1, repairedChunks);
+    double readsPerRepair = (double) (readCount - initialReadCount) / Math.max(1, repairedChunks);
     long chunkCount = Arrays.stream(last.histogram()).sum();
 
     log.accept("Recounting health");
@@ -197,15 +211,29 @@ public final class DrainMeasurement {
     long[] histogram = new long[config.totalPieces() + 1];
     long repairedChunks = 0;
     List<ShardStatus> statuses = client.listShardStatuses();
+    double timeSeconds = getElapsedSeconds();
     for (int shardId = 0; shardId < statuses.size(); shardId++) {
       ShardStatus status = statuses.get(shardId);
       Arrays.setAll(histogram, health -> histogram[health] + status.getHealthHistogram(health));
       repairedChunks += status.getRepairedChunks();
-      repairReadsByReplica.put(
-          shardId + "/" + status.getLeaderName(),
-          status.getStoreReadsByPurposeOrDefault("repair", 0));
+      long replicaReadCount = status.getStoreReadsByPurposeOrDefault("repair", 0);
+      Long previousCount =
+          repairReadsByReplica.put(shardId + "/" + status.getLeaderName(), replicaReadCount);
+      // A restarted replica counts from 0.
+      readCount +=
+          previousCount == null || previousCount > replicaReadCount
+              ? replicaReadCount
+              : replicaReadCount - previousCount;
+      sampleListener.accept(
+          new ShardSample(
+              timeSeconds,
+              shardId,
+              status.getLeaderName(),
+              status.getHostEventSequence(),
+              status.getRepairedChunks(),
+              status.getHealthHistogramList()));
     }
-    samples.add(new Sample(getElapsedSeconds(), histogram, repairedChunks));
+    samples.add(new Sample(timeSeconds, histogram, repairedChunks));
     return samples.getLast();
   }
 
@@ -263,10 +291,6 @@ public final class DrainMeasurement {
   private long countWaiting(Sample sample) {
     return Arrays.stream(sample.histogram(), config.dataPieces(), config.repairThreshold() + 1)
         .sum();
-  }
-
-  private long countRepairReads() {
-    return repairReadsByReplica.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private double getElapsedSeconds() {

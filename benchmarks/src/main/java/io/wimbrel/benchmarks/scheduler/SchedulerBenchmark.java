@@ -49,7 +49,7 @@ public final class SchedulerBenchmark {
               options.chunks(), options.offlineHosts() > 0, options.seed(), 0, 1),
           log);
 
-      var measurement = new DrainMeasurement(client, cluster.getProcesses(), log);
+      var measurement = new DrainMeasurement(client, cluster.getProcesses(), log, _ -> {});
       client.setRepairPaused(false);
       if (options.offlineHosts() > 0) {
         List<HostRecord> hosts = client.getView().getSnapshot().getHosts();

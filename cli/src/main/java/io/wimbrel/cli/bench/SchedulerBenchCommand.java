@@ -8,11 +8,13 @@ import io.wimbrel.benchmarks.scheduler.SchedulerBenchmarkResult;
 import io.wimbrel.benchmarks.scheduler.SyntheticLoader;
 import io.wimbrel.cli.ConfigOption;
 import io.wimbrel.cli.OutputOption;
+import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
 
 /** Runs the control-plane benchmark locally, or its steps on a cluster that is already running. */
 @Command(
@@ -176,11 +180,27 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               paramLabel = "T",
               defaultValue = "60",
               description = "Stop measuring after T seconds.")
-          int durationS) {
-    try (var client = new ClusterClient(config.readConfig())) {
+          int durationS,
+      @Option(
+              names = "--samples-file",
+              paramLabel = "FILE",
+              description = "Write each shard's sampled health histogram to FILE, as JSON lines.")
+          @Nullable Path samplesFile)
+      throws IOException {
+    try (var client = new ClusterClient(config.readConfig());
+        SequenceWriter samples =
+            Json.MAPPER
+                .writer()
+                .without(SerializationFeature.INDENT_OUTPUT)
+                .withRootValueSeparator("\n")
+                .writeValues(
+                    samplesFile == null
+                        ? Writer.nullWriter()
+                        : Files.newBufferedWriter(samplesFile))) {
       client.awaitShards();
       stepOutput.printProgress("Times are measured from " + Instant.now());
-      var measurement = new DrainMeasurement(client, null, stepOutput::printProgress);
+      var measurement =
+          new DrainMeasurement(client, null, stepOutput::printProgress, samples::write);
       client.setRepairPaused(false);
       if (offlineHostCount > 0) {
         measurement.awaitOutage(offlineHostCount);

@@ -55,7 +55,7 @@ public final class MembershipClient {
               .toList();
       List<Endpoint> unreachableNodes =
           placement.listActiveNodes().stream()
-              .filter(node -> !survey.respondents().contains(node))
+              .filter(node -> !survey.getRespondents().contains(node))
               .toList();
       if (movingGroups.isEmpty() && unreachableNodes.isEmpty() && isFinal(placement, survey)) {
         return placement;

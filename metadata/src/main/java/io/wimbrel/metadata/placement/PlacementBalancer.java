@@ -45,6 +45,8 @@ public final class PlacementBalancer implements AutoCloseable {
   private final PeriodicTask task;
   private long nextSurveyNanos = System.nanoTime();
   private long surveyedVersion;
+  private Map<Integer, Long> fetchedChunkCounts = Map.of();
+  private long fetchNanos;
 
   public PlacementBalancer(NodeContext context, PlacementStore store) {
     this.context = context;
@@ -80,11 +82,14 @@ public final class PlacementBalancer implements AutoCloseable {
   }
 
   private void runStep() {
-    var stored = ReplicaPlacement.fromRecord(store.getPlacement());
-    if (!store.isLeader()
-        || (stored.version() == surveyedVersion && System.nanoTime() - nextSurveyNanos < 0)) {
+    if (!store.isLeader()) {
       return;
     }
+    PlacementRecord record = store.getPlacement();
+    if (record.getVersion() == surveyedVersion && System.nanoTime() - nextSurveyNanos < 0) {
+      return;
+    }
+    var stored = ReplicaPlacement.fromRecord(record);
     // A recovery of the cluster group discards its placement, and the nodes' copies replace it.
     ReplicaPlacement current =
         stored.version() == 0 ? context.metadata().getPlacementCache().refreshPlacement() : stored;
@@ -94,9 +99,8 @@ public final class PlacementBalancer implements AutoCloseable {
         && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
       return;
     }
-    Map<Integer, Long> chunkCounts = ShardSizes.fetchChunkCounts(context);
-    chunkCounts.forEach(shardChunkCounts::set);
-    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, chunkCounts);
+    refreshChunkCounts();
+    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts);
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));
@@ -104,6 +108,15 @@ public final class PlacementBalancer implements AutoCloseable {
     } else if (survey.groups().stream().allMatch(ClusterSurvey.Group::isStable)) {
       surveyedVersion = stored.version();
       nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    }
+  }
+
+  private void refreshChunkCounts() {
+    if (fetchedChunkCounts.size() < shardChunkCounts.length()
+        || System.nanoTime() - fetchNanos >= IDLE_INTERVAL.toNanos()) {
+      fetchNanos = System.nanoTime();
+      fetchedChunkCounts = ShardSizes.fetchChunkCounts(context);
+      fetchedChunkCounts.forEach(shardChunkCounts::set);
     }
   }
 

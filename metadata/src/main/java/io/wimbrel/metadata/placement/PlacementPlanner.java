@@ -11,13 +11,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next placement. A node's load is the sum of the weights of the groups that it holds,
- * or leads. Every balancing step lowers the sum of squared loads, so the steps end. No I/O.
+ * or leads. Every balancing step lowers the sum of squared loads, so the steps end. Disk space
+ * takes precedence over balance. No I/O.
  */
 final class PlacementPlanner {
   /** The weight of a group without chunks, so that small clusters are balanced by group count. */
@@ -37,6 +38,7 @@ final class PlacementPlanner {
   private final Map<Integer, Long> shardChunkCounts;
   private final List<Endpoint> activeNodes;
   private final List<List<Endpoint>> groups = new ArrayList<>();
+  private final DiskBudget disks;
   private final Map<Endpoint, Integer> incomingCounts = new HashMap<>();
 
   private PlacementPlanner(
@@ -45,6 +47,7 @@ final class PlacementPlanner {
     this.survey = survey;
     this.shardChunkCounts = shardChunkCounts;
     activeNodes = current.listActiveNodes();
+    disks = new DiskBudget(survey, groups);
     for (ClusterSurvey.Group group : survey.groups()) {
       List<Endpoint> nodes = current.getGroupNodes(groups.size());
       groups.add(new ArrayList<>(nodes));
@@ -64,7 +67,8 @@ final class PlacementPlanner {
     planner.placeRequiredReplicas();
     if (current.retiringNodes().isEmpty()
         && MetadataGroups.countGroups(shardChunkCounts.size()) == survey.groups().size()
-        && survey.respondents().containsAll(current.nodes())) {
+        && survey.getRespondents().containsAll(current.nodes())) {
+      planner.activeNodes.forEach(planner::restoreDiskReserve);
       planner.balanceReplicas();
       if (IntStream.range(0, planner.groups.size()).allMatch(planner::isComplete)) {
         planner.balanceLeaders();
@@ -78,34 +82,69 @@ final class PlacementPlanner {
 
   /** Replaces retiring nodes and fills groups with too few replicas, heaviest group first. */
   private void placeRequiredReplicas() {
-    List<Integer> groupIndexes =
-        IntStream.range(0, groups.size())
-            .boxed()
-            .sorted(Comparator.comparingLong(groupIndex -> -getWeight(groupIndex)))
-            .toList();
-    for (int groupIndex : groupIndexes) {
+    for (int groupIndex : listGroupsByWeight()) {
       List<Endpoint> nodes = groups.get(groupIndex);
       for (Endpoint source : current.retiringNodes()) {
         if (nodes.contains(source)) {
-          reserveTarget(nodes).ifPresent(target -> nodes.set(nodes.indexOf(source), target));
+          reserveTarget(groupIndex).ifPresent(target -> nodes.set(nodes.indexOf(source), target));
         }
       }
       for (int count = nodes.size(); count < ReplicaPlacement.REPLICA_COUNT; count++) {
-        reserveTarget(nodes).ifPresent(nodes::add);
+        reserveTarget(groupIndex).ifPresent(nodes::add);
       }
     }
   }
 
-  /** Returns the least loaded reachable node outside groupNodes, unless it is at its limit. */
-  private Optional<Endpoint> reserveTarget(List<Endpoint> groupNodes) {
-    Map<Endpoint, Long> loads = computeLoads(ReplicaPlacement.REPLICA_COUNT);
+  /** Returns the group indexes, heaviest first. */
+  private List<Integer> listGroupsByWeight() {
+    return IntStream.range(0, groups.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(groupIndex -> -getWeight(groupIndex)))
+        .toList();
+  }
+
+  /** A required replica may use a node's disk reserve if it fits nowhere else. */
+  private Optional<Endpoint> reserveTarget(int groupIndex) {
     Optional<Endpoint> target =
-        activeNodes.stream()
-            .filter(node -> survey.respondents().contains(node) && !groupNodes.contains(node))
-            .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)))
+        findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
+            .or(() -> findLeastLoaded(listTargets(groupIndex, disks::fitsReplica)))
             .filter(this::canReceiveReplica);
     target.ifPresent(node -> incomingCounts.merge(node, 1, Integer::sum));
     return target;
+  }
+
+  /** Returns the reachable nodes outside the group for which hasSpace holds. */
+  private List<Endpoint> listTargets(int groupIndex, BiPredicate<Endpoint, Integer> hasSpace) {
+    return activeNodes.stream()
+        .filter(node ->
+            survey.getRespondents().contains(node)
+                && !groups.get(groupIndex).contains(node)
+                && hasSpace.test(node, groupIndex))
+        .toList();
+  }
+
+  private Optional<Endpoint> findLeastLoaded(List<Endpoint> nodes) {
+    Map<Endpoint, Long> loads = computeLoads(ReplicaPlacement.REPLICA_COUNT);
+    return nodes.stream().min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+  }
+
+  /** Moves replicas off a node that is low on disk, lightest first, because those move fastest. */
+  private void restoreDiskReserve(Endpoint source) {
+    for (int groupIndex : listGroupsByWeight().reversed()) {
+      if (groups.get(groupIndex).contains(source)
+          && isMovable(groupIndex)
+          && disks.lacksReserve(source)) {
+        findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
+            .filter(this::canReceiveReplica)
+            .ifPresent(target -> moveReplica(new Move(groupIndex, source, target)));
+      }
+    }
+  }
+
+  private void moveReplica(Move move) {
+    List<Endpoint> groupNodes = groups.get(move.groupIndex());
+    groupNodes.set(groupNodes.indexOf(move.source()), move.target());
+    incomingCounts.merge(move.target(), 1, Integer::sum);
   }
 
   /** Stops at a node that is at its limit, because second-best moves would soon be undone. */
@@ -114,19 +153,19 @@ final class PlacementPlanner {
       Move move =
           findBestMove(
               ReplicaPlacement.REPLICA_COUNT,
-              nodes -> activeNodes.stream().filter(node -> !nodes.contains(node)).toList());
+              (target, groupIndex) ->
+                  !groups.get(groupIndex).contains(target)
+                      && disks.fitsReplicaWithReserve(target, groupIndex));
       if (move == null || !canReceiveReplica(move.target())) {
         return;
       }
-      List<Endpoint> nodes = groups.get(move.groupIndex());
-      nodes.set(nodes.indexOf(move.source()), move.target());
-      incomingCounts.merge(move.target(), 1, Integer::sum);
+      moveReplica(move);
     }
   }
 
   private void balanceLeaders() {
     while (true) {
-      Move move = findBestMove(1, nodes -> nodes.subList(1, nodes.size()));
+      Move move = findBestMove(1, (target, groupIndex) -> groups.get(groupIndex).contains(target));
       if (move == null) {
         return;
       }
@@ -136,8 +175,7 @@ final class PlacementPlanner {
   }
 
   /** Returns the move from the first sourceCount nodes of a group that improves balance most. */
-  private @Nullable Move findBestMove(
-      int sourceCount, UnaryOperator<List<Endpoint>> targetsOfGroup) {
+  private @Nullable Move findBestMove(int sourceCount, BiPredicate<Endpoint, Integer> isTarget) {
     Map<Endpoint, Long> loads = computeLoads(sourceCount);
     double meanLoad =
         loads.values().stream().mapToDouble(Long::doubleValue).sum() / activeNodes.size();
@@ -153,11 +191,11 @@ final class PlacementPlanner {
               .limit(sourceCount)
               .max(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)))
               .orElseThrow();
-      for (Endpoint target : targetsOfGroup.apply(nodes)) {
+      for (Endpoint target : activeNodes) {
         double difference =
             (double) (loads.getOrDefault(source, 0L) - loads.getOrDefault(target, 0L));
         double gain = weight * (difference - weight);
-        if (difference > minDifference && gain > bestGain) {
+        if (difference > minDifference && gain > bestGain && isTarget.test(target, groupIndex)) {
           bestGain = gain;
           bestMove = new Move(groupIndex, source, target);
         }

@@ -2,12 +2,12 @@ package io.wimbrel.metadata.placement;
 
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
-import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
 
 /** Asks the shard leaders for their sizes. */
 final class ShardSizes {
@@ -17,23 +17,15 @@ final class ShardSizes {
 
   /** Returns the chunk count by shard id, without the shards that did not answer. */
   static Map<Integer, Long> fetchChunkCounts(NodeContext context) {
-    Map<Integer, Long> chunkCounts = new ConcurrentHashMap<>();
-    IntStream.range(0, context.config().shardCount())
-        .mapToObj(shardId ->
-            context
-                .metadata()
-                .callShard(
-                    shardId,
-                    ShardHealthServiceGrpc.getGetShardStatusMethod(),
-                    ShardRequest.newBuilder().setShardId(shardId).build(),
-                    TIMEOUT)
-                .thenAccept(status ->
-                    chunkCounts.put(
-                        shardId,
-                        status.getHealthHistogramList().stream().mapToLong(Long::longValue).sum()))
-                .handle((_, error) -> error == null))
-        .toList()
-        .forEach(Rpcs::await);
+    Map<Integer, Long> chunkCounts = new HashMap<>();
+    List<CompletableFuture<ShardStatus>> calls = context.metadata().fetchShardStatuses(TIMEOUT);
+    for (int shardId = 0; shardId < calls.size(); shardId++) {
+      ShardStatus status = Rpcs.await(calls.get(shardId).exceptionally(_ -> null));
+      if (status != null) {
+        chunkCounts.put(
+            shardId, status.getHealthHistogramList().stream().mapToLong(Long::longValue).sum());
+      }
+    }
     return chunkCounts;
   }
 }

@@ -5,27 +5,35 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.v1.DiskUsage;
+import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * The state of every group, from one status request to each member.
  *
+ * @param diskUsages by node, for those that answered
  * @param groups by group index
  */
-public record ClusterSurvey(Set<Endpoint> respondents, List<Group> groups) {
+public record ClusterSurvey(Map<Endpoint, DiskUsage> diskUsages, List<Group> groups) {
   /**
    * One group.
    *
    * @param voterNodes the leader's voters; empty without a leader
    * @param replicaNodes the respondents that run a replica that has not failed
    * @param placementComplete the placed replicas all agree that they are the only voters
+   * @param replicaBytes the disk space of the leader's replica; of the largest one without a leader
    */
   public record Group(
-      List<Endpoint> voterNodes, Set<Endpoint> replicaNodes, boolean placementComplete) {
+      List<Endpoint> voterNodes,
+      Set<Endpoint> replicaNodes,
+      boolean placementComplete,
+      long replicaBytes) {
     /** Returns whether the last move is complete, including the deletion of its source replica. */
     public boolean isStable() {
       return placementComplete && voterNodes.containsAll(replicaNodes);
@@ -36,19 +44,32 @@ public record ClusterSurvey(Set<Endpoint> respondents, List<Group> groups) {
     }
   }
 
+  public Set<Endpoint> getRespondents() {
+    return diskUsages.keySet();
+  }
+
   public static ClusterSurvey queryMembers(NodeContext context, ReplicaPlacement placement) {
     var answers =
         NodeStatuses.queryNodes(
-            context.transport(), placement.nodes(), RaftStatusRequest.getDefaultInstance());
+            context.transport(),
+            placement.nodes(),
+            RaftStatusRequest.newBuilder().setIncludeDiskUsage(true).build());
+    Map<Endpoint, DiskUsage> diskUsages =
+        Maps.transformValues(answers.statuses(), RaftStatus::getDiskUsage);
     return new ClusterSurvey(
-        answers.statuses().keySet(),
+        diskUsages,
         IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
             .mapToObj(groupIndex ->
-                describeGroup(answers.selectGroup(groupIndex), placement.getGroupNodes(groupIndex)))
+                describeGroup(
+                    answers.selectGroup(groupIndex),
+                    placement.getGroupNodes(groupIndex),
+                    Maps.transformValues(
+                        diskUsages, usage -> usage.getReplicaBytesOrDefault(groupIndex, 0))))
             .toList());
   }
 
-  private static Group describeGroup(GroupSurvey survey, List<Endpoint> placedNodes) {
+  private static Group describeGroup(
+      GroupSurvey survey, List<Endpoint> placedNodes, Map<Endpoint, Long> replicaBytes) {
     List<String> voterIds =
         survey.findLeader().orElse(ReplicaStatus.getDefaultInstance()).getVoterIdsList();
     return new Group(
@@ -56,6 +77,10 @@ public record ClusterSurvey(Set<Endpoint> respondents, List<Group> groups) {
         Maps.filterValues(
                 survey.replicas(), replica -> replica.getPhase() != ReplicaStatus.Phase.FAILED)
             .keySet(),
-        StartupRules.isPlacementComplete(survey, placedNodes));
+        StartupRules.isPlacementComplete(survey, placedNodes),
+        survey
+            .findLeader()
+            .map(leader -> replicaBytes.get(ReplicaStatuses.getAddress(leader.getReplicaId())))
+            .orElseGet(() -> replicaBytes.values().stream().reduce(0L, Math::max)));
   }
 }

@@ -162,7 +162,9 @@ public final class RaftRuntime implements AutoCloseable {
 
   RaftStatus getStatus(RaftStatusRequest request) {
     var status = RaftStatus.newBuilder().setPlacementVersion(getPlacement().version());
-
+    if (request.getIncludeDiskUsage()) {
+      status.setDiskUsage(DiskUsages.measureUsage(context.dataDirectory(), replicas.keySet()));
+    }
     if (!request.hasGroupIndex()) {
       new TreeMap<>(replicas)
           .values()

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.HealthCopy;
 import io.wimbrel.health.IndexCheck;
 import io.wimbrel.health.ShardHealth;
@@ -9,11 +10,15 @@ import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
-import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ShardCheck;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
  * The fsck of one replica. It holds the shard's lock only to copy cached health and open snapshots
@@ -22,6 +27,13 @@ import java.util.List;
  */
 final class ShardChecker {
   private static final int MAX_SAMPLES = 20;
+  private static final int CHUNKS_PER_TASK = 1 << 18;
+  private static final int CHUNKS_PER_THREAD = 1 << 22;
+
+  /** The other cores remain free for repair. */
+  private static final int MAX_THREAD_COUNT =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+
   private static final byte ABSENT = HealthCopy.ABSENT;
 
   private record FrozenState(
@@ -32,15 +44,17 @@ final class ShardChecker {
   private final ShardCheck.Builder result = ShardCheck.newBuilder();
   private final byte[] chunkHealth;
   private final byte[] fileHealth;
+  private final int[] fileParents;
   private final byte[] directoryHealth;
   private final long[] histogram;
-  private long storedBytes;
+  private final LongAdder storedBytes = new LongAdder();
 
   private ShardChecker(ShardRows rows, int totalPieces) {
     this.rows = rows;
     counters = rows.readCounters();
     chunkHealth = createHealthArray(counters.getChunkIndexes());
     fileHealth = createHealthArray(counters.getFileIndexes());
+    fileParents = new int[fileHealth.length];
     directoryHealth = createHealthArray(counters.getDirectoryIndexes());
     histogram = new long[totalPieces + 1];
   }
@@ -58,7 +72,7 @@ final class ShardChecker {
       var checker =
           new ShardChecker(
               new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getConfig().totalPieces());
-      checker.recountChunks(indexCheck);
+      checker.recountChunksAndFiles(indexCheck);
       indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
       return checker.compareWithCache(state);
@@ -71,49 +85,87 @@ final class ShardChecker {
     return health;
   }
 
-  private void recountChunks(IndexCheck indexCheck) {
-    rows.forEachRow(
-        ShardKeys.FILE_NAMES,
-        NameRow.parser(),
-        (key, _) -> {
-          fileHealth[ShardKeys.decodeNumber(key, 0)] = ShardHealth.NO_HEALTH;
-          result.setFileCount(result.getFileCount() + 1);
-        });
+  /** Scans ranges of the chunk table on other threads, while this one reads the file tables. */
+  private void recountChunksAndFiles(IndexCheck indexCheck) {
     HostTable hosts = rows.readHostTable();
-    int[] owners = rows.readChunkOwners();
-    rows.scanChunks(
-        0,
-        (chunkIndex, record) -> {
-          byte health = (byte) hosts.computeHealth(record);
-          chunkHealth[chunkIndex] = health;
-          histogram[health]++;
-          storedBytes += record.getLength();
-          int fileIndex = owners[chunkIndex];
-          if (fileIndex < 0 || fileHealth[fileIndex] == ABSENT) {
-            addMismatch("chunk " + chunkIndex + " does not belong to exactly one file");
-          } else if (health < fileHealth[fileIndex]) {
-            fileHealth[fileIndex] = health;
-          }
-          checkDistinctHosts(chunkIndex, record);
-          indexCheck.addRecord(chunkIndex, HealthInputs.toChunkPieces(record));
-          return true;
-        });
+    int threadCount = Math.min(1 + chunkHealth.length / CHUNKS_PER_THREAD, MAX_THREAD_COUNT);
+    // Closing the executor waits for its tasks, so none outlives the snapshot.
+    try (var executor =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().daemon().name("fsck-", 0).factory())) {
+      List<CompletableFuture<Void>> scans =
+          IntStream.range(0, Math.ceilDiv(chunkHealth.length + 1, CHUNKS_PER_TASK))
+              .mapToObj(taskIndex ->
+                  CompletableFuture.runAsync(
+                      () -> recountChunks(taskIndex * CHUNKS_PER_TASK, hosts, indexCheck),
+                      executor))
+              .toList();
+      int[] owners = rows.readChunkOwners();
+      rows.forEachRow(
+          ShardKeys.FILE_NAMES,
+          NameRow.parser(),
+          (key, name) -> {
+            int fileIndex = ShardKeys.decodeNumber(key, 0);
+            fileHealth[fileIndex] = ShardHealth.NO_HEALTH;
+            fileParents[fileIndex] = name.getParentIndex();
+          });
+      scans.forEach(Rpcs::await);
+      recountFiles(owners);
+    }
+  }
+
+  private void recountChunks(int firstChunkIndex, HostTable hosts, IndexCheck indexCheck) {
+    // The last range has no end, so that it finds records beyond the allocated indexes.
+    int endIndex =
+        firstChunkIndex + CHUNKS_PER_TASK > chunkHealth.length
+            ? Integer.MAX_VALUE
+            : firstChunkIndex + CHUNKS_PER_TASK;
+    try (IndexCheck.RecordBatch batch = indexCheck.openBatch()) {
+      var hostIds = new IntOpenHashSet(8 * histogram.length);
+      rows.scanChunks(
+          firstChunkIndex,
+          (chunkIndex, record) -> {
+            if (chunkIndex >= endIndex) {
+              return false;
+            }
+            if (chunkIndex >= chunkHealth.length) {
+              addMismatch(
+                  "chunk " + chunkIndex + " has a record, but its index was never allocated");
+              return true;
+            }
+            chunkHealth[chunkIndex] = (byte) hosts.computeHealth(record);
+            storedBytes.add(record.getLength());
+            ChunkPieces pieces = HealthInputs.toChunkPieces(record);
+            hostIds.clear();
+            for (int hostId : pieces.hostIds()) {
+              if (hostId != 0 && !hostIds.add(hostId)) {
+                addMismatch("chunk %d has two pieces on host %d".formatted(chunkIndex, hostId));
+              }
+            }
+            batch.addRecord(chunkIndex, pieces);
+            return true;
+          });
+    }
+  }
+
+  private void recountFiles(int[] owners) {
     for (int chunkIndex = 0; chunkIndex < owners.length; chunkIndex++) {
-      if (owners[chunkIndex] != ShardRows.NO_OWNER && chunkHealth[chunkIndex] == ABSENT) {
-        addMismatch("chunk %d of file %d has no record".formatted(chunkIndex, owners[chunkIndex]));
+      byte health = chunkHealth[chunkIndex];
+      int fileIndex = owners[chunkIndex];
+      if (health == ABSENT) {
+        if (fileIndex != ShardRows.NO_OWNER) {
+          addMismatch("chunk %d of file %d has no record".formatted(chunkIndex, fileIndex));
+        }
+        continue;
+      }
+      histogram[health]++;
+      if (fileIndex < 0 || fileHealth[fileIndex] == ABSENT) {
+        addMismatch("chunk " + chunkIndex + " does not belong to exactly one file");
+      } else if (health < fileHealth[fileIndex]) {
+        fileHealth[fileIndex] = health;
       }
     }
     result.setChunkCount(Arrays.stream(histogram).sum());
-  }
-
-  private void checkDistinctHosts(int chunkIndex, ChunkRecord record) {
-    var hostIds = new IntOpenHashSet(record.getHostIdsCount());
-    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-      int hostId = record.getHostIds(pieceIndex);
-      if (hostId != 0 && !hostIds.add(hostId)) {
-        addMismatch("chunk %d has two pieces on host %d".formatted(chunkIndex, hostId));
-      }
-    }
   }
 
   private void recountDirectories() {
@@ -130,18 +182,18 @@ final class ShardChecker {
             entryCounts[name.getParentIndex()]++;
           }
         });
-    rows.forEachRow(
-        ShardKeys.FILE_NAMES,
-        NameRow.parser(),
-        (key, name) -> {
-          byte health = fileHealth[ShardKeys.decodeNumber(key, 0)];
-          int ancestor = name.getParentIndex();
-          entryCounts[ancestor]++;
-          while (ancestor != ShardHealth.ROOT && health < directoryHealth[ancestor]) {
-            directoryHealth[ancestor] = health;
-            ancestor = parents[ancestor];
-          }
-        });
+    for (int fileIndex = 0; fileIndex < fileHealth.length; fileIndex++) {
+      byte health = fileHealth[fileIndex];
+      if (health != ABSENT) {
+        result.setFileCount(result.getFileCount() + 1);
+        int ancestor = fileParents[fileIndex];
+        entryCounts[ancestor]++;
+        while (ancestor != ShardHealth.ROOT && health < directoryHealth[ancestor]) {
+          directoryHealth[ancestor] = health;
+          ancestor = parents[ancestor];
+        }
+      }
+    }
     rows.forEachRow(
         ShardKeys.DIRECTORIES,
         DirectoryRow.parser(),
@@ -161,7 +213,7 @@ final class ShardChecker {
       compareValue(
           "chunk count at health " + health, state.histogram().get(health), histogram[health]);
     }
-    compareValue("stored_bytes", counters.getStoredBytes(), storedBytes);
+    compareValue("stored_bytes", counters.getStoredBytes(), storedBytes.sum());
     return result.build();
   }
 
@@ -182,7 +234,7 @@ final class ShardChecker {
     }
   }
 
-  private void addMismatch(String description) {
+  private synchronized void addMismatch(String description) {
     result.setMismatchCount(result.getMismatchCount() + 1);
     if (result.getMismatchSamplesCount() < MAX_SAMPLES) {
       result.addMismatchSamples(description);

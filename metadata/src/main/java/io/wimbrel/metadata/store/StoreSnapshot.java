@@ -6,8 +6,8 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.Snapshot;
 
 /**
- * A consistent view of a store. It stays valid after the store is replaced or closed. One thread at
- * a time uses it.
+ * A consistent view of a store. It stays valid after the store is replaced or closed. Threads may
+ * read it concurrently, but all reads must end before it is closed.
  */
 public final class StoreSnapshot extends DatabaseReader implements AutoCloseable {
   private final Database database;

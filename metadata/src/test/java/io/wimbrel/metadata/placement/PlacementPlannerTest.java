@@ -3,10 +3,12 @@ package io.wimbrel.metadata.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.v1.DiskUsage;
 import io.wimbrel.protocol.v1.MembershipChange;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +30,49 @@ class PlacementPlannerTest {
   private static final List<Long> SKEWED_CHUNK_COUNTS =
       IntStream.rangeClosed(1, 48).mapToObj(rank -> 3_800_000L + 26_000_000 / rank).toList();
 
+  private static final long REPLICA_BYTES = 100;
+  private static final long LARGE_DISK_BYTES = 1000 * REPLICA_BYTES;
+  private static final List<Long> EQUAL_CHUNK_COUNTS = Collections.nCopies(11, 0L);
+
+  private final Map<Endpoint, Long> diskBytes = new HashMap<>();
   private int movedReplicaCount;
+
+  @Test
+  void addedNodeReceivesOnlyReplicasThatLeaveTwoReserves() {
+    diskBytes.put(NODES.get(3), 5 * REPLICA_BYTES);
+    ReplicaPlacement placement =
+        planUntilStable(
+            changeMembers(
+                planUntilStable(createPlacement(3), EQUAL_CHUNK_COUNTS),
+                NODES.subList(3, 4),
+                List.of()),
+            EQUAL_CHUNK_COUNTS);
+
+    assertThat(placement.groups()).filteredOn(nodes -> nodes.contains(NODES.get(3))).hasSize(3);
+  }
+
+  @Test
+  void nodeWithoutReserveLosesOnlyEnoughReplicasToRestoreIt() {
+    diskBytes.put(NODES.get(3), 9 * REPLICA_BYTES + REPLICA_BYTES / 2);
+    ReplicaPlacement placement = planUntilStable(createPlacement(4), EQUAL_CHUNK_COUNTS);
+
+    assertThat(placement.groups()).filteredOn(nodes -> nodes.contains(NODES.get(3))).hasSize(8);
+    assertThat(movedReplicaCount).isEqualTo(1);
+  }
+
+  @Test
+  void retirementUsesReserveButWaitsForSpace() {
+    diskBytes.put(NODES.get(3), 9 * REPLICA_BYTES + 2 * REPLICA_BYTES);
+    ReplicaPlacement placement =
+        planUntilStable(
+            changeMembers(createPlacement(4), List.of(), NODES.subList(0, 1)), EQUAL_CHUNK_COUNTS);
+    assertThat(placement.groups()).filteredOn(nodes -> nodes.contains(NODES.get(3))).hasSize(11);
+    assertThat(placement.retiringNodes()).containsExactly(NODES.getFirst());
+
+    diskBytes.put(NODES.get(3), 12 * REPLICA_BYTES);
+    assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS).nodes())
+        .isEqualTo(NODES.subList(1, 4));
+  }
 
   @Test
   void addedNodeReceivesItsShareOfReplicasAndLeaders() {
@@ -72,7 +116,11 @@ class PlacementPlannerTest {
   void unreachableNodeStopsBalancingButNotRetirement() {
     ReplicaPlacement placement = createPlacement(16);
     var survey =
-        new ClusterSurvey(Set.copyOf(NODES.subList(1, 16)), createSurvey(placement, 48).groups());
+        new ClusterSurvey(
+            Maps.toMap(
+                NODES.subList(1, 16),
+                _ -> DiskUsage.newBuilder().setFreeBytes(LARGE_DISK_BYTES).build()),
+            createSurvey(placement, 48).groups());
     assertThat(
             PlacementPlanner.planPlacement(placement, survey, indexByShard(SKEWED_CHUNK_COUNTS))
                 .groups())
@@ -161,12 +209,24 @@ class PlacementPlannerTest {
     return MembershipRules.changeMembers(placement, change.build(), 3);
   }
 
-  private static ClusterSurvey createSurvey(ReplicaPlacement placement, int shardCount) {
+  private DiskUsage createDiskUsage(ReplicaPlacement placement, int shardCount, Endpoint node) {
+    var usage = DiskUsage.newBuilder();
+    IntStream.rangeClosed(0, shardCount)
+        .filter(groupIndex -> placement.getGroupNodes(groupIndex).contains(node))
+        .forEach(groupIndex -> usage.putReplicaBytes(groupIndex, REPLICA_BYTES));
+    return usage
+        .setFreeBytes(
+            diskBytes.getOrDefault(node, LARGE_DISK_BYTES)
+                - usage.getReplicaBytesCount() * REPLICA_BYTES)
+        .build();
+  }
+
+  private ClusterSurvey createSurvey(ReplicaPlacement placement, int shardCount) {
     return new ClusterSurvey(
-        Set.copyOf(placement.nodes()),
+        Maps.toMap(placement.nodes(), node -> createDiskUsage(placement, shardCount, node)),
         IntStream.rangeClosed(0, shardCount)
             .mapToObj(placement::getGroupNodes)
-            .map(nodes -> new ClusterSurvey.Group(nodes, Set.copyOf(nodes), true))
+            .map(nodes -> new ClusterSurvey.Group(nodes, Set.copyOf(nodes), true, REPLICA_BYTES))
             .toList());
   }
 

@@ -51,7 +51,7 @@ public record NodeContext(
         dataDirectory,
         credentials,
         transport,
-        new MetadataClient(transport, config.metadataNodes()),
+        new MetadataClient(transport, config.metadataNodes(), config.shardCount()),
         events,
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
         interceptors);

@@ -8,12 +8,17 @@ import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Calls the leader of a metadata group. A call is repeated on other nodes until it succeeds, is
@@ -26,12 +31,14 @@ public final class MetadataClient {
   private static final int RETRY_DELAY_MS = 50;
 
   private final RpcTransport transport;
+  private final int shardCount;
   private final PlacementCache placementCache;
   private final LeaderWatch leaderWatch;
   private final Map<Integer, Endpoint> leadersByGroup = new ConcurrentHashMap<>();
 
-  public MetadataClient(RpcTransport transport, List<Endpoint> nodes) {
+  public MetadataClient(RpcTransport transport, List<Endpoint> nodes, int shardCount) {
     this.transport = transport;
+    this.shardCount = shardCount;
     placementCache = new PlacementCache(transport, nodes);
     leaderWatch = new LeaderWatch(transport, placementCache);
   }
@@ -77,6 +84,22 @@ public final class MetadataClient {
     return new LeaderCall<>(
             MetadataGroups.getGroupIndex(shardId), method, request, timeout, CallOptions.DEFAULT)
         .startCall();
+  }
+
+  /** Starts a call to every shard, and returns the futures by shard id. */
+  public <Q, R> List<CompletableFuture<R>> callAllShards(
+      MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+    return IntStream.range(0, shardCount)
+        .mapToObj(shardId -> callShard(shardId, method, requestFactory.apply(shardId), timeout))
+        .toList();
+  }
+
+  /** Asks every shard for its status, and returns the futures by shard id. */
+  public List<CompletableFuture<ShardStatus>> fetchShardStatuses(Duration timeout) {
+    return callAllShards(
+        ShardHealthServiceGrpc.getGetShardStatusMethod(),
+        shardId -> ShardRequest.newBuilder().setShardId(shardId).build(),
+        timeout);
   }
 
   /** As callShard, but blocks. No caller's code runs in a callback, which saves thread handoffs. */

@@ -57,7 +57,7 @@ class LeaderWatchTest {
               startNode(transport, silentService),
               startNode(transport, leaderService, statusService));
       var result =
-          new MetadataClient(transport, nodes)
+          new MetadataClient(transport, nodes, 1)
               .callCluster(
                   ClusterServiceGrpc.getRegisterHostsMethod(), expected, Duration.ofHours(6));
       assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(expected);

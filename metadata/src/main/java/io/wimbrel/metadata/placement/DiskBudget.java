@@ -1,0 +1,70 @@
+package io.wimbrel.metadata.placement;
+
+import io.wimbrel.metadata.raft.ClusterSurvey;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.DiskUsage;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The disk space that nodes have left under a planned placement. A replica that has fallen behind
+ * keeps its data while it receives a snapshot, so a node needs a reserve: free space for a second
+ * copy of its largest replica. The space of an outgoing replica is free only once it is deleted.
+ *
+ * @param groups the planned nodes by group index; later changes to the lists are visible
+ */
+record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
+  /** A target keeps more than one reserve, so that compactions do not reverse the move. */
+  private static final int TARGET_RESERVE_COUNT = 2;
+
+  /** Returns whether a replica of the group fits on node, without any reserve. */
+  boolean fitsReplica(Endpoint node, int groupIndex) {
+    return computeFreeBytes(node) >= getReplicaBytes(groupIndex);
+  }
+
+  boolean fitsReplicaWithReserve(Endpoint node, int groupIndex) {
+    long replicaBytes = getReplicaBytes(groupIndex);
+    return computeFreeBytes(node) - replicaBytes
+        >= TARGET_RESERVE_COUNT * Math.max(replicaBytes, computeReserveBytes(node));
+  }
+
+  /** Returns whether node lacks its reserve even after it has deleted its outgoing replicas. */
+  boolean lacksReserve(Endpoint node) {
+    long outgoingBytes =
+        getUsage(node).getReplicaBytesMap().entrySet().stream()
+            .filter(entry -> !groups.get(entry.getKey()).contains(node))
+            .mapToLong(Map.Entry::getValue)
+            .sum();
+    return computeFreeBytes(node) + outgoingBytes < computeReserveBytes(node);
+  }
+
+  /** Returns the free space after the incoming replicas have arrived. */
+  private long computeFreeBytes(Endpoint node) {
+    DiskUsage usage = getUsage(node);
+    return usage.getFreeBytes()
+        - streamGroupIndexes(node)
+            .filter(groupIndex -> !survey.groups().get(groupIndex).voterNodes().contains(node))
+            .mapToLong(groupIndex ->
+                Math.max(
+                    0, getReplicaBytes(groupIndex) - usage.getReplicaBytesOrDefault(groupIndex, 0)))
+            .sum();
+  }
+
+  private long computeReserveBytes(Endpoint node) {
+    return streamGroupIndexes(node).mapToLong(this::getReplicaBytes).max().orElse(0);
+  }
+
+  private IntStream streamGroupIndexes(Endpoint node) {
+    return IntStream.range(0, groups.size())
+        .filter(groupIndex -> groups.get(groupIndex).contains(node));
+  }
+
+  private long getReplicaBytes(int groupIndex) {
+    return survey.groups().get(groupIndex).replicaBytes();
+  }
+
+  private DiskUsage getUsage(Endpoint node) {
+    return survey.diskUsages().getOrDefault(node, DiskUsage.getDefaultInstance());
+  }
+}
