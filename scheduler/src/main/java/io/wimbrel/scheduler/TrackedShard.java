@@ -53,7 +53,8 @@ final class TrackedShard {
   private long reportRequestedNanos;
   private int failureCount;
   private int refillSize = MIN_REFILL_SIZE;
-  private boolean excluded;
+  private long worstChunkCount;
+private boolean excluded;
 
   TrackedShard(int shardId, int inheritedMinimum, long nowNanos) {
     this.shardId = shardId;
@@ -83,7 +84,12 @@ final class TrackedShard {
     return refillSize;
   }
 
-  boolean isSilent() {
+  /** Returns the number of chunks at the shard's reported minimum, and at least 1. */
+long getRefillWeight() {
+return Math.max(1, worstChunkCount);
+}
+
+boolean isSilent() {
     return failureCount >= SILENT_FAILURE_COUNT;
   }
 
@@ -192,6 +198,7 @@ final class TrackedShard {
             || !response.getSession().equals(session)
             || response.getReport().getHostEventSequence() != report.getHostEventSequence();
     report = response.getReport();
+worstChunkCount = response.getWorstChunkCount();
     updateGatingMinimum(report.getSchedulableMinimum(), gatesAtOnce ? 0 : sentMinimum);
     int receivedCount = response.getRefill().getMarkIdsCount();
     if (receivedCount < request.getRefillCount()) {

@@ -34,7 +34,20 @@ class SchedulerTest {
   }
 
   @Test
-  void lessHealthyChunkEvictsFromAFullQueue() {
+void refillsInProportionToBacklogs() {
+first.addChunks(9000, 20);
+second.addChunks(3000, 20);
+for (int round = 0; round < 12; round++) {
+fixture.advanceTime(10);
+fixture.pollGrants(1000);
+}
+fixture.advanceTime(10);
+
+assertThat(fixture.pollGrants(1000)).hasSize(1000).filteredOn(grant -> grant.getShardId() == 0).hasSize(750);
+}
+
+@Test
+void lessHealthyChunkEvictsFromAFullQueue() {
     first.addChunks(3000, 28);
     fixture.advanceTime(500);
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);

@@ -63,7 +63,11 @@ final class SchedulerSession {
       response.setRefill(
           markWorstChunks(health, request.getRefillCount(), request.getRefillMaxHealth()));
     }
-    lastResponse = response.setReport(createReport(health, hostEventSequence)).build();
+    int minimum = health.getSchedulableMinimum();
+if (minimum != ShardHealth.NO_HEALTH) {
+response.setWorstChunkCount(health.getRepairHistogram()[minimum]);
+}
+lastResponse = response.setReport(createReport(health, hostEventSequence)).build();
     return lastResponse;
   }
 
