@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -32,12 +33,16 @@ final class RaftLogStorage extends RocksDBLogStorage {
         new ColumnFamilyOptions()
             .setWriteBufferSize(16 << 20)
             .setMaxWriteBufferNumber(3)
+// Truncation deletes no file of level 0, so each file moves down at once.
+.setLevel0FileNumCompactionTrigger(1)
             .setCompressionType(CompressionType.NO_COMPRESSION));
     StorageOptionsFactory.registerRocksDBTableFormatConfig(
         RocksDBLogStorage.class, new BlockBasedTableConfig().setNoBlockCache(true));
   }
 
-  RaftLogStorage(String directory, RaftOptions options) {
+  private final RecentEntries recentEntries = new RecentEntries();
+
+RaftLogStorage(String directory, RaftOptions options) {
     super(directory, options);
   }
 
@@ -83,7 +88,37 @@ final class RaftLogStorage extends RocksDBLogStorage {
     return entry != null && entry.getId().equals(configuration.getId());
   }
 
-  /** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */
+  @Override
+public @Nullable LogEntry getEntry(long index) {
+LogEntry recent = recentEntries.findEntry(index);
+return recent != null ? recent : super.getEntry(index);
+}
+
+@Override
+public boolean appendEntry(LogEntry entry) {
+return appendEntries(List.of(entry)) == 1;
+}
+
+@Override
+public int appendEntries(List<LogEntry> entries) {
+int appendedCount = super.appendEntries(entries);
+entries.subList(0, appendedCount).forEach(recentEntries::addEntry);
+return appendedCount;
+}
+
+@Override
+public boolean truncatePrefix(long firstIndexKept) {
+recentEntries.clearEntries();
+return super.truncatePrefix(firstIndexKept);
+}
+
+@Override
+public boolean truncateSuffix(long lastIndexKept) {
+recentEntries.clearEntries();
+return super.truncateSuffix(lastIndexKept);
+}
+
+/** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */
   @Override
   public boolean reset(long nextLogIndex) {
     return (getLastLogIndex() < nextLogIndex || truncateSuffix(nextLogIndex - 1))

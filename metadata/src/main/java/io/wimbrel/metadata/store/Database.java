@@ -1,5 +1,9 @@
 package io.wimbrel.metadata.store;
 
+import java.util.Properties;
+import org.rocksdb.DBOptions;
+import org.rocksdb.ColumnFamilyOptions;
+
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,9 +48,12 @@ final class Database {
             .setBlockCache(cache)
             .setFilterPolicy(new BloomFilter(10))
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
-            .setCacheIndexAndFilterBlocks(true)
+            .setBlockRestartInterval(4).setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    return new Options()
+    // Without this option, which has no Java setter, blocks of deleted files fill the cache.
+var properties = new Properties();
+properties.setProperty("uncache_aggressiveness", "300");
+return new Options(new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCreateIfMissing(true)
         .setTableFormatConfig(tableConfig)
         .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))

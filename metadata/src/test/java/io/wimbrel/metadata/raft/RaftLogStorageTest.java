@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
@@ -20,9 +21,7 @@ class RaftLogStorageTest {
   void resetLeavesNoEntryAfterRestart(@TempDir Path directory) throws IOException {
     var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
     for (int index = 1; index <= 8; index++) {
-      var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-      entry.setId(new LogId(index, 1));
-      assertThat(log.appendEntry(entry)).isTrue();
+      appendDataEntry(log, index, 1);
     }
     assertThat(log.reset(6)).isTrue();
     log.shutdown();
@@ -47,13 +46,40 @@ class RaftLogStorageTest {
       assertThat(log.appendEntry(entry)).isTrue();
     }
     // Overwriting the entry keeps the configuration's copy, as an interrupted truncation does.
-    var replacement = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-    replacement.setId(new LogId(2, 2));
-    assertThat(log.appendEntry(replacement)).isTrue();
+    appendDataEntry(log, 2, 2);
     log.shutdown();
 
     var configurations = new ConfigurationManager();
     RaftLogStorage.openLog(directory, new RaftOptions(), configurations).shutdown();
     assertThat(configurations.getLastConfiguration().getId()).isEqualTo(new LogId(1, 1));
   }
+
+@Test
+void returnsRecentEntriesOnlyUntilTheyAreTruncated(@TempDir Path directory) throws IOException {
+var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+try {
+IntStream.rangeClosed(1, 8).forEach(index -> appendDataEntry(log, index, 1));
+assertThat(log.truncateSuffix(6)).isTrue();
+assertThat(log.getEntry(7)).isNull();
+
+LogEntry replacement = appendDataEntry(log, 7, 2);
+assertThat(log.getEntry(7).getData()).isEqualTo(replacement.getData());
+assertThat(log.getEntry(7).getChecksum()).isEqualTo(replacement.getChecksum());
+assertThat(IntStream.of(3, 6, 7, 8).mapToObj(log::getTerm)).containsExactly(1L, 1L, 2L, 0L);
+
+assertThat(log.truncatePrefix(8)).isTrue();
+assertThat(log.getEntry(7)).isNull();
+} finally {
+log.shutdown();
+}
+}
+
+private static LogEntry appendDataEntry(RaftLogStorage log, int index, int term) {
+var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+entry.setId(new LogId(index, term));
+entry.setData(ByteBuffer.wrap(new byte[] {(byte) index, (byte) term}));
+entry.setChecksum(entry.checksum());
+assertThat(log.appendEntry(entry)).isTrue();
+return entry;
+}
 }
