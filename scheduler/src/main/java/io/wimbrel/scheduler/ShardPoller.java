@@ -46,30 +46,37 @@ final class ShardPoller {
     }
     candidates.sort(Comparator.comparingInt(TrackedShard::getRefillMinimum));
     long totalWeight = candidates.stream().mapToLong(TrackedShard::getRefillWeight).sum();
-for (TrackedShard shard : candidates) {
-if (!shard.isPollPending()) {
-int refillCount = prepareRefill(shard, candidates.size(), totalWeight);
-if (refillCount > 0) {
-sendPoll(shard, refillCount, Math.max(shard.getRefillMinimum(), secondMinimum), nowNanos);
-}
-}
-}
-}
+    for (TrackedShard shard : candidates) {
+      if (!shard.isPollPending()) {
+        int refillCount = prepareRefill(shard, candidates.size(), totalWeight);
+        if (refillCount > 0) {
+          sendPoll(shard, refillCount, Math.max(shard.getRefillMinimum(), secondMinimum), nowNanos);
+        }
+      }
+    }
+  }
 
-/**
- * Evicts healthier chunks, and returns the size of the shard's refill, or 0. Quotas follow the backlogs, so that the largest shard does not finish a health level alone.
- */
-private int prepareRefill(TrackedShard shard, int candidateCount, long totalWeight) {
-int equalQuota = Math.ceilDiv(UploadHeap.CAPACITY, candidateCount);
-int quota = Math.clamp(UploadHeap.CAPACITY * shard.getRefillWeight() / totalWeight, Math.ceilDiv(equalQuota, 2), UploadHeap.CAPACITY);
-int targetCount = Math.min(quota, shard.getRefillSize());
-releaseChunks(heap.removeHealthierThan(targetCount - heap.getFreeCapacity(), shard.getRefillMinimum()), true);
-int refillCount = Math.min(targetCount, heap.getFreeCapacity());
-// A smaller refill is not worth a request: the heap is full of chunks that are no healthier.
-return 2 * refillCount >= Math.min(targetCount, equalQuota) ? refillCount : 0;
-}
+  /**
+   * Evicts healthier chunks, and returns the size of the shard's refill, or 0. Quotas follow the
+   * backlogs, so that the largest shard does not finish a health level alone.
+   */
+  private int prepareRefill(TrackedShard shard, int candidateCount, long totalWeight) {
+    int equalQuota = Math.ceilDiv(UploadHeap.CAPACITY, candidateCount);
+    int quota =
+        Math.clamp(
+            UploadHeap.CAPACITY * shard.getRefillWeight() / totalWeight,
+            Math.ceilDiv(equalQuota, 2),
+            UploadHeap.CAPACITY);
+    int targetCount = Math.min(quota, shard.getRefillSize());
+    releaseChunks(
+        heap.removeHealthierThan(targetCount - heap.getFreeCapacity(), shard.getRefillMinimum()),
+        true);
+    int refillCount = Math.min(targetCount, heap.getFreeCapacity());
+    // A smaller refill is not worth a request: the heap is full of chunks that are no healthier.
+    return 2 * refillCount >= Math.min(targetCount, equalQuota) ? refillCount : 0;
+  }
 
-void sendHeartbeats(long nowNanos) {
+  void sendHeartbeats(long nowNanos) {
     for (TrackedShard shard : shards) {
       if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos)) {
         sendPoll(shard, 0, 0, nowNanos);

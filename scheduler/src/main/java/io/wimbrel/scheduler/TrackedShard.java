@@ -54,7 +54,7 @@ final class TrackedShard {
   private int failureCount;
   private int refillSize = MIN_REFILL_SIZE;
   private long worstChunkCount;
-private boolean excluded;
+  private boolean excluded;
 
   TrackedShard(int shardId, int inheritedMinimum, long nowNanos) {
     this.shardId = shardId;
@@ -85,11 +85,11 @@ private boolean excluded;
   }
 
   /** Returns the number of chunks at the shard's reported minimum, and at least 1. */
-long getRefillWeight() {
-return Math.max(1, worstChunkCount);
-}
+  long getRefillWeight() {
+    return Math.max(1, worstChunkCount);
+  }
 
-boolean isSilent() {
+  boolean isSilent() {
     return failureCount >= SILENT_FAILURE_COUNT;
   }
 
@@ -198,7 +198,7 @@ boolean isSilent() {
             || !response.getSession().equals(session)
             || response.getReport().getHostEventSequence() != report.getHostEventSequence();
     report = response.getReport();
-worstChunkCount = response.getWorstChunkCount();
+    worstChunkCount = response.getWorstChunkCount();
     updateGatingMinimum(report.getSchedulableMinimum(), gatesAtOnce ? 0 : sentMinimum);
     int receivedCount = response.getRefill().getMarkIdsCount();
     if (receivedCount < request.getRefillCount()) {

@@ -60,7 +60,7 @@ final class SchedulerFixture implements SchedulerRpcs {
         if (refill.getMarkIdsCount() == request.getRefillCount()
             || healths.get(index) > Math.min(Healths.NONE - 1, request.getRefillMaxHealth())) {
           report.setSchedulableMinimum(healths.get(index));
-response.setWorstChunkCount(Collections.frequency(healths, healths.get(index)));
+          response.setWorstChunkCount(Collections.frequency(healths, healths.get(index)));
           break;
         }
         marks.set(index);

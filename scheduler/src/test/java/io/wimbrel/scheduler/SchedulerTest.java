@@ -34,20 +34,23 @@ class SchedulerTest {
   }
 
   @Test
-void refillsInProportionToBacklogs() {
-first.addChunks(9000, 20);
-second.addChunks(3000, 20);
-for (int round = 0; round < 12; round++) {
-fixture.advanceTime(10);
-fixture.pollGrants(1000);
-}
-fixture.advanceTime(10);
+  void refillsInProportionToBacklogs() {
+    first.addChunks(9000, 20);
+    second.addChunks(3000, 20);
+    for (int round = 0; round < 12; round++) {
+      fixture.advanceTime(10);
+      fixture.pollGrants(1000);
+    }
+    fixture.advanceTime(10);
 
-assertThat(fixture.pollGrants(1000)).hasSize(1000).filteredOn(grant -> grant.getShardId() == 0).hasSize(750);
-}
+    assertThat(fixture.pollGrants(1000))
+        .hasSize(1000)
+        .filteredOn(grant -> grant.getShardId() == 0)
+        .hasSize(750);
+  }
 
-@Test
-void lessHealthyChunkEvictsFromAFullQueue() {
+  @Test
+  void lessHealthyChunkEvictsFromAFullQueue() {
     first.addChunks(3000, 28);
     fixture.advanceTime(500);
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);

@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.raft;
 
-import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.LogEntry;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
@@ -33,8 +33,8 @@ final class RaftLogStorage extends RocksDBLogStorage {
         new ColumnFamilyOptions()
             .setWriteBufferSize(16 << 20)
             .setMaxWriteBufferNumber(3)
-// Truncation deletes no file of level 0, so each file moves down at once.
-.setLevel0FileNumCompactionTrigger(1)
+            // Truncation deletes no file of level 0, so each file moves down at once.
+            .setLevel0FileNumCompactionTrigger(1)
             .setCompressionType(CompressionType.NO_COMPRESSION));
     StorageOptionsFactory.registerRocksDBTableFormatConfig(
         RocksDBLogStorage.class, new BlockBasedTableConfig().setNoBlockCache(true));
@@ -42,7 +42,7 @@ final class RaftLogStorage extends RocksDBLogStorage {
 
   private final RecentEntries recentEntries = new RecentEntries();
 
-RaftLogStorage(String directory, RaftOptions options) {
+  RaftLogStorage(String directory, RaftOptions options) {
     super(directory, options);
   }
 
@@ -89,36 +89,36 @@ RaftLogStorage(String directory, RaftOptions options) {
   }
 
   @Override
-public @Nullable LogEntry getEntry(long index) {
-LogEntry recent = recentEntries.findEntry(index);
-return recent != null ? recent : super.getEntry(index);
-}
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry recent = recentEntries.findEntry(index);
+    return recent != null ? recent : super.getEntry(index);
+  }
 
-@Override
-public boolean appendEntry(LogEntry entry) {
-return appendEntries(List.of(entry)) == 1;
-}
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
 
-@Override
-public int appendEntries(List<LogEntry> entries) {
-int appendedCount = super.appendEntries(entries);
-entries.subList(0, appendedCount).forEach(recentEntries::addEntry);
-return appendedCount;
-}
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    int appendedCount = super.appendEntries(entries);
+    entries.subList(0, appendedCount).forEach(recentEntries::addEntry);
+    return appendedCount;
+  }
 
-@Override
-public boolean truncatePrefix(long firstIndexKept) {
-recentEntries.clearEntries();
-return super.truncatePrefix(firstIndexKept);
-}
+  @Override
+  public boolean truncatePrefix(long firstIndexKept) {
+    recentEntries.clearEntries();
+    return super.truncatePrefix(firstIndexKept);
+  }
 
-@Override
-public boolean truncateSuffix(long lastIndexKept) {
-recentEntries.clearEntries();
-return super.truncateSuffix(lastIndexKept);
-}
+  @Override
+  public boolean truncateSuffix(long lastIndexKept) {
+    recentEntries.clearEntries();
+    return super.truncateSuffix(lastIndexKept);
+  }
 
-/** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */
+  /** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */
   @Override
   public boolean reset(long nextLogIndex) {
     return (getLastLogIndex() < nextLogIndex || truncateSuffix(nextLogIndex - 1))

@@ -186,14 +186,9 @@ public final class RepairCoordinator {
 
   private static BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
     ChunkRecord record = repair.getRecord();
-    long drainingMask = 0;
-    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-      drainingMask |=
-          HostTable.isDraining(hosts.getStatus(record.getHostIds(pieceIndex)))
-              ? 1L << pieceIndex
-              : 0;
-    }
-    return repair.setLiveMask(hosts.computeLiveMask(record)).setDrainingMask(drainingMask);
+    return repair
+        .setLiveMask(hosts.computeLiveMask(record))
+        .setDrainingMask(hosts.computeDrainingMask(record));
   }
 
   /**

@@ -64,10 +64,10 @@ final class SchedulerSession {
           markWorstChunks(health, request.getRefillCount(), request.getRefillMaxHealth()));
     }
     int minimum = health.getSchedulableMinimum();
-if (minimum != ShardHealth.NO_HEALTH) {
-response.setWorstChunkCount(health.getRepairHistogram()[minimum]);
-}
-lastResponse = response.setReport(createReport(health, hostEventSequence)).build();
+    if (minimum != ShardHealth.NO_HEALTH) {
+      response.setWorstChunkCount(health.getRepairHistogram()[minimum]);
+    }
+    lastResponse = response.setReport(createReport(health, hostEventSequence)).build();
     return lastResponse;
   }
 

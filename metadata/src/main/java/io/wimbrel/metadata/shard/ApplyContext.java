@@ -29,6 +29,11 @@ final class ApplyContext {
   final ShardCounters.Builder counters;
   final List<ShardListener> listeners;
 
+  /** Cached health as of the last committed batch. Commands change it only by deferred updates. */
+  final ShardHealth health;
+
+  private final EventSink events;
+
   /** The trace of the current entry. Suppliers run only when tracing is enabled. */
   private final List<Supplier<ShardChange.Builder>> changes = new ArrayList<>();
 
@@ -46,7 +51,11 @@ final class ApplyContext {
   /** The most chunks that the current command removes from one file. */
   int maxRemovedChunks;
 
-  ApplyContext(ClusterConfig config, MetadataStore store, List<ShardListener> listeners) {
+  ApplyContext(
+      ClusterConfig config, ShardStorage storage, List<ShardListener> listeners, EventSink events) {
+    MetadataStore store = storage.getStore();
+    health = storage.getHealth();
+    this.events = events;
 
     this.listeners = listeners;
     batch = store.createBatch();
@@ -73,7 +82,7 @@ final class ApplyContext {
     healthUpdates.add(update);
   }
 
-  void runHealthUpdates(ShardHealth health) {
+  void runHealthUpdates() {
     while (!healthUpdates.isEmpty()) {
       healthUpdates.remove().accept(health);
     }
@@ -83,12 +92,16 @@ final class ApplyContext {
     return epoch >= counters.getMinimumEpoch() && epoch <= counters.getWriteEpoch();
   }
 
+  boolean isTracing() {
+    return events != EventSink.DISABLED;
+  }
+
   void traceChange(Supplier<ShardChange.Builder> change) {
     changes.add(change);
   }
 
   /** Records the changes traced since the previous call as the event of one log entry. */
-  void recordChanges(EventSink events, int shardId, long logIndex) {
+  void recordChanges(int shardId, long logIndex) {
     if (changes.isEmpty()) {
       return;
     }

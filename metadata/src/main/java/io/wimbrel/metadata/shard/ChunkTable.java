@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.StoredPiece;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Adds, updates and removes chunk records, and changes cached health in the same step. */
 final class ChunkTable {
@@ -73,8 +74,15 @@ final class ChunkTable {
     return record;
   }
 
-  /** Rejects the request unless record has min_upload_pieces live pieces. */
-  void requireUploadHealth(ChunkRecord record) {
+  /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */
+  void requireUploadHealth(Extent extent) {
+    int[] indexes = Extents.listChunkIndexes(extent);
+    if (!hasCachedUploadHealth(indexes[0], indexes[indexes.length - 1])) {
+      context.rows.getChunks(indexes).forEach(this::requireUploadHealth);
+    }
+  }
+
+  private void requireUploadHealth(ChunkRecord record) {
     int health = context.hosts.computeHealth(record);
     if (health < context.minUploadPieces) {
       throw new RejectedRequestException(
@@ -83,6 +91,33 @@ final class ChunkTable {
           health,
           context.minUploadPieces);
     }
+  }
+
+  /**
+   * Returns false if cached health is too low, or if the uncommitted batch may have changed it.
+   * Replicas form different batches, and must decide alike.
+   */
+  private boolean hasCachedUploadHealth(int firstIndex, int lastIndex) {
+    return context.hosts.getEventSequence() == context.publishedHosts.getEventSequence()
+        && !context.batch.hasWrites(
+            ShardKeys.encodeKey(ShardKeys.CHUNKS, firstIndex),
+            ShardKeys.encodeKey(ShardKeys.CHUNKS, lastIndex))
+        && IntStream.rangeClosed(firstIndex, lastIndex)
+            .allMatch(index -> context.health.getChunkHealth(index) >= context.minUploadPieces);
+  }
+
+  /**
+   * Returns the chunk ids of extents, in order. Only the trace needs them: without it, returns
+   * none.
+   */
+  long[] readTracedChunkIds(List<Extent> extents) {
+    if (!context.isTracing()) {
+      return new long[0];
+    }
+    return extents.stream()
+        .flatMap(extent -> context.rows.getChunks(Extents.listChunkIndexes(extent)).stream())
+        .mapToLong(ChunkRecord::getChunkId)
+        .toArray();
   }
 
   /** Stores records under new indexes, and returns their extents in order. */

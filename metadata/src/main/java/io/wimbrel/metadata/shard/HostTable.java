@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,12 +18,28 @@ import java.util.List;
 public final class HostTable {
   public static final HostTable EMPTY = new HostTable(0, new Int2ObjectOpenHashMap<>());
 
+  private static final int LIVE = 1;
+  private static final int REACHABLE = 2;
+  private static final int DRAINING = 4;
+
   private final long eventSequence;
   private final Int2ObjectOpenHashMap<HostStatus> statuses;
+
+  /**
+   * A direct-mapped cache of statuses, so that a piece's look-up touches one cache line. Each slot
+   * has two elements: the host id above the flags, and the boot id.
+   */
+  private final long[] slots;
 
   private HostTable(long eventSequence, Int2ObjectOpenHashMap<HostStatus> statuses) {
     this.eventSequence = eventSequence;
     this.statuses = statuses;
+    slots = new long[2 * HashCommon.nextPowerOfTwo(2 * statuses.size() + 1)];
+    for (HostStatus status : statuses.values()) {
+      int offset = getSlotOffset(status.getHostId());
+      slots[offset] = (long) status.getHostId() << Integer.SIZE | computeFlags(status);
+      slots[offset + 1] = status.getBootId();
+    }
   }
 
   /** Returns a copy with the changed statuses, at newEventSequence. */
@@ -85,12 +102,10 @@ public final class HostTable {
   }
 
   public boolean isPieceLive(ChunkRecordOrBuilder record, int pieceIndex) {
-    HostStatus status = getStatus(record.getHostIds(pieceIndex));
     long bit = 1L << pieceIndex;
+    int requiredFlag = (record.getVerifiedMask() & bit) == 0 ? LIVE : REACHABLE;
     return (record.getUnreadableMask() & bit) == 0
-        && ((record.getVerifiedMask() & bit) == 0
-            ? HostStatuses.isLive(status)
-            : isReachable(status));
+        && hasFlag(record.getHostIds(pieceIndex), requiredFlag);
   }
 
   /** Returns a mask in which bit i is set when piece i is live. */
@@ -102,20 +117,53 @@ public final class HostTable {
     return liveMask;
   }
 
+  /** Returns a mask in which bit i is set when piece i is on a draining host. */
+  public long computeDrainingMask(ChunkRecord record) {
+    long drainingMask = 0;
+    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
+      drainingMask |= hasFlag(record.getHostIds(pieceIndex), DRAINING) ? 1L << pieceIndex : 0;
+    }
+    return drainingMask;
+  }
+
   public int computeHealth(ChunkRecord record) {
     return Long.bitCount(computeLiveMask(record));
   }
 
   /** Returns true when the host is registered and has not restarted since it acknowledged piece. */
   boolean matchesBootId(StoredPiece piece) {
+    int offset = getSlotOffset(piece.getHostId());
+    if (piece.getHostId() != 0 && isCached(piece.getHostId(), offset)) {
+      return slots[offset + 1] == piece.getBootId();
+    }
     HostStatus status = statuses.get(piece.getHostId());
     return status != null && status.getBootId() == piece.getBootId();
   }
 
   /** Returns true when piece would be live if it were committed now. */
   boolean isConfirmedLive(StoredPiece piece) {
-    HostStatus status = getStatus(piece.getHostId());
-    return HostStatuses.isLive(status) && status.getBootId() == piece.getBootId();
+    return hasFlag(piece.getHostId(), LIVE) && matchesBootId(piece);
+  }
+
+  private boolean hasFlag(int hostId, int flag) {
+    int offset = getSlotOffset(hostId);
+    long flags = isCached(hostId, offset) ? slots[offset] : computeFlags(getStatus(hostId));
+    return (flags & flag) != 0;
+  }
+
+  private int getSlotOffset(int hostId) {
+    return (2 * hostId) & (slots.length - 1);
+  }
+
+  /** An empty slot holds host id 0, which stands for no host and has no flags. */
+  private boolean isCached(int hostId, int offset) {
+    return slots[offset] >> Integer.SIZE == hostId;
+  }
+
+  private static int computeFlags(HostStatus status) {
+    return (HostStatuses.isLive(status) ? LIVE : 0)
+        | (isReachable(status) ? REACHABLE : 0)
+        | (isDraining(status) ? DRAINING : 0);
   }
 
   /** Returns true when verified pieces on the host are live, whether or not it is quarantined. */

@@ -55,7 +55,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   private void loadContext() {
-    context = new ApplyContext(config, storage.getStore(), listeners);
+    context = new ApplyContext(config, storage, listeners, events);
     dispatcher = new CommandDispatcher(context);
     appliedIndex = storage.getStore().getAppliedIndex();
     writeEpoch = context.counters.getWriteEpoch();
@@ -111,14 +111,14 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     for (ShardCommand command : entry.getCommandsList()) {
       results.add(dispatcher.applyCommand(command, logIndex, repairPurpose));
     }
-    context.recordChanges(events, shardId, logIndex);
+    context.recordChanges(shardId, logIndex);
     return new ShardResult(results);
   }
 
   private void commitBatch(long logIndex) {
     context.putRow(ShardKeys.COUNTERS, context.counters.build());
     context.batch.commitBatch(logIndex);
-    context.runHealthUpdates(storage.getHealth());
+    context.runHealthUpdates();
     appliedIndex = logIndex;
     writeEpoch = context.counters.getWriteEpoch();
     deletedChunkCount = context.counters.getDeletedChunkCount();

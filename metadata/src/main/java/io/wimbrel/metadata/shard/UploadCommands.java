@@ -18,7 +18,6 @@ import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -153,17 +152,11 @@ final class UploadCommands {
     FileCommands.validateInfo(info);
     FileRow previous =
         files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());
-    var chunkIds = new LongArrayList();
-    for (Extent extent : extents) {
-      for (ChunkRecord record : context.rows.getChunks(Extents.listChunkIndexes(extent))) {
-        chunks.requireUploadHealth(record);
-        chunkIds.add(record.getChunkId());
-      }
-    }
+    extents.forEach(chunks::requireUploadHealth);
 
     closeUpload(upload, new HashSet<>(extents));
     files.removeVersion(owner.subscriberId(), previous);
-    return files.saveFile(owner, info, extents, chunkIds.toLongArray());
+    return files.saveFile(owner, info, extents, chunks.readTracedChunkIds(extents));
   }
 
   /** Returns the extents of the requested parts, in order. */

@@ -1,16 +1,15 @@
 package io.wimbrel.metadata.store;
 
-import java.util.Properties;
-import org.rocksdb.DBOptions;
-import org.rocksdb.ColumnFamilyOptions;
-
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -48,12 +47,14 @@ final class Database {
             .setBlockCache(cache)
             .setFilterPolicy(new BloomFilter(10))
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
-            .setBlockRestartInterval(4).setCacheIndexAndFilterBlocks(true)
+            .setBlockRestartInterval(4)
+            .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     // Without this option, which has no Java setter, blocks of deleted files fill the cache.
-var properties = new Properties();
-properties.setProperty("uncache_aggressiveness", "300");
-return new Options(new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+    var properties = new Properties();
+    properties.setProperty("uncache_aggressiveness", "300");
+    return new Options(
+            new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCreateIfMissing(true)
         .setTableFormatConfig(tableConfig)
         .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))

@@ -34,6 +34,11 @@ public final class StoreBatch implements StoreReader {
     putValue(key, TOMBSTONE);
   }
 
+  /** Returns whether the batch writes or deletes a key from firstKey to lastKey, inclusive. */
+  public boolean hasWrites(byte[] firstKey, byte[] lastKey) {
+    return !writes.subMap(firstKey, true, lastKey, true).isEmpty();
+  }
+
   /** Writes the batch and appliedIndex atomically, and empties the batch for reuse. */
   public void commitBatch(long appliedIndex) {
     store.writeRecords(writes, appliedIndex);

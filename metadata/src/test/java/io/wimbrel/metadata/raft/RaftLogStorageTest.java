@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.raft;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
@@ -10,6 +9,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,32 +54,32 @@ class RaftLogStorageTest {
     assertThat(configurations.getLastConfiguration().getId()).isEqualTo(new LogId(1, 1));
   }
 
-@Test
-void returnsRecentEntriesOnlyUntilTheyAreTruncated(@TempDir Path directory) throws IOException {
-var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
-try {
-IntStream.rangeClosed(1, 8).forEach(index -> appendDataEntry(log, index, 1));
-assertThat(log.truncateSuffix(6)).isTrue();
-assertThat(log.getEntry(7)).isNull();
+  @Test
+  void returnsRecentEntriesOnlyUntilTheyAreTruncated(@TempDir Path directory) throws IOException {
+    var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    try {
+      IntStream.rangeClosed(1, 8).forEach(index -> appendDataEntry(log, index, 1));
+      assertThat(log.truncateSuffix(6)).isTrue();
+      assertThat(log.getEntry(7)).isNull();
 
-LogEntry replacement = appendDataEntry(log, 7, 2);
-assertThat(log.getEntry(7).getData()).isEqualTo(replacement.getData());
-assertThat(log.getEntry(7).getChecksum()).isEqualTo(replacement.getChecksum());
-assertThat(IntStream.of(3, 6, 7, 8).mapToObj(log::getTerm)).containsExactly(1L, 1L, 2L, 0L);
+      LogEntry replacement = appendDataEntry(log, 7, 2);
+      assertThat(log.getEntry(7).getData()).isEqualTo(replacement.getData());
+      assertThat(log.getEntry(7).getChecksum()).isEqualTo(replacement.getChecksum());
+      assertThat(IntStream.of(3, 6, 7, 8).mapToObj(log::getTerm)).containsExactly(1L, 1L, 2L, 0L);
 
-assertThat(log.truncatePrefix(8)).isTrue();
-assertThat(log.getEntry(7)).isNull();
-} finally {
-log.shutdown();
-}
-}
+      assertThat(log.truncatePrefix(8)).isTrue();
+      assertThat(log.getEntry(7)).isNull();
+    } finally {
+      log.shutdown();
+    }
+  }
 
-private static LogEntry appendDataEntry(RaftLogStorage log, int index, int term) {
-var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-entry.setId(new LogId(index, term));
-entry.setData(ByteBuffer.wrap(new byte[] {(byte) index, (byte) term}));
-entry.setChecksum(entry.checksum());
-assertThat(log.appendEntry(entry)).isTrue();
-return entry;
-}
+  private static LogEntry appendDataEntry(RaftLogStorage log, int index, int term) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.wrap(new byte[] {(byte) index, (byte) term}));
+    entry.setChecksum(entry.checksum());
+    assertThat(log.appendEntry(entry)).isTrue();
+    return entry;
+  }
 }

@@ -8,6 +8,7 @@ import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EntryHealth;
@@ -144,16 +145,18 @@ class FileCommandsTest extends ShardFixture {
   }
 
   @Test
-  void evictsOldestRequestIdAtCapacity() {
-    var context = new ApplyContext(TestShard.CONFIG, shard.stateMachine.getStore(), List.of());
-    var table = new RequestTable(context, 2);
-    List<RequestHeader> headers = Stream.generate(TestShard::createHeader).limit(3).toList();
-    List<Integer> applied = new ArrayList<>();
+  void evictsOldestRequestIdAtCapacity(@TempDir Path storageDirectory) {
+    try (var storage = new ShardStorage(storageDirectory, TestShard.CONFIG)) {
+      var context = new ApplyContext(TestShard.CONFIG, storage, List.of(), EventSink.DISABLED);
+      var table = new RequestTable(context, 2);
+      List<RequestHeader> headers = Stream.generate(TestShard::createHeader).limit(3).toList();
+      List<Integer> applied = new ArrayList<>();
 
-    IntStream.of(0, 1, 0, 2, 1, 2, 0)
-        .forEach(index -> table.applyOnce(headers.get(index), _ -> applied.add(index)));
+      IntStream.of(0, 1, 0, 2, 1, 2, 0)
+          .forEach(index -> table.applyOnce(headers.get(index), _ -> applied.add(index)));
 
-    assertThat(applied).containsExactly(0, 1, 2, 0);
+      assertThat(applied).containsExactly(0, 1, 2, 0);
+    }
   }
 
   @Test

@@ -13,10 +13,13 @@ import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.UploadInfo;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class UploadCommandsTest extends ShardFixture {
   @Test
@@ -38,6 +41,31 @@ class UploadCommandsTest extends ShardFixture {
 
     assertThat(shard.completeUpload("d/a", "u", 1).getSize()).isEqualTo(TestShard.CHUNK_BYTES);
     assertThat(shard.getHostIds("d/a")).containsExactly(9, 2, 3, 4, 0, 0);
+  }
+
+  @Test
+  void replicasDecideCompletionAlikeWhateverTheirBatches(@TempDir Path followerDirectory) {
+    shard.beginUpload("a", "u", true);
+    shard.uploadPart("a", "u", 1, shard.createChunk(1, 2, 3, 4));
+    FileChunk chunk =
+        FileChunk.newBuilder()
+            .setRecord(shard.replica.readChunks(ReadPurpose.REPAIR, new int[] {0}).getFirst())
+            .build();
+    List<Consumer<Boolean>> livenessSetters =
+        List.of(live -> shard.setOnline(live, 1), live -> shard.reportPiece(chunk, 0, live));
+
+    try (var follower = new TestShard(followerDirectory)) {
+      for (Consumer<Boolean> setter : livenessSetters) {
+        follower.replayLog(shard);
+        setter.accept(false);
+        assertThatThrownBy(() -> shard.completeUpload("a", "u", 1))
+            .hasMessageContaining("3 live pieces");
+        follower.replayLog(shard);
+
+        assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
+        setter.accept(true);
+      }
+    }
   }
 
   @Test
