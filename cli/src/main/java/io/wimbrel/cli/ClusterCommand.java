@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterLayout;
 import io.wimbrel.testkit.cluster.ClusterOptions;
@@ -45,10 +47,7 @@ final class ClusterCommand {
               paramLabel = "KEY=VALUE",
               description = "A configuration value of a new cluster.")
           @Nullable Map<String, String> configValues) {
-    if (hostCount < 1 || hostCount > MAX_HOST_COUNT) {
-      throw new IllegalArgumentException(
-          "--hosts must be from 1 to " + MAX_HOST_COUNT + ", but was " + hostCount);
-    }
+    checkRange("--hosts", hostCount, 1, MAX_HOST_COUNT);
     // Spare capacity in the host processes lets hosts join later.
     var options =
         new ClusterOptions()

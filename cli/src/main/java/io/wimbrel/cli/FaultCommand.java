@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -103,6 +106,12 @@ final class FaultCommand implements Runnable {
       throw new IllegalArgumentException(
           "--hosts cannot be combined with --count, --select or hosts_join");
     }
+    if (action.equals(RECOVER_ACTION)
+        && Stream.of(count, select, durationS, latencyMs, bandwidthMbit, periodS, fraction)
+            .anyMatch(Objects::nonNull)) {
+      throw new IllegalArgumentException(
+          "of the fault options, only --hosts applies to " + RECOVER_ACTION);
+    }
     ScenarioEvent event = action.equals(RECOVER_ACTION) ? null : createEvent(action);
     try (var cluster = LocalCluster.attachCluster(findDirectory())) {
       List<Integer> affectedIds =
@@ -112,10 +121,10 @@ final class FaultCommand implements Runnable {
       output.printResult(
           Map.of("action", action, "hosts", affectedIds),
           _ ->
-              "%s: %d hosts (%s)"
+              "%s: %s (%s)"
                   .formatted(
                       action,
-                      affectedIds.size(),
+                      formatCount(affectedIds.size(), "host"),
                       affectedIds.stream().map(String::valueOf).collect(Collectors.joining(","))));
     }
   }
@@ -138,6 +147,10 @@ final class FaultCommand implements Runnable {
                 new IllegalArgumentException(
                     "ACTION must be one of %s or %s, but was '%s'"
                         .formatted(actions, RECOVER_ACTION, name)));
+    if (durationS != null && action.isInstantaneous()) {
+      throw new IllegalArgumentException(
+          "--duration-s does not apply to " + name + ", which is permanent");
+    }
     var values = new HashMap<String, @Nullable Object>(Map.of("at_s", 0, "action", name));
     values.put("count", count);
     values.put("select", select);

@@ -1,8 +1,8 @@
 package io.wimbrel.cli;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import static io.wimbrel.admin.query.Quantities.formatCount;
+
 import io.wimbrel.admin.control.HostControl;
-import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.protocol.piece.HostListFile;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,11 +19,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "host", description = "Manage hosts.")
 final class HostCommand {
-  /**
-   * Longer than a transfer that chose its hosts before the drain began normally takes to commit.
-   */
-  private static final int DRAIN_SETTLING_SECONDS = 3;
-
   @Command(
       name = "import",
       aliases = "add",
@@ -35,6 +29,9 @@ final class HostCommand {
       @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files) {
     List<HostRecord> hosts =
         files.stream().flatMap(file -> HostListFile.readHosts(file).stream()).toList();
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException("no host is listed in " + files);
+    }
     output.printResult(
         cluster.runQuery(access -> HostControl.registerHosts(access, hosts)),
         HostCommand::formatHosts);
@@ -107,13 +104,17 @@ final class HostCommand {
     long pieceCount =
         cluster.runQuery(access -> {
           HostControl.startDrain(access, hostIds);
-          return wait
-              ? awaitDrain(access, hostIds, output)
-              : HostControl.countPieces(access, hostIds);
+          if (wait) {
+            HostControl.awaitDrain(
+                access,
+                hostIds,
+                count -> output.printProgress(formatCount(count, "piece") + " remaining"));
+          }
+          return HostControl.countPieces(access, hostIds);
         });
     output.printResult(
         Map.of("remaining_pieces", pieceCount),
-        _ -> "The draining hosts hold " + pieceCount + " pieces.");
+        _ -> "The draining hosts hold " + formatCount(pieceCount, "piece") + ".");
   }
 
   @Command(name = "cancel-drain", description = "Let draining hosts keep and accept pieces again.")
@@ -122,7 +123,7 @@ final class HostCommand {
       @Mixin OutputOption output,
       @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
     cluster.runAction(access -> HostControl.cancelDrain(access, hostIds));
-    output.printMessage(hostIds.size() + " hosts are no longer draining.");
+    output.printMessage("Cancelled the drain of " + formatCount(hostIds.size(), "host") + ".");
   }
 
   @Command(name = "release", description = "End the quarantine of hosts.")
@@ -131,26 +132,18 @@ final class HostCommand {
       @Mixin OutputOption output,
       @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
     cluster.runAction(access -> HostControl.releaseHosts(access, hostIds));
-    output.printMessage(hostIds.size() + " hosts are released from quarantine.");
+    output.printMessage("Released " + formatCount(hostIds.size(), "host") + " from quarantine.");
   }
 
-  @Command(name = "remove", description = "Remove hosts for good. Refuses to leave a chunk unsafe.")
+  @Command(
+      name = "remove",
+      description = "Remove hosts permanently. Refuses to leave a chunk unsafe.")
   void removeHosts(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
       @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
     cluster.runAction(access -> HostControl.removeHosts(access, hostIds));
-    output.printMessage(hostIds.size() + " hosts are removed.");
-  }
-
-  private static long awaitDrain(ClusterAccess access, Set<Integer> hostIds, OutputOption output) {
-    for (int emptyCount = 0; emptyCount < DRAIN_SETTLING_SECONDS; ) {
-      Uninterruptibles.sleepUninterruptibly(1, TimeUnit.SECONDS);
-      long pieceCount = HostControl.countPieces(access, hostIds);
-      output.printProgress(pieceCount + " pieces remain");
-      emptyCount = pieceCount == 0 ? emptyCount + 1 : 0;
-    }
-    return 0;
+    output.printMessage("Removed " + formatCount(hostIds.size(), "host") + ".");
   }
 
   private static String formatHosts(List<HostQuery.Row> rows) {

@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.admin.query.Quantities.formatCount;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.host.HostNode;
@@ -57,8 +58,8 @@ public final class HostServerCommand implements Callable<Integer> {
                 (long) capacityMib << 20));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     output.printMessage(
-        "Serving %d host(s) from %s. Register them with: wimbrel host add %s"
-            .formatted(hostCount, endpoint, node.getHostListFile()));
+        "Serving %s from %s. To register, run: wimbrel host import %s"
+            .formatted(formatCount(hostCount, "host"), endpoint, node.getHostListFile()));
     Thread.currentThread().join();
     return 0;
   }

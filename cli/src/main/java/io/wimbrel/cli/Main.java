@@ -8,6 +8,8 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -56,10 +58,36 @@ public final class Main {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .registerConverter(Endpoint.class, Endpoint::parse)
+        .registerConverter(Endpoint.class, Main::convertEndpoint)
+        .setExecutionStrategy(Main::executeCommand)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setExecutionExceptionHandler(
             (error, commandLine, _) -> reportError(error, commandLine.getErr()));
+  }
+
+  private static Endpoint convertEndpoint(String address) {
+    try {
+      return Endpoint.parse(address);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int executeCommand(CommandLine.ParseResult arguments) {
+    checkDirectories(arguments.asCommandLineList().getLast());
+    return new CommandLine.RunLast().execute(arguments);
+  }
+
+  /** Rejects a regular file as the value of any option whose name ends with -dir. */
+  private static void checkDirectories(CommandLine command) {
+    for (CommandLine.Model.OptionSpec option : command.getParseResult().matchedOptions()) {
+      if (option.longestName().endsWith("-dir")
+          && option.getValue() instanceof Path path
+          && Files.isRegularFile(path)) {
+        throw new CommandLine.ParameterException(
+            command, option.longestName() + " must be a directory, but was the file " + path);
+      }
+    }
   }
 
   private static int reportError(Exception error, PrintWriter output) {

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Add or retire metadata nodes; inspect, back up, restore or recover their groups.")
 final class MetadataCommand {
-  private static final Duration ELECTION_WAIT = Duration.ofSeconds(10);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
 
   record BackupResult(String file, long sizeBytes) {}
 
@@ -189,7 +189,7 @@ final class MetadataCommand {
       @Option(names = "--dry-run", description = "Show the plan and change nothing.")
           boolean dryRun) {
     try (var context = NodeContext.openClient(cluster.readConfig())) {
-      var recovery = new GroupRecovery(context, ELECTION_WAIT);
+      var recovery = new GroupRecovery(context, ELECTION_TIMEOUT);
       List<GroupRecovery.Result> results =
           IntStream.rangeClosed(0, context.config().shardCount())
               .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))

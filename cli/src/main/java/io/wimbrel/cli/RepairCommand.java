@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.admin.control.RepairControl;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -7,6 +9,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "repair", description = "Pause, resume or limit repair.")
 final class RepairCommand {
+  private static final double MAX_MIB_PER_S = 1e9;
+
   @Command(name = "pause", description = "Start no more repairs.")
   void pauseRepair(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
     cluster.runAction(access -> RepairControl.setPaused(access, true));
@@ -25,9 +29,7 @@ final class RepairCommand {
       @Mixin OutputOption output,
       @Parameters(paramLabel = "MIB_PER_S", description = "MiB per second; 0 removes the limit.")
           double mibPerSecond) {
-    if (!Double.isFinite(mibPerSecond) || mibPerSecond < 0) {
-      throw new IllegalArgumentException("MIB_PER_S must be 0 or more, but was " + mibPerSecond);
-    }
+    checkRange("MIB_PER_S", mibPerSecond, 0, MAX_MIB_PER_S);
     long bytesPerSecond = (long) Math.ceil(mibPerSecond * (1 << 20));
     cluster.runAction(access -> RepairControl.setBandwidthLimit(access, bytesPerSecond));
     output.printMessage(

@@ -2,12 +2,12 @@ package io.wimbrel.cli;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.config.Json;
 import io.wimbrel.testkit.distributed.ScenarioNode;
 import io.wimbrel.testkit.distributed.ScenarioNodeOptions;
 import io.wimbrel.testkit.scenario.RemoteLoader;
 import io.wimbrel.testkit.scenario.Scenario;
 import io.wimbrel.testkit.scenario.ScenarioGenerator;
+import io.wimbrel.testkit.scenario.ScenarioOutput;
 import io.wimbrel.testkit.scenario.ScenarioReport;
 import io.wimbrel.testkit.scenario.ScenarioRunner;
 import java.net.URI;
@@ -52,8 +52,8 @@ final class ScenarioCommand {
     if (gateways != null && listenAddress != null) {
       throw new IllegalArgumentException("--gateway and --listen cannot be combined");
     }
-    ObjectNode content = Json.readFile(file, ObjectNode.class);
-    Scenario scenario = Scenario.parseScenario(seed == null ? content : content.put("seed", seed));
+    Scenario scenario =
+        seed == null ? Scenario.readScenario(file) : Scenario.readScenario(file, seed);
     if (listenAddress != null) {
       ObjectNode figures =
           ScenarioRunner.runDistributed(
@@ -129,7 +129,8 @@ final class ScenarioCommand {
           List<Path> eventDirectories) {
     return printReport(
         output,
-        ScenarioRunner.mergeDistributedLogs(directory, eventDirectories, output::printProgress));
+        new ScenarioOutput(directory)
+            .mergeDistributedLogs(eventDirectories, output::printProgress));
   }
 
   @Command(name = "check", description = "Check a recorded history again.")

@@ -15,11 +15,15 @@ import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** Registers, drains and removes hosts. */
 public final class HostControl {
   private static final int MAX_REMOVAL_ATTEMPTS = 50;
   private static final Duration REMOVAL_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Longer than a transfer that chose its hosts before the drain normally takes to commit. */
+  private static final int DRAIN_CONFIRMATION_SECONDS = 3;
 
   private HostControl() {}
 
@@ -69,6 +73,16 @@ public final class HostControl {
   /** Counts the pieces recorded on the hosts. A drain is complete when it is 0. */
   public static long countPieces(ClusterAccess access, Set<Integer> hostIds) {
     return ImpactQuery.computeImpact(access, hostIds, List.of()).pieces();
+  }
+
+  /** Waits until the hosts hold no piece, and passes their piece count to progress every second. */
+  public static void awaitDrain(ClusterAccess access, Set<Integer> hostIds, LongConsumer progress) {
+    for (int emptySeconds = 0; emptySeconds < DRAIN_CONFIRMATION_SECONDS; ) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      long pieceCount = countPieces(access, hostIds);
+      progress.accept(pieceCount);
+      emptySeconds = pieceCount == 0 ? emptySeconds + 1 : 0;
+    }
   }
 
   /** Removes the hosts, unless they hold pieces and some chunk would be left unsafe. */

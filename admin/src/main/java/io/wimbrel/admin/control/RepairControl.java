@@ -1,5 +1,7 @@
 package io.wimbrel.admin.control;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
@@ -22,11 +24,8 @@ public final class RepairControl {
 
   /** Excludes a shard from the dispatch rule, or includes it again. */
   public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
-    int shardCount = access.getConfig().shardCount();
-    if (shardId < 0 || shardId >= shardCount) {
-      throw new IllegalArgumentException(
-          "shard must be from 0 to " + (shardCount - 1) + ", but was " + shardId);
-    }
+
+    checkRange("shard", shardId, 0, access.getConfig().shardCount() - 1);
     Set<Integer> shardIds =
         new TreeSet<>(access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
     if (excluded ? shardIds.add(shardId) : shardIds.remove(shardId)) {

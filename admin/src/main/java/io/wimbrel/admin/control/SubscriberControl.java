@@ -2,7 +2,6 @@ package io.wimbrel.admin.control;
 
 import io.grpc.MethodDescriptor;
 import io.wimbrel.admin.query.ClusterAccess;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
@@ -45,9 +44,7 @@ public final class SubscriberControl {
     access.callShard(
         subscriber.getShardId(),
         NamespaceServiceGrpc.getCloseSubscriberMethod(),
-        ClusterAccess.createHeader(subscriber).toBuilder()
-            .setRequestId(Rpcs.newRequestId())
-            .build());
+        ClusterAccess.createHeader(subscriber));
     access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
   }
 

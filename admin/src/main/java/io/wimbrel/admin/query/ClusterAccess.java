@@ -89,10 +89,12 @@ public final class ClusterAccess {
     return startShardStatusCalls(MetadataClient.DEFAULT_TIMEOUT).stream().map(Rpcs::await).toList();
   }
 
+  /** Returns a header with a new request id. */
   public static RequestHeader createHeader(Subscriber subscriber) {
     return RequestHeader.newBuilder()
         .setShardId(subscriber.getShardId())
         .setSubscriberId(subscriber.getSubscriberId())
+        .setRequestId(Rpcs.newRequestId())
         .build();
   }
 
@@ -108,7 +110,7 @@ public final class ClusterAccess {
     return context.metadata().fetchShardStatuses(timeout);
   }
 
-  <Q, R> List<R> callAllShards(
+  public <Q, R> List<R> callAllShards(
       MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
     return context.metadata().callAllShards(method, requestFactory, timeout).stream()
         .map(Rpcs::await)

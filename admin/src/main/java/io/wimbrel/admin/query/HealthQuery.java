@@ -1,5 +1,7 @@
 package io.wimbrel.admin.query;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.MetadataClient;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
 public final class HealthQuery {
-  public static final int MAX_ENTRIES = 10_000;
+  private static final int MAX_ENTRIES = 10_000;
 
   /** A subscriber, directory or file; path starts with the bucket. */
   public record Entry(String path, boolean directory, int health) {}
@@ -136,10 +138,7 @@ public final class HealthQuery {
   }
 
   private static int requireLimit(int limit) {
-    if (limit < 1 || limit > MAX_ENTRIES) {
-      throw new IllegalArgumentException(
-          "limit must be from 1 to " + MAX_ENTRIES + ", but was " + limit);
-    }
+    checkRange("limit", limit, 1, MAX_ENTRIES);
     return limit;
   }
 

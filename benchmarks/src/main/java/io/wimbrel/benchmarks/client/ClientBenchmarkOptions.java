@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.client;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import java.util.List;
 
 /**
@@ -17,18 +19,11 @@ public record ClientBenchmarkOptions(
     long seed) {
   public ClientBenchmarkOptions {
     sizesKib = List.copyOf(sizesKib);
-    sizesKib.forEach(sizeKib -> requireRange("--sizes-kib", sizeKib, 1, 5 << 20));
-    requireRange("--concurrency", concurrency, 1, 4096);
-    requireRange("--phase-mib", phaseMib, 1, 1 << 20);
-    requireRange("--max-requests", maxRequests, 1, 10_000_000);
-    requireRange("--key-zipf", keyZipf, 0, 10);
-  }
-
-  private static void requireRange(String option, Number value, int minimum, int maximum) {
-    if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
-      throw new IllegalArgumentException(
-          "%s must be from %d to %d, but was %s".formatted(option, minimum, maximum, value));
-    }
+    sizesKib.forEach(sizeKib -> checkRange("--sizes-kib", sizeKib, 1, 5 << 20));
+    checkRange("--concurrency", concurrency, 1, 4096);
+    checkRange("--phase-mib", phaseMib, 1, 1 << 20);
+    checkRange("--max-requests", maxRequests, 1, 10_000_000);
+    checkRange("--key-zipf", keyZipf, 0, 10);
   }
 
   int countRequests(long requestBytes) {

@@ -53,9 +53,7 @@ public final class FailoverBenchmark {
 
   /** Injects each fault roundCount times into a new cluster in directory. */
   public static Result runBenchmark(Path directory, int roundCount) {
-    if (roundCount < 1) {
-      throw new IllegalArgumentException("rounds must be positive, but was " + roundCount);
-    }
+
     try (var cluster =
         LocalCluster.startTemporary(directory, new ClusterOptions().withHostCount(HOST_COUNT))) {
       var benchmark = new FailoverBenchmark(cluster);

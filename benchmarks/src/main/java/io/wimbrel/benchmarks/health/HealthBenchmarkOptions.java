@@ -1,6 +1,6 @@
 package io.wimbrel.benchmarks.health;
 
-import static io.wimbrel.benchmarks.OptionChecks.checkRange;
+import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import java.nio.file.Path;
 

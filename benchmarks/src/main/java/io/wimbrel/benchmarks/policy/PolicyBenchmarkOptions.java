@@ -1,6 +1,6 @@
 package io.wimbrel.benchmarks.policy;
 
-import static io.wimbrel.benchmarks.OptionChecks.checkRange;
+import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 /**
  * Parameters that every policy shares.

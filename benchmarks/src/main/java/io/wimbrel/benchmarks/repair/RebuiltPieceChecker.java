@@ -1,5 +1,6 @@
 package io.wimbrel.benchmarks.repair;
 
+import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.FileChunk;
@@ -112,7 +113,7 @@ final class RebuiltPieceChecker {
   private List<FileChunk> listChunks(StoredFile file) {
     GetFileRequest request =
         GetFileRequest.newBuilder()
-            .setHeader(ClusterClient.createHeader(file.subscriber()))
+            .setHeader(ClusterAccess.createHeader(file.subscriber()))
             .setKey(file.key())
             .setMaxChunks(RepairBenchmark.MAX_FILE_CHUNKS)
             .build();

@@ -170,7 +170,7 @@ public final class RepairBenchmark {
   }
 
   private long countDegradedChunks() {
-    return Arrays.stream(client.getHealthHistogram(), 0, options.totalPieces()).sum();
+    return client.getHealthHistogram().countChunks(0, options.totalPieces() - 1);
   }
 
   private List<PlannedFile> planFiles(int round) {

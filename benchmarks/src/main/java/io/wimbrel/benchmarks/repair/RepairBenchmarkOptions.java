@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.repair;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.codec.ErasureScheme;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +30,16 @@ public record RepairBenchmarkOptions(
   private static final int MAX_DEFAULT_PASSES = 8;
 
   public RepairBenchmarkOptions {
-    requireRange("--total-pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
-    requireRange("--data-pieces", dataPieces, 1, totalPieces - 1);
-    requireRange("--lost-pieces", lostPieces, 1, totalPieces - dataPieces);
-    requireRange("--piece-bytes", pieceBytes, 64, 8 << 20);
-    requireRange("--hosts", hosts, totalPieces, 5000);
-    requireRange("--chunks", chunks, 0, 1_000_000);
-    requireRange("--rounds", rounds, 1, 100);
-    requireRange("--passes", passes, 0, 1000);
+    checkRange("--total-pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
+    checkRange("--data-pieces", dataPieces, 1, totalPieces - 1);
+    checkRange("--lost-pieces", lostPieces, 1, totalPieces - dataPieces);
+    checkRange("--piece-bytes", pieceBytes, 64, 8 << 20);
+    checkRange("--hosts", hosts, totalPieces, 5000);
+    checkRange("--chunks", chunks, 0, 1_000_000);
+    checkRange("--rounds", rounds, 1, 100);
+    checkRange("--passes", passes, 0, 1000);
     if (workerAgeS != null) {
-      requireRange("--worker-age-s", workerAgeS, 0, 600);
+      checkRange("--worker-age-s", workerAgeS, 0, 600);
     }
     if (chunks == 0) {
       chunks = Math.clamp(DEFAULT_ROUND_BYTES / totalPieces / pieceBytes, 1, MAX_DEFAULT_CHUNKS);
@@ -53,12 +55,5 @@ public record RepairBenchmarkOptions(
 
   double toCpuSPerRebuiltGib(double cpuMsPerChunk) {
     return cpuMsPerChunk / 1000 * 1024 / getRebuiltMibPerChunk();
-  }
-
-  private static void requireRange(String option, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s must be from %d to %d, but was %d".formatted(option, minimum, maximum, value));
-    }
   }
 }

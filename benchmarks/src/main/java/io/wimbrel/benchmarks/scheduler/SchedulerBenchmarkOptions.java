@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.scheduler;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 /**
  * The local cluster and workload of the control-plane benchmark.
  *
@@ -19,23 +21,16 @@ public record SchedulerBenchmarkOptions(
 
   public SchedulerBenchmarkOptions {
     SyntheticLoader.checkChunkCount(chunks, 1);
-    requireRange("--hosts", hosts, MIN_ONLINE_HOSTS, 10_000);
-    requireRange("--offline-hosts", offlineHosts, 0, hosts - MIN_ONLINE_HOSTS);
-    requireRange("--shards", shards, 1, 64);
-    requireRange("--worker-processes", workerProcesses, 1, 16);
-    requireRange("--workers", workers, workerProcesses, 2000);
-    requireRange("--worker-slots", workerSlots, 1, 2000);
+    checkRange("--hosts", hosts, MIN_ONLINE_HOSTS, 10_000);
+    checkRange("--offline-hosts", offlineHosts, 0, hosts - MIN_ONLINE_HOSTS);
+    checkRange("--shards", shards, 1, 64);
+    checkRange("--worker-processes", workerProcesses, 1, 16);
+    checkRange("--workers", workers, workerProcesses, 2000);
+    checkRange("--worker-slots", workerSlots, 1, 2000);
     if (workers % workerProcesses != 0) {
       throw new IllegalArgumentException(
           "--workers must be a multiple of --worker-processes (%d), but was %d"
               .formatted(workerProcesses, workers));
-    }
-  }
-
-  static void requireRange(String option, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s must be from %d to %d, but was %d".formatted(option, minimum, maximum, value));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.scheduler;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.wimbrel.benchmarks.health.SyntheticNamespace;
@@ -33,14 +35,14 @@ public final class SyntheticLoader {
    */
   public record Part(int chunkCount, boolean steadyState, long seed, int partIndex, int partCount) {
     public Part {
-      SchedulerBenchmarkOptions.requireRange("--parts", partCount, 1, 1000);
-      SchedulerBenchmarkOptions.requireRange("--part", partIndex, 0, partCount - 1);
+      checkRange("--parts", partCount, 1, 1000);
+      checkRange("--part", partIndex, 0, partCount - 1);
       checkChunkCount(chunkCount, partCount);
     }
   }
 
   static void checkChunkCount(int chunkCount, int partCount) {
-    SchedulerBenchmarkOptions.requireRange(
+    checkRange(
         "--chunks", chunkCount, 1000, Ints.saturatedCast((long) partCount * MAX_CHUNKS_PER_PART));
   }
 

@@ -1,11 +1,10 @@
 package io.wimbrel.cli.bench;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.benchmarks.failover.FailoverBenchmark;
 import io.wimbrel.cli.OutputOption;
-import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -24,12 +23,12 @@ public final class FailoverBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path directory = Files.createTempDirectory("wimbrel-bench-failover");
-    output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
-    FailoverBenchmark.Result result = FailoverBenchmark.runBenchmark(directory, roundCount);
-    if (result.verified()) {
-      FileTrees.deleteTree(directory);
-    }
+    checkRange("--rounds", roundCount, 1, 1000);
+    FailoverBenchmark.Result result =
+        BenchDirectories.runInDirectory(
+            output,
+            directory -> FailoverBenchmark.runBenchmark(directory, roundCount),
+            FailoverBenchmark.Result::verified);
     output.printResult(result, FailoverBenchCommand::formatResult);
     return result.verified() ? 0 : 1;
   }

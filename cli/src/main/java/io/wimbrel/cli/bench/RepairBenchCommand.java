@@ -4,10 +4,7 @@ import io.wimbrel.benchmarks.repair.RepairBenchmark;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkOptions;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkResult;
 import io.wimbrel.cli.OutputOption;
-import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -78,13 +75,11 @@ public final class RepairBenchCommand implements Callable<Integer> {
             rounds,
             passes,
             workerAgeS);
-    Path directory = Files.createTempDirectory("wimbrel-bench-repair");
-    output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
     RepairBenchmarkResult result =
-        RepairBenchmark.runBenchmark(options, directory, output::printProgress);
-    if (result.verified()) {
-      FileTrees.deleteTree(directory);
-    }
+        BenchDirectories.runInDirectory(
+            output,
+            directory -> RepairBenchmark.runBenchmark(options, directory, output::printProgress),
+            RepairBenchmarkResult::verified);
     output.printResult(result, RepairBenchCommand::formatResult);
     return result.verified() ? 0 : 1;
   }

@@ -12,7 +12,6 @@ import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.testkit.cluster.ClusterClient;
-import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -86,14 +85,13 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
     var options =
         new SchedulerBenchmarkOptions(
             chunks, hosts, offlineHosts, shards, workers, workerProcesses, slots, seed);
-    Path directory = Files.createTempDirectory("wimbrel-bench-scheduler");
-    output.printProgress("Logs are in " + directory + ", and stay there if the run fails");
     SchedulerBenchmarkResult result =
-        SchedulerBenchmark.runBenchmark(
-            options, Duration.ofSeconds(maxDurationS), directory, output::printProgress);
-    if (result.verified()) {
-      FileTrees.deleteTree(directory);
-    }
+        BenchDirectories.runInDirectory(
+            output,
+            directory ->
+                SchedulerBenchmark.runBenchmark(
+                    options, Duration.ofSeconds(maxDurationS), directory, output::printProgress),
+            SchedulerBenchmarkResult::verified);
     return printResult(output, result);
   }
 

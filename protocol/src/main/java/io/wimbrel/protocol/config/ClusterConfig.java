@@ -1,5 +1,7 @@
 package io.wimbrel.protocol.config;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.codec.ErasureScheme;
 import java.util.List;
 import java.util.Set;
@@ -32,28 +34,27 @@ public record ClusterConfig(
 
   public ClusterConfig {
     metadataNodes = List.copyOf(metadataNodes);
-    requireRange("format_version", formatVersion, 1, 1);
+    checkRange("format_version", formatVersion, 1, 1);
     if (metadataNodes.isEmpty() || Set.copyOf(metadataNodes).size() != metadataNodes.size()) {
       throw new IllegalArgumentException(
           "metadata_nodes must list distinct addresses, but was " + metadataNodes);
     }
-    requireRange("shard_count", shardCount, 1, 1024);
-    requireRange("total_pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
-    requireRange("data_pieces", dataPieces, 1, totalPieces - 1);
-    requireRange("min_upload_pieces", minUploadPieces, dataPieces, totalPieces);
-    requireRange("piece_bytes", pieceBytes, 64, 8 << 20);
-    requireRange("repair_threshold", repairThreshold, dataPieces, totalPieces - 1);
-    requireRange(
-        "max_pieces_per_provider", maxPiecesPerProvider, 1, ErasureScheme.MAX_TOTAL_PIECES);
-    requireRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
-    requireRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
-    requireRange("gateway_drain_s", gatewayDrainS, 0, 3600);
-    requireRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
-    requireRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
-    requireRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
-    requireRange("backup_retention_count", backupRetentionCount, 1, 10_000);
+    checkRange("shard_count", shardCount, 1, 1024);
+    checkRange("total_pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
+    checkRange("data_pieces", dataPieces, 1, totalPieces - 1);
+    checkRange("min_upload_pieces", minUploadPieces, dataPieces, totalPieces);
+    checkRange("piece_bytes", pieceBytes, 64, 8 << 20);
+    checkRange("repair_threshold", repairThreshold, dataPieces, totalPieces - 1);
+    checkRange("max_pieces_per_provider", maxPiecesPerProvider, 1, ErasureScheme.MAX_TOTAL_PIECES);
+    checkRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
+    checkRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
+    checkRange("gateway_drain_s", gatewayDrainS, 0, 3600);
+    checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
+    checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
+    checkRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
+    checkRange("backup_retention_count", backupRetentionCount, 1, 10_000);
     // Trash must outlast the oldest backup, whose records may refer to collected pieces.
-    requireRange(
+    checkRange(
         "trash_retention_s",
         trashRetentionS,
         (backupRetentionCount + 1L) * backupIntervalS,
@@ -62,12 +63,5 @@ public record ClusterConfig(
 
   public ErasureScheme toErasureScheme() {
     return new ErasureScheme(dataPieces, totalPieces);
-  }
-
-  private static void requireRange(String key, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          "%s must be from %d to %d, but was %d".formatted(key, minimum, maximum, value));
-    }
   }
 }

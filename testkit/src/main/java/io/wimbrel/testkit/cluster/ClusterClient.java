@@ -2,7 +2,6 @@ package io.wimbrel.testkit.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -18,7 +17,6 @@ import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.PathHealth;
 import io.wimbrel.protocol.v1.PathHealthRequest;
-import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
@@ -104,10 +102,9 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Returns the cluster's chunk count by health. */
-  public long[] getHealthHistogram() {
+  public HealthHistogram getHealthHistogram() {
     var histograms = listShardStatuses().stream().map(ShardStatus::getHealthHistogramList).toList();
-    return Longs.toArray(
-        HealthHistogram.sumHistograms(histograms, getConfig().totalPieces()).counts());
+    return HealthHistogram.sumHistograms(histograms, getConfig().totalPieces());
   }
 
   /** Returns the health of a file or directory, with up to 1,000 children or chunks. */
@@ -116,7 +113,7 @@ public final class ClusterClient implements AutoCloseable {
         subscriber.getShardId(),
         ShardHealthServiceGrpc.getGetPathHealthMethod(),
         PathHealthRequest.newBuilder()
-            .setHeader(createHeader(subscriber))
+            .setHeader(ClusterAccess.createHeader(subscriber))
             .setPath(path)
             .setMaxEntries(1000)
             .build());
@@ -146,13 +143,6 @@ public final class ClusterClient implements AutoCloseable {
 
   private boolean hasAppliedHostEvent(long sequence) {
     return listShardStatuses().stream().allMatch(shard -> shard.getHostEventSequence() >= sequence);
-  }
-
-  /** Returns a header with a new request id. */
-  public static RequestHeader createHeader(Subscriber subscriber) {
-    return ClusterAccess.createHeader(subscriber).toBuilder()
-        .setRequestId(Rpcs.newRequestId())
-        .build();
   }
 
   @Override

@@ -35,6 +35,11 @@ final class ClusterFiles {
       }
     }
     var values = new HashMap<>(options.getConfigOverrides());
+    if (values.containsKey("metadata_nodes")) {
+      throw new IllegalArgumentException(
+          "a local cluster assigns metadata_nodes, but it was set to "
+              + values.get("metadata_nodes"));
+    }
     values.put(
         "metadata_nodes",
         topology.listNodes(Role.METADATA).stream().map(NodeSpec::toEndpoint).toList());

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.cluster;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.protocol.node.ResourceStack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,11 +61,7 @@ public final class PortRange implements AutoCloseable {
 
   /** Reserves portCount ports from basePort, whether or not they are bound. */
   public static PortRange reservePorts(int basePort, int portCount) {
-    if (basePort < MIN_PORT || basePort > MAX_END_PORT - portCount) {
-      throw new IllegalArgumentException(
-          "base port must be from %d to %d, but was %d"
-              .formatted(MIN_PORT, MAX_END_PORT - portCount, basePort));
-    }
+    checkRange("base port", basePort, MIN_PORT, MAX_END_PORT - portCount);
     var range = new PortRange(basePort, portCount);
     if (!range.tryReserve(basePort, portCount, _ -> true)) {
       throw new IllegalArgumentException(

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.LinkedHashMap;
@@ -27,19 +29,6 @@ final class Checks {
       String key, @Nullable T value, double minimum, double maximum) {
     checkRange(key, value, minimum, maximum);
     return requirePresent(key, value);
-  }
-
-  /** Checks value if it is present. */
-  static void checkRange(String key, @Nullable Number value, double minimum, double maximum) {
-    if (value != null && !(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
-      throw new IllegalArgumentException(
-          "%s must be from %s to %s, but was %s"
-              .formatted(
-                  key,
-                  formatNumber(minimum),
-                  formatNumber(maximum),
-                  formatNumber(value.doubleValue())));
-    }
   }
 
   /** Returns value in lower case, or the first choice if it is absent. */
@@ -91,9 +80,5 @@ final class Checks {
         requireKnownKeys(value, valueType, keyPath);
       });
     }
-  }
-
-  private static String formatNumber(double value) {
-    return value == (long) value ? Long.toString((long) value) : Double.toString(value);
   }
 }

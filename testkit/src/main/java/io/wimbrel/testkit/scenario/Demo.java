@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
@@ -122,7 +123,7 @@ public final class Demo {
     HealthSummary rowSummary = null;
     while (true) {
       boolean detected = client.hasAppliedOutage(offlineIds);
-      long[] histogram = client.getHealthHistogram();
+      HealthHistogram histogram = client.getHealthHistogram();
       HealthSummary summary = HealthSummary.summarizeHistogram(histogram, client.getConfig());
       double time = (System.nanoTime() - startNanos) / 1e9;
       String note = "";
@@ -174,11 +175,11 @@ public final class Demo {
         "%10schunks by number of live pieces%n%s%7s", "", header, ">" + config.repairThreshold());
   }
 
-  private static String formatCounts(long[] histogram, ClusterConfig config) {
+  private static String formatCounts(HealthHistogram histogram, ClusterConfig config) {
     long[] columns = new long[config.repairThreshold() + 2 - LOWEST_COLUMN_HEALTH];
-    for (int health = 0; health < histogram.length; health++) {
+    for (int health = 0; health <= config.totalPieces(); health++) {
       columns[Math.clamp(health - (long) LOWEST_COLUMN_HEALTH, 0, columns.length - 1)] +=
-          histogram[health];
+          histogram.counts().get(health);
     }
     return Arrays.stream(columns)
         .mapToObj(count -> "%7s".formatted(count == 0 ? "." : count))

@@ -21,7 +21,7 @@ public enum FaultAction {
   }
 
   /** Returns whether the effect is a single change, which no duration undoes. */
-  boolean isInstantaneous() {
+  public boolean isInstantaneous() {
     return this == HOSTS_DROP_PIECES || this == HOSTS_WIPE || this == HOSTS_JOIN;
   }
 

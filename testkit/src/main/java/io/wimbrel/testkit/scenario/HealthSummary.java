@@ -1,7 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.config.ClusterConfig;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -13,16 +13,16 @@ import java.util.stream.IntStream;
  */
 record HealthSummary(
     int worstHealth, long unavailableChunks, long unsafeChunks, long degradedChunks) {
-  static HealthSummary summarizeHistogram(long[] histogram, ClusterConfig config) {
+  static HealthSummary summarizeHistogram(HealthHistogram histogram, ClusterConfig config) {
     int dataPieces = config.dataPieces();
     return new HealthSummary(
-        IntStream.range(dataPieces, histogram.length)
-            .filter(health -> histogram[health] > 0)
+        IntStream.rangeClosed(dataPieces, config.totalPieces())
+            .filter(health -> histogram.counts().get(health) > 0)
             .findFirst()
             .orElse(config.totalPieces()),
-        Arrays.stream(histogram, 0, dataPieces).sum(),
-        Arrays.stream(histogram, dataPieces, config.minUploadPieces()).sum(),
-        Arrays.stream(histogram, dataPieces, config.repairThreshold() + 1).sum());
+        histogram.countChunks(0, dataPieces - 1),
+        histogram.countChunks(dataPieces, config.minUploadPieces() - 1),
+        histogram.countChunks(dataPieces, config.repairThreshold()));
   }
 
   String formatLine() {

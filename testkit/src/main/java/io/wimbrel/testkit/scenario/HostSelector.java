@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -51,7 +53,7 @@ final class HostSelector {
 
   /** Selects event.count of the online hosts. */
   Selection selectHosts(ScenarioEvent event, List<LocalHost> onlineHosts) {
-    Checks.checkRange("count", event.count(), 0, onlineHosts.size());
+    checkRange("count", event.count(), 0, onlineHosts.size());
     var hosts = new ArrayList<>(onlineHosts);
     Collections.shuffle(hosts, random);
     long targetChunkId = 0;

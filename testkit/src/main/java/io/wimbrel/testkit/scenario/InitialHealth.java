@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.Arrays;
 import java.util.List;
@@ -36,13 +38,13 @@ public final class InitialHealth {
 
   void checkGroups(int totalPieces, int chunkCount) {
     for (int index = 0; index < groups.size(); index++) {
-      Checks.checkRange(
+      checkRange(
           "initial_health[" + index + "].live_pieces",
           groups.get(index).livePieces(),
           0,
           totalPieces);
     }
-    Checks.checkRange("the sum of initial_health[].chunks", countListedChunks(), 0, chunkCount);
+    checkRange("the sum of initial_health[].chunks", countListedChunks(), 0, chunkCount);
   }
 
   int getMaxHealth(int totalPieces, int chunkCount) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
-import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -12,19 +11,12 @@ import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
-import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.GetFileRequest;
-import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PutFilesRequest;
-import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ScenarioFilesLoaded;
 import io.wimbrel.protocol.v1.ScenarioSubscriberAdded;
-import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
-import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
@@ -35,12 +27,9 @@ import io.wimbrel.transfer.Transfers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -145,12 +134,13 @@ public final class NamespaceLoader {
     private final ChunkWriter writer;
     private final List<PlannedFile> files = new ArrayList<>();
     private final List<StoredFile> storedFiles = new ArrayList<>();
-    private final Map<Long, List<StoredPiece>> placeholdersByChunkId = new ConcurrentHashMap<>();
+    private final PlaceholderPieces placeholders;
     private int chunkCount;
 
     FileBatch(Subscriber subscriber, ChunkWriter writer) {
       this.subscriber = subscriber;
       this.writer = writer;
+      placeholders = new PlaceholderPieces(client, subscriber, chunkBytes);
     }
 
     boolean acceptsFile(PlannedFile file) {
@@ -166,7 +156,7 @@ public final class NamespaceLoader {
 
     void saveFiles() {
       writeFiles(1);
-      files.forEach(this::reportPlaceholders);
+      files.forEach(placeholders::reportPlaceholders);
       events.recordEvent(() ->
           ScenarioFilesLoaded.newBuilder()
               .setSubscriberId(subscriber.getSubscriberId())
@@ -195,7 +185,7 @@ public final class NamespaceLoader {
 
     private void putSmallFiles() {
       long epoch = getWriteEpoch();
-      var request = PutFilesRequest.newBuilder().setHeader(ClusterClient.createHeader(subscriber));
+      var request = PutFilesRequest.newBuilder().setHeader(ClusterAccess.createHeader(subscriber));
       var writesByFile = new ArrayList<List<CompletableFuture<NewChunk>>>();
       for (PlannedFile file : files) {
         var hash = new ContentHash();
@@ -224,7 +214,7 @@ public final class NamespaceLoader {
       callShard(
           NamespaceServiceGrpc.getBeginUploadMethod(),
           BeginUploadRequest.newBuilder()
-              .setHeader(ClusterClient.createHeader(subscriber))
+              .setHeader(ClusterAccess.createHeader(subscriber))
               .setUpload(
                   UploadInfo.newBuilder()
                       .setUploadId(upload.getUploadId())
@@ -240,7 +230,7 @@ public final class NamespaceLoader {
         int end = Math.min(chunkCount, start + batchChunkCount);
         var request =
             AppendChunksRequest.newBuilder()
-                .setUpload(upload.setHeader(ClusterClient.createHeader(subscriber)))
+                .setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber)))
                 .setPartNumber(1)
                 .setAttemptId(1);
         writeChunks(file.chunkHealths().substring(start, end), getWriteEpoch(), content, hash)
@@ -258,7 +248,7 @@ public final class NamespaceLoader {
       }
       callShard(
           NamespaceServiceGrpc.getCompleteUploadMethod(),
-          completion.setUpload(upload.setHeader(ClusterClient.createHeader(subscriber))).build());
+          completion.setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber))).build());
     }
 
     private FileInfo finishFile(PlannedFile file, ContentHash hash) {
@@ -284,7 +274,8 @@ public final class NamespaceLoader {
         byte[] plaintext = new byte[chunkBytes];
         content.nextBytes(plaintext);
         hash.addBytes(plaintext);
-        writes.add(writeChunk(plaintext, health, epoch, 1).thenApply(this::addPlaceholders));
+        writes.add(
+            writeChunk(plaintext, health, epoch, 1).thenApply(placeholders::addPlaceholders));
       }
       return writes;
     }
@@ -302,72 +293,6 @@ public final class NamespaceLoader {
               CompletableFuture.runAsync(
                       () -> {}, CompletableFuture.delayedExecutor(attemptNumber, TimeUnit.SECONDS))
                   .thenCompose(_ -> writeChunk(plaintext, health, epoch, attemptNumber + 1)));
-    }
-
-    /**
-     * A shard accepts no chunk with fewer than min_upload_pieces locations, so a less healthy chunk
-     * gets locations that hold no piece. {@link #reportPlaceholders} marks them unreadable.
-     */
-    private NewChunk addPlaceholders(NewChunk chunk) {
-      if (chunk.getPiecesCount() >= config.minUploadPieces()) {
-        return chunk;
-      }
-      List<StoredPiece> pieces = chunk.getPiecesList();
-      List<HostRecord> hosts = client.getView().getSnapshot().getHosts();
-      int firstIndex = Math.floorMod(chunk.getChunkId(), hosts.size());
-      Iterator<HostStatus> freeHosts =
-          IntStream.range(0, hosts.size())
-              .mapToObj(index -> hosts.get((firstIndex + index) % hosts.size()).getStatus())
-              .filter(host ->
-                  HostStatuses.isLive(host)
-                      && pieces.stream().noneMatch(piece -> piece.getHostId() == host.getHostId()))
-              .iterator();
-      List<StoredPiece> added =
-          IntStream.range(0, config.totalPieces())
-              .filter(index -> pieces.stream().noneMatch(piece -> piece.getPieceIndex() == index))
-              .limit(config.minUploadPieces() - pieces.size())
-              .mapToObj(index -> {
-                HostStatus host = freeHosts.next();
-                return StoredPiece.newBuilder()
-                    .setPieceIndex(index)
-                    .setHostId(host.getHostId())
-                    .setBootId(host.getBootId())
-                    .build();
-              })
-              .toList();
-      placeholdersByChunkId.put(chunk.getChunkId(), added);
-      return chunk.toBuilder().addAllPieces(added).build();
-    }
-
-    private void reportPlaceholders(PlannedFile file) {
-      for (int start = 0;
-          start < file.chunkHealths().size() && !placeholdersByChunkId.isEmpty();
-          start += MAX_BATCH_CHUNKS) {
-        var reports = ReportPiecesRequest.newBuilder().setShardId(subscriber.getShardId());
-        var request =
-            GetFileRequest.newBuilder()
-                .setHeader(ClusterClient.createHeader(subscriber))
-                .setKey(file.key())
-                .setOffset((long) start * chunkBytes)
-                .setMaxChunks(MAX_BATCH_CHUNKS)
-                .build();
-        for (FileChunk chunk :
-            callShard(NamespaceServiceGrpc.getGetFileMethod(), request).getChunksList()) {
-          long chunkId = chunk.getRecord().getChunkId();
-          for (StoredPiece piece : placeholdersByChunkId.getOrDefault(chunkId, List.of())) {
-            reports
-                .addReportsBuilder()
-                .setChunkIndex(chunk.getChunkIndex())
-                .setChunkId(chunkId)
-                .setPieceIndex(piece.getPieceIndex())
-                .setHostId(piece.getHostId());
-          }
-          placeholdersByChunkId.remove(chunkId);
-        }
-        if (reports.getReportsCount() > 0) {
-          callShard(ShardHealthServiceGrpc.getReportPiecesMethod(), reports.build());
-        }
-      }
     }
 
     private long getWriteEpoch() {

@@ -1,7 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
 import static io.wimbrel.testkit.scenario.Checks.MAX_SECONDS;
-import static io.wimbrel.testkit.scenario.Checks.checkRange;
 import static io.wimbrel.testkit.scenario.Checks.requirePresent;
 import static io.wimbrel.testkit.scenario.Checks.requireRange;
 import static java.util.Objects.requireNonNullElse;
@@ -243,7 +243,12 @@ public record Scenario(
     return parseScenario(Json.readFile(file, ObjectNode.class));
   }
 
-  public static Scenario parseScenario(ObjectNode content) {
+  /** As {@link #readScenario(Path)}, with seed instead of the file's seed. */
+  public static Scenario readScenario(Path file, long seed) {
+    return parseScenario(Json.readFile(file, ObjectNode.class).put("seed", seed));
+  }
+
+  static Scenario parseScenario(ObjectNode content) {
     Checks.requireKnownKeys(content, Scenario.class, "");
     return Json.convertValue(content, Scenario.class);
   }
@@ -272,6 +277,13 @@ public record Scenario(
     if (cluster.workerMemoryMib() != null) {
       overrides.put("worker_memory_mib", cluster.workerMemoryMib());
     }
+    config.forEach((key, value) -> {
+      if (!String.valueOf(value).equals(String.valueOf(overrides.get(key)))) {
+        throw new IllegalArgumentException(
+            "config.%s is %s, but the scenario's own key or default is %s; set %s there instead"
+                .formatted(key, value, overrides.get(key), key));
+      }
+    });
     return overrides;
   }
 

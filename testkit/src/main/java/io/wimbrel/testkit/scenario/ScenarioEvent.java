@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.wimbrel.protocol.node.Role;
@@ -45,8 +46,8 @@ public record ScenarioEvent(
                 : List.of("random", "provider", "worst_chunk"));
     disk = Checks.requireChoice("disk", disk, List.of("same", "empty", "old"));
     from = Checks.copyList("from", from);
-    Checks.checkRange("duration_s", durationS, 0, Checks.MAX_SECONDS);
-    Checks.checkRange("fraction", fraction, 0, 1);
+    checkRange("duration_s", durationS, 0, Checks.MAX_SECONDS);
+    checkRange("fraction", fraction, 0, 1);
     Scenario.HostClass.checkLink(latencyMs, bandwidthMbit);
     if (action == FaultAction.HOSTS_FLAP) {
       Checks.requireRange("period_s", periodS, 0.01, Checks.MAX_SECONDS);

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import java.util.Arrays;
@@ -46,7 +48,7 @@ public final class ScenarioGenerator {
 
   /** Returns the content of a scenario file. */
   public static ObjectNode generateScenario(long seed, int durationS) {
-    Checks.checkRange("duration_s", durationS, MIN_DURATION_S, Checks.MAX_SECONDS);
+    checkRange("duration_s", durationS, MIN_DURATION_S, Checks.MAX_SECONDS);
     return new ScenarioGenerator(seed).drawScenario(seed, durationS);
   }
 

@@ -3,6 +3,7 @@ package io.wimbrel.testkit.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
@@ -139,7 +140,7 @@ final class ScenarioRun {
         second = (int) timeline.getTimeSeconds() + 1) {
       timeline.sleepUntil(second);
       try {
-        long[] histogram = client.getHealthHistogram();
+        HealthHistogram histogram = client.getHealthHistogram();
         healthSamples
             .addObject()
             .put("time_s", timeline.getTimeSeconds())

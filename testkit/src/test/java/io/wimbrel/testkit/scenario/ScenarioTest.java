@@ -2,6 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
@@ -30,6 +31,12 @@ class ScenarioTest {
     content.setAll(
         Json.MAPPER.readValue("{" + overrides.replace('\'', '"') + "}", ObjectNode.class));
     return Scenario.parseScenario(content);
+  }
+
+  @Test
+  void rejectsConfigKeyThatScenarioOverrides() {
+    assertThatThrownBy(() -> parseScenario("'config': {'piece_bytes': 4096}").getConfigOverrides())
+        .hasMessageContaining("config.piece_bytes is 4096");
   }
 
   @Test

@@ -1,0 +1,28 @@
+package io.wimbrel.admin.control;
+
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.metadata.maintenance.InventoryReports;
+import io.wimbrel.protocol.v1.InventoryPassRequest;
+import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import java.time.Duration;
+
+/** Runs reconciliation and garbage collection passes on request. */
+public final class InventoryControl {
+  private static final Duration PASS_TIMEOUT = Duration.ofHours(12);
+
+  private InventoryControl() {}
+
+  /** Runs request, whose shard id is ignored, on every shard, and returns the totals. */
+  public static InventoryReport runPass(ClusterAccess access, InventoryPassRequest request) {
+    // The short call finds every leader, or fails, before the long one waits on it.
+    access.fetchShardStatuses();
+    return access
+        .callAllShards(
+            MaintenanceServiceGrpc.getRunInventoryPassMethod(),
+            shardId -> request.toBuilder().setShardId(shardId).build(),
+            PASS_TIMEOUT)
+        .stream()
+        .reduce(InventoryReport.getDefaultInstance(), InventoryReports::addReports);
+  }
+}

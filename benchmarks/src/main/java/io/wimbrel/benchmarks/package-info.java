@@ -1,2 +1,0 @@
-/** Stateless code that several benchmarks share. */
-package io.wimbrel.benchmarks;
