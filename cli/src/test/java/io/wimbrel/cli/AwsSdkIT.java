@@ -50,6 +50,7 @@ class AwsSdkIT {
         LocalCluster.startTemporary(
             directory.resolve("cluster"),
             new ClusterOptions()
+                .withShortLifetime()
                 .withHostCount(50)
                 .withConfig("gateway_memory_mib", GATEWAY_MEMORY_MIB));
   }

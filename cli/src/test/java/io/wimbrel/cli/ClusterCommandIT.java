@@ -31,21 +31,21 @@ class ClusterCommandIT {
   @BeforeEach
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent) {
     directory = parent.resolve("user's cluster");
-    assertThat(runCommand("cluster start --hosts 50 --set piece_bytes=4096")).isZero();
+    runCommand("cluster start --hosts 50 --set piece_bytes=4096").assertSuccess();
   }
 
   @AfterEach
   void stopCluster() {
-    assertThat(runCommand("cluster stop")).isZero();
-    assertThat(runCommand("fault hosts_offline")).isEqualTo(1);
+    runCommand("cluster stop").assertSuccess();
+    runCommand("fault hosts_offline").assertFailure(1, "is not running");
   }
 
   @Test
   void resumesWithEverySavedFileAfterSigkillOfAllProcesses() throws Exception {
     var savedFiles = new ConcurrentHashMap<String, byte[]>();
-    assertThat(runCommand("fault hosts_join --count 2")).isZero();
-    assertThat(runCommand("fault hosts_offline --hosts 3,52")).isZero();
-    assertThat(runCommand("fault hosts_offline --hosts 53")).isEqualTo(2);
+    runCommand("fault hosts_join --count 2").assertSuccess();
+    runCommand("fault hosts_offline --hosts 3,52").assertSuccess();
+    runCommand("fault hosts_offline --hosts 53").assertFailure(2, "[53]");
     try (var cluster = LocalCluster.attachCluster(directory)) {
       reservePorts(cluster);
       CompletableFuture<Void> uploads =
@@ -72,7 +72,7 @@ class ClusterCommandIT {
           () -> uploads.isDone() && processes.listProcesses(processes.listNodes()).isEmpty());
     }
 
-    assertThat(runCommand("cluster start")).isZero();
+    runCommand("cluster start").assertSuccess();
 
     try (var cluster = LocalCluster.attachCluster(directory)) {
       cluster.getDefaultBucket().putObject("after-restart", new byte[10]);
@@ -85,7 +85,7 @@ class ClusterCommandIT {
           .containsExactly(3, 52);
     }
     List<Long> expectedProcessIds = listProcessIds();
-    assertThat(runCommand("cluster start")).isZero();
+    runCommand("cluster start").assertSuccess();
     assertThat(listProcessIds()).hasSize(9).isEqualTo(expectedProcessIds);
     Process shell =
         new ProcessBuilder("sh", "-c", ". ./client.env && printenv WIMBREL_CONFIG")
@@ -111,11 +111,9 @@ class ClusterCommandIT {
         .toList();
   }
 
-  private int runCommand(String command) {
-    return Main.createCommandLine()
-        .execute(
-            Stream.concat(
-                    Stream.of(command.split(" ")), Stream.of("--data-dir", directory.toString()))
-                .toArray(String[]::new));
+  private CommandResult runCommand(String command) {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(command.split(" ")), Stream.of("--data-dir", directory.toString()))
+            .toList());
   }
 }

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.security.Secrets;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,15 +16,12 @@ class DemoIT {
     Files.write(inputDirectory.resolve("empty"), new byte[0]);
     Path directory = Files.createDirectories(inputDirectory.resolve("a b/+%?#"));
     Files.write(directory.resolve("x;y*~&=.bin"), Secrets.generateBytes(1 << 20));
-    var output = new StringWriter();
 
-    int exitStatus =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .execute("demo", "--input", inputDirectory.toString());
+    CommandResult result =
+        CommandResult.runCommand(List.of("demo", "--input", inputDirectory.toString()));
 
-    assertThat(exitStatus).isZero();
-    assertThat(output.toString())
+    result.assertSuccess();
+    assertThat(result.output())
         .containsSubsequence(
             "Dashboard: http://",
             "admin.token",

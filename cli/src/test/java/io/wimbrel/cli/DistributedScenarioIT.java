@@ -79,8 +79,7 @@ class DistributedScenarioIT {
   }
 
   private static void assertSuccess(String... arguments) {
-    CommandResult result = CommandResult.runCommand(List.of(arguments));
-    assertThat(result.exitStatus()).as(result.toString()).isZero();
+    CommandResult.runCommand(List.of(arguments)).assertSuccess();
   }
 
   @Test

@@ -30,6 +30,7 @@ class MaintenanceIT {
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     var options =
         new ClusterOptions()
+            .withShortLifetime()
             .withHostCount(35)
             .withProcessCount(Role.SCHEDULER, 1)
             .withProcessCount(Role.WORKER, 1)
@@ -85,7 +86,7 @@ class MaintenanceIT {
       Waits.waitUntil(
           "every chunk is complete",
           TIMEOUT,
-          () -> cluster.getClient().getHealthHistogram()[30] == 20);
+          () -> cluster.getClient().getHealthHistogram().countChunks(30, 30) == 20);
       Waits.waitUntil(
           "the trash is empty",
           TIMEOUT,
@@ -100,10 +101,7 @@ class MaintenanceIT {
   }
 
   private static JsonNode runGc(LocalCluster cluster, String option) {
-    return CommandResult.runCommand(
-            List.of(
-                "gc", option, "--json", "--config", cluster.getLayout().getConfigFile().toString()))
-        .parseJson();
+    return CommandResult.runOnCluster(cluster, "gc", option, "--json").parseJson();
   }
 
   private static long sumHosts(LocalCluster cluster, Function<HostState, Long> value) {

@@ -22,11 +22,9 @@ import io.wimbrel.testkit.util.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +48,7 @@ class MetadataIT {
         LocalCluster.startTemporary(
             directory.resolve("cluster"),
             new ClusterOptions()
+                .withShortLifetime()
                 .withHostCount(30)
                 .withProcessCount(Role.SCHEDULER, 1)
                 .withProcessCount(Role.WORKER, 1)
@@ -72,7 +71,7 @@ class MetadataIT {
   void restoresMovedAndDeletedFilesAfterAllReplicasAreDestroyed() throws IOException {
     BucketClient bucket = cluster.getDefaultBucket();
     Path backups = directory.resolve("manual-backups");
-    assertThat(runCommand("metadata", "backup", "--output-dir", backups)).isZero();
+    runCommand("metadata", "backup", "--output-dir", backups).assertSuccess();
     Subscriber lostSubscriber = cluster.getClient().createSubscriber("after-backup");
 
     // Repair moves every piece to hosts that the backup does not know.
@@ -83,7 +82,7 @@ class MetadataIT {
     replaceHosts(oldHostIds.subList(0, 15));
     replaceHosts(oldHostIds);
     bucket.deleteObject("directory/file-9");
-    assertThat(runCommand("gc", "--grace-s", 0)).isZero();
+    runCommand("gc", "--grace-s", 0).assertSuccess();
     List<HostRecord> newHosts =
         cluster.getClient().refreshSnapshot().getHosts().stream()
             .filter(host -> !oldHostIds.contains(host.getStatus().getHostId()))
@@ -96,9 +95,9 @@ class MetadataIT {
                 .listBackups())
         .hasSizeBetween(2, 3);
     Path dataDirectory = cluster.getLayout().getDataDirectory(metadataNodes.getLast().name());
-    assertThat(runCommand("metadata", "restore", "--data-dir", dataDirectory, backups)).isZero();
-    assertThat(runCommand("metadata", "restore", "--data-dir", dataDirectory, backups))
-        .isEqualTo(2);
+    runCommand("metadata", "restore", "--data-dir", dataDirectory, backups).assertSuccess();
+    runCommand("metadata", "restore", "--data-dir", dataDirectory, backups)
+        .assertFailure(2, dataDirectory.toString());
     processes.startNodes(metadataNodes);
     HostList registered =
         cluster
@@ -137,11 +136,11 @@ class MetadataIT {
     awaitVoters();
 
     destroyNodes(List.of(metadataNodes.get(0), metadataNodes.get(2)));
-    assertThat(runCommand("metadata", "recover")).isZero();
+    runCommand("metadata", "recover").assertSuccess();
     saveFile("on-sole-survivor", 100);
     processes.startNodes(metadataNodes);
     awaitVoters();
-    assertThat(runCommand("metadata", "status")).isZero();
+    runCommand("metadata", "status").assertSuccess();
     processes.killNodes(metadataNodes.subList(1, 2));
     assertFilesReadable();
   }
@@ -176,9 +175,7 @@ class MetadataIT {
         "no chunk needs repair",
         TIMEOUT,
         () ->
-            Arrays.stream(client.getHealthHistogram(), 0, client.getConfig().repairThreshold() + 1)
-                    .sum()
-                == 0);
+            client.getHealthHistogram().countChunks(0, client.getConfig().repairThreshold()) == 0);
   }
 
   private void awaitVoters() {
@@ -188,13 +185,7 @@ class MetadataIT {
         () -> ReplicaListing.queryReplicas(cluster.getClient().getContext()).hasConverged());
   }
 
-  private int runCommand(Object... arguments) {
-    return Main.createCommandLine()
-        .execute(
-            Stream.concat(
-                    Stream.of(arguments),
-                    Stream.of("--config", cluster.getLayout().getConfigFile()))
-                .map(Object::toString)
-                .toArray(String[]::new));
+  private CommandResult runCommand(Object... arguments) {
+    return CommandResult.runOnCluster(cluster, arguments);
   }
 }

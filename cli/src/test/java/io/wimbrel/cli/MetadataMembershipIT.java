@@ -152,6 +152,7 @@ class MetadataMembershipIT {
     return LocalCluster.startTemporary(
         directory,
         new ClusterOptions()
+            .withShortLifetime()
             .withHostCount(30)
             .withProcessCount(Role.METADATA, 4)
             .withProcessCount(Role.SCHEDULER, 1)
@@ -160,15 +161,11 @@ class MetadataMembershipIT {
 
   private static CompletableFuture<CommandResult> startCommand(
       LocalCluster cluster, String command, NodeSpec node) {
-    List<String> arguments =
-        List.of(
-            "metadata",
-            command,
-            node.toEndpoint().toString(),
-            "--json",
-            "--config=" + cluster.getLayout().getConfigFile());
     return CompletableFuture.supplyAsync(
-            () -> CommandResult.runCommand(arguments), Thread::startVirtualThread)
+            () ->
+                CommandResult.runOnCluster(
+                    cluster, "metadata", command, node.toEndpoint(), "--json"),
+            Thread::startVirtualThread)
         .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 

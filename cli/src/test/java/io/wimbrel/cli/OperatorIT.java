@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,10 @@ class OperatorIT {
     cluster =
         LocalCluster.startTemporary(
             directory.resolve("cluster"),
-            new ClusterOptions().withHostCount(60).withConfig("piece_bytes", 1024));
+            new ClusterOptions()
+                .withShortLifetime()
+                .withHostCount(60)
+                .withConfig("piece_bytes", 1024));
   }
 
   @AfterAll
@@ -201,7 +203,7 @@ class OperatorIT {
   }
 
   private static List<Integer> listLiveHosts(String key) {
-    return CommandResult.runCommand(List.of("health", "backup/" + key, "--json", getConfigOption()))
+    return CommandResult.runOnCluster(cluster, "health", "backup/" + key, "--json")
         .parseJson()
         .at("/chunks/0/hosts")
         .valueStream()
@@ -241,11 +243,6 @@ class OperatorIT {
   }
 
   private static CommandResult runCommand(String command) {
-    return CommandResult.runCommand(
-        Stream.concat(Stream.of(command.split(" ")), Stream.of(getConfigOption())).toList());
-  }
-
-  private static String getConfigOption() {
-    return "--config=" + cluster.getLayout().getConfigFile();
+    return CommandResult.runOnCluster(cluster, (Object[]) command.split(" "));
   }
 }

@@ -94,14 +94,7 @@ class RollingRestartIT {
     cluster.getProcesses().stopNodes(List.of(node));
     cluster.getProcesses().startNodes(List.of(node));
     if (node.role() == Role.METADATA) {
-      CommandResult status =
-          CommandResult.runCommand(
-              List.of(
-                  "metadata",
-                  "status",
-                  "--wait-s=60",
-                  "--config=" + cluster.getLayout().getConfigFile()));
-      assertThat(status.exitStatus()).as(status.output()).isZero();
+      CommandResult.runOnCluster(cluster, "metadata", "status", "--wait-s=60").assertSuccess();
     } else if (node.role() == Role.HOST) {
       cluster.getHosts().awaitOnline();
     }

@@ -53,7 +53,9 @@ class FaultyVariantsIT {
         Scenario.readScenario(Path.of("../scenarios/variants", variant.scenarioName + ".json")),
         directory.resolve(variant.name()),
         _ -> {},
-        options ->
-            variant.listRoles().forEach(role -> options.withMainClass(role, FaultyNodeMain.class)));
+        options -> {
+          options.withShortLifetime();
+          variant.listRoles().forEach(role -> options.withMainClass(role, FaultyNodeMain.class));
+        });
   }
 }
