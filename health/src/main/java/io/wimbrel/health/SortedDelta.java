@@ -12,7 +12,6 @@ final class SortedDelta {
   static final int ENTRY_BITS = 31;
   private static final int DIGIT_BITS = 8;
   private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
-  private static final int FILTER_MASK = (1 << 14) - 1;
 
   private long[] records;
   private int recordCount;
@@ -43,7 +42,6 @@ final class SortedDelta {
 
   /** Writes every list to writer. */
   void writeEntries(RunWriter writer) throws IOException {
-    sortRecords();
     for (int i = 0; i < recordCount; i++) {
       writer.appendEntry(getListKey(i), getEntry(i));
     }
