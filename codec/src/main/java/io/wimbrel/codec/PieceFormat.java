@@ -28,18 +28,6 @@ public record PieceFormat(int payloadBytes, int checksumTableBytes) {
         Math.ceilDiv(chunkLength, scheme.dataPieces()), scheme.totalPieces() * Integer.BYTES);
   }
 
-  /**
-   * Returns the payload length that sealedPiece declares, without authenticating it, or the array's
-   * length when it is not a whole sealed piece.
-   */
-  public static int getPlaintextLength(byte[] sealedPiece) {
-    if (sealedPiece.length < PREFIX_BYTES || sealedPiece[0] != VERSION) {
-      return sealedPiece.length;
-    }
-    int declared = ByteBuffer.wrap(sealedPiece).getInt(1);
-    return declared > 0 && declared < sealedPiece.length ? declared : sealedPiece.length;
-  }
-
   public int getSealedBytes() {
     return PREFIX_BYTES + getFrameCount() * FRAME_OVERHEAD_BYTES + getContentBytes();
   }

@@ -34,7 +34,6 @@ class ChunkCodecTest {
     PieceFormat format = codec.getFormat();
     byte[] plaintext = createPlaintext(2 * payloadBytes);
     byte[] piece = sealFirstPiece(codec, plaintext);
-    assertThat(PieceFormat.getPlaintextLength(piece)).isEqualTo(payloadBytes);
     Random random = new Random(payloadBytes);
     for (int iteration = 0; iteration < 20; iteration++) {
       int start = random.nextInt(payloadBytes);

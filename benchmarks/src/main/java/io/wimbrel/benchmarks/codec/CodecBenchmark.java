@@ -1,11 +1,14 @@
 package io.wimbrel.benchmarks.codec;
 
+import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.codec.ReedSolomon;
+import io.wimbrel.protocol.config.Ranges;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ public final class CodecBenchmark {
   private static final int MAX_CHUNK_COUNT = 30_000;
   private static final long MEASUREMENT_NANOS = 1_000_000_000L;
 
+  private final ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final SplittableRandom random = new SplittableRandom();
   private final List<Measurement> measurements = new ArrayList<>();
@@ -48,10 +52,7 @@ public final class CodecBenchmark {
   }
 
   public static Result runBenchmark(int pieceBytes, Consumer<String> log) {
-    if (pieceBytes < 1 || pieceBytes > MAX_PIECE_BYTES) {
-      throw new IllegalArgumentException(
-          "--piece-bytes must be from 1 to %d, but was %d".formatted(MAX_PIECE_BYTES, pieceBytes));
-    }
+    Ranges.checkRange("--piece-bytes", pieceBytes, 1, MAX_PIECE_BYTES);
     CodecWarmup.runWarmup();
     CodecBenchmark benchmark = new CodecBenchmark(pieceBytes, log);
     int chunkCount =
@@ -97,9 +98,7 @@ public final class CodecBenchmark {
   private void measureSealing() {
     byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
     random.nextBytes(plaintext);
-    ChunkCodec codec =
-        new ChunkCodecFactory(SCHEME, new byte[32])
-            .createCodec(1, new byte[ChunkCodecFactory.SALT_BYTES], plaintext.length);
+    ChunkCodec codec = createCodec();
     byte[][] pieces = codec.encodePieces(plaintext);
     measureCalls(
         "seal and open one piece",
@@ -115,6 +114,34 @@ public final class CodecBenchmark {
         "encode, checksum and seal 30 pieces",
         plaintext.length,
         _ -> codec.sealPieces(codec.encodePieces(plaintext), SCHEME.getAllPiecesMask()));
+    codec.sealPieces(pieces, SCHEME.getAllPiecesMask());
+    measureCalls("open 10 pieces, rebuild and seal 2", plaintext.length, _ -> repairChunk(pieces));
+  }
+
+  /** Does all of the codec's work in one repair, from key derivation on. */
+  private void repairChunk(byte[][] sealedPieces) {
+    ChunkCodec codec = createCodec();
+    byte[][] pieces = new byte[SCHEME.dataPieces() + 2][];
+    for (int index = 0; index < SCHEME.dataPieces(); index++) {
+      pieces[index] =
+          Objects.requireNonNull(
+              codec.getCipher().createOpener(index).finishPiece(sealedPieces[index]));
+    }
+    long targetMask = 0b11L << SCHEME.dataPieces();
+    try {
+      codec.rebuildPieces(pieces, SCHEME.getDataPiecesMask(), targetMask);
+    } catch (ChecksumMismatchException e) {
+      verified = false;
+    }
+    codec.sealPieces(pieces, targetMask);
+    for (byte[] piece : pieces) {
+      PieceBuffers.releaseBuffer(piece);
+    }
+  }
+
+  private ChunkCodec createCodec() {
+    return factory.createCodec(
+        1, new byte[ChunkCodecFactory.SALT_BYTES], SCHEME.dataPieces() * pieceBytes);
   }
 
   private void measureCalls(String name, int inputBytes, IntConsumer call) {
