@@ -61,6 +61,7 @@ public final class Main {
         .registerConverter(Endpoint.class, Main::convertEndpoint)
         .setExecutionStrategy(Main::executeCommand)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
         .setExecutionExceptionHandler(
             (error, commandLine, _) -> reportError(error, commandLine.getErr()));
   }

@@ -23,12 +23,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens data that release 0.1.0 wrote, with nodes started by {@code wimbrel server}. The archive
+ * Opens data that earlier builds wrote, with nodes started by {@code wimbrel server}. Each archive
  * holds a configuration with a test master key, a metadata node's and a host process's directories,
- * a backup, and the saved files under expected/. Never regenerate it; add one per format change.
+ * a backup, and the saved files under expected/. Never regenerate one; add one per format change.
  */
+@ParameterizedClass
+@ValueSource(strings = {"cluster-0.1.0.zip"})
 class StoredDataIT {
   // The stored Raft configuration and host records contain these addresses.
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
@@ -37,6 +42,7 @@ class StoredDataIT {
   private static final int PORT_COUNT = 41;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  @Parameter String archiveName;
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
 
@@ -50,7 +56,7 @@ class StoredDataIT {
   @BeforeEach
   void extractArchive() throws Exception {
     try (var archive =
-            FileSystems.newFileSystem(Path.of(Resources.getResource("cluster-0.1.0.zip").toURI()));
+            FileSystems.newFileSystem(Path.of(Resources.getResource(archiveName).toURI()));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {
         Files.copy(entry, directory.resolve(entry.toString().substring(1)));
@@ -114,9 +120,14 @@ class StoredDataIT {
             resources.addResource(BucketClient.createHttpClient(client.getContext().credentials())),
             URI.create("http://" + GATEWAY_ADDRESS),
             client.refreshSnapshot().findSubscriber("archive"));
-    for (String key : List.of("empty", "a/small", "a/b/chunks", "multipart")) {
-      assertThat(directory.resolve("expected").resolve(key))
-          .hasBinaryContent(bucket.getObject(key));
+    Path expectedDirectory = directory.resolve("expected");
+    try (Stream<Path> paths = Files.walk(expectedDirectory)) {
+      assertThat(paths.filter(Files::isRegularFile))
+          .hasSizeGreaterThanOrEqualTo(4)
+          .allSatisfy(file ->
+              assertThat(file)
+                  .hasBinaryContent(
+                      bucket.getObject(expectedDirectory.relativize(file).toString())));
     }
     assertThat(bucket.readObject("deleted", _ -> {})).isFalse();
     assertThat(client.countMismatches()).isZero();

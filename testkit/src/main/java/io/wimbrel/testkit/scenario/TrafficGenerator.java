@@ -2,13 +2,8 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.Subscriber;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -28,37 +23,10 @@ final class TrafficGenerator {
   /** Bounds open connections. A request that waits for a permit counts the wait as latency. */
   private static final int MAX_CONCURRENT_REQUESTS = 2000;
 
-  /** The content hash of a response for an absent key. */
-  private static final String ABSENT = "";
-
-  /** A key, with the hash of everything that was ever written to it. */
-  private static final class TrackedKey {
-    final Subscriber subscriber;
-    final String key;
-    final long sizeBytes;
-    final Set<String> contentHashes = ConcurrentHashMap.newKeySet(1);
-    volatile boolean modified;
-
-    TrackedKey(StoredFile file) {
-      subscriber = file.subscriber();
-      key = file.key();
-      sizeBytes = file.sizeBytes();
-      contentHashes.add(file.contentHash());
-    }
-
-    void addVersion(String contentHash) {
-      modified = true;
-      contentHashes.add(contentHash);
-    }
-  }
-
   private final Scenario scenario;
   private final RecordingClient client;
   private final List<Subscriber> subscribers;
-  private final List<TrackedKey> allKeys = new ArrayList<>();
-  private final List<TrackedKey> keysByRank;
-  private final Distribution keyRanks;
-  private final LinkedHashSet<Integer> deletedRanks = new LinkedHashSet<>();
+  private final KeySpace keySpace;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
   private final Histogram readMicros = new ConcurrentHistogram(3);
   private final Histogram uploadMicros = new ConcurrentHistogram(3);
@@ -74,13 +42,7 @@ final class TrafficGenerator {
     this.scenario = scenario;
     this.client = client;
     this.subscribers = subscribers;
-    files.forEach(file -> allKeys.add(new TrackedKey(file)));
-    if (files.isEmpty()) {
-      createKey(subscribers.getFirst());
-    }
-    Collections.shuffle(allKeys, scenario.createRandom("key ranks"));
-    keysByRank = new ArrayList<>(allKeys);
-    keyRanks = Distribution.createZipf(keysByRank.size(), scenario.traffic().keyZipf());
+    keySpace = new KeySpace(scenario, subscribers, files);
   }
 
   void startTraffic(Timeline timeline) {
@@ -93,7 +55,7 @@ final class TrafficGenerator {
         traffic.readsPerS(),
         readMicros,
         random -> {
-          TrackedKey key = drawKey(random, false);
+          TrackedKey key = keySpace.drawKey(random, false);
           return () -> readKey(key);
         });
     startRequests(
@@ -102,14 +64,14 @@ final class TrafficGenerator {
         traffic.uploadsPerS(),
         uploadMicros,
         random -> {
-          TrackedKey key = createKey(subscribers.get(subscriberRanks.drawIndex(random)));
+          TrackedKey key = keySpace.createKey(subscribers.get(subscriberRanks.drawIndex(random)));
           RandomGenerator content = random.split();
           return () -> {
             ClientCompleted result = writeKey(key, content);
             if (result.getOutcome() == ClientCompleted.Outcome.OK) {
-              key.contentHashes.remove(ABSENT);
+              key.contentHashes.remove(TrackedKey.ABSENT);
             }
-            assignRank(key, content);
+            keySpace.assignRank(key, content);
             return result;
           };
         });
@@ -119,7 +81,7 @@ final class TrafficGenerator {
         traffic.overwritesPerS(),
         uploadMicros,
         random -> {
-          TrackedKey key = drawKey(random, false);
+          TrackedKey key = keySpace.drawKey(random, false);
           RandomGenerator content = random.split();
           return () -> writeKey(key, content);
         });
@@ -129,8 +91,8 @@ final class TrafficGenerator {
         traffic.deletesPerS(),
         deleteMicros,
         random -> {
-          TrackedKey key = drawKey(random, true);
-          key.addVersion(ABSENT);
+          TrackedKey key = keySpace.drawKey(random, true);
+          key.addVersion(TrackedKey.ABSENT);
           return () -> client.deleteObject(key.subscriber, key.key);
         });
   }
@@ -165,27 +127,6 @@ final class TrafficGenerator {
         });
   }
 
-  private synchronized TrackedKey drawKey(RandomGenerator random, boolean deleting) {
-    int rank = keyRanks.drawIndex(random);
-    if (deleting) {
-      deletedRanks.add(rank);
-    }
-    return keysByRank.get(rank);
-  }
-
-  private synchronized TrackedKey createKey(Subscriber subscriber) {
-    allKeys.add(
-        new TrackedKey(new StoredFile(subscriber, "uploads/file-" + allKeys.size(), 0, ABSENT)));
-    return allKeys.getLast();
-  }
-
-  /** Prefers the rank of a deleted key, so that the busiest keys do not all stay absent. */
-  private synchronized void assignRank(TrackedKey key, RandomGenerator random) {
-    keysByRank.set(
-        deletedRanks.isEmpty() ? random.nextInt(keysByRank.size()) : deletedRanks.removeFirst(),
-        key);
-  }
-
   private ClientCompleted writeKey(TrackedKey key, RandomGenerator random) {
     byte[] content =
         new byte
@@ -210,14 +151,9 @@ final class TrafficGenerator {
    * number of failed reads.
    */
   long readBack(ObjectNode report, Consumer<String> log) {
-    var keys = new ArrayList<TrackedKey>();
-    long remainingBytes = scenario.readBackChunks().longValue() * scenario.getChunkBytes();
-    for (TrackedKey key : allKeys) {
-      if (key.modified || key.sizeBytes <= remainingBytes) {
-        keys.add(key);
-        remainingBytes -= key.modified ? 0 : key.sizeBytes;
-      }
-    }
+    List<TrackedKey> keys =
+        keySpace.selectReadBackKeys(
+            scenario.readBackChunks().longValue() * scenario.getChunkBytes());
     var failureCount = new AtomicLong();
     ParallelTasks.processItems(
         "Reading back",
@@ -231,7 +167,7 @@ final class TrafficGenerator {
         });
     report
         .putObject("read_back")
-        .put("total_files", allKeys.size())
+        .put("total_files", keySpace.getKeyCount())
         .put("read_files", keys.size())
         .put("errors", failureCount.get());
     return failureCount.get();
