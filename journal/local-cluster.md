@@ -39,3 +39,19 @@ A shutdown hook does not run after SIGKILL, and nodes that watch their parent ca
 
 - Selecting `worst_chunk` took 3.4 s among 200 unavailable chunks. A host process was paused meanwhile, and the event silently affected no host. The selection is now confirmed under the lock that process faults take, and repeated if it changed.
 - Jackson calls a record's constructor before it reports unknown keys, so `"at"` for `"at_s"` was reported as a missing key, without naming the misspelling. Keys are now checked first.
+
+## Ports
+
+Concurrent clusters failed to bind in three ways. A cluster reserved 32 spare ports, so its 33rd joining host took a port of the next cluster, which was unbound while that cluster's node started or was killed. The test for a free port binds it, which could itself fail the holder's bind. And the stored-data test needs the fixed ports of its archives. Now every port is locked before it is tested, a joining host locks its own, and a test with fixed ports waits for their lock. A cluster of `cluster start` holds locks only while a command runs, so it can still lose a port while its processes are down.
+
+## Class data sharing for nodes: rejected
+
+CPU seconds of the nine nodes until 2 s after `cluster start --hosts 40` returned, one run each on a loaded 8-core VM:
+
+| Node options | CPU |
+| --- | --- |
+| Default | 84 |
+| Baseline compiler only | 63 |
+| A static class data archive of 10,000 classes | 66 |
+
+I expected class loading to be most of a start; it is a fifth. The archive takes 19 s to write after every build and needs a class list from a training run, which would cost the demo more than it saves. Most integration tests use `withShortLifetime` instead.

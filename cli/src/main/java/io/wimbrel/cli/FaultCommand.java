@@ -148,8 +148,8 @@ final class FaultCommand implements Runnable {
                     "ACTION must be one of %s or %s, but was '%s'"
                         .formatted(actions, RECOVER_ACTION, name)));
     if (durationS != null && action.isInstantaneous()) {
-      throw new IllegalArgumentException(
-          "--duration-s does not apply to " + name + ", which is permanent");
+      output.printProgress(
+          "Warning: --duration-s does not apply to " + name + ", which is permanent");
     }
     var values = new HashMap<String, @Nullable Object>(Map.of("at_s", 0, "action", name));
     values.put("count", count);

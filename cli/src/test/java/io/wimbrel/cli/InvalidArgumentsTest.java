@@ -17,7 +17,6 @@ class InvalidArgumentsTest {
           repair limit NaN                    | MIB_PER_S must be from 0 to 1000000000, but was NaN
           metadata add control-1              | (HOST:PORT): address must be HOST:PORT
           fault hosts_recover --count 3       | only --hosts applies to hosts_recover
-          fault hosts_wipe --duration-s 3     | --duration-s does not apply to hosts_wipe
           """)
   void namesInvalidArgument(String command, String expectedMessage) {
     CommandResult.runCommand(List.of(command.split(" "))).assertFailure(2, expectedMessage);
