@@ -58,6 +58,8 @@ final class GatewayServer implements AutoCloseable {
     configuration.setInputBufferSize(INPUT_BUFFER_BYTES);
     // Otherwise Jetty substitutes cached values that differ in case, which breaks signatures.
     configuration.setHeaderCacheCaseSensitive(true);
+    // Every Authorization header is different, so a connection's cache would only be refilled.
+    configuration.setHeaderCacheSize(0);
     SslContextFactory.Server tls = null;
     if (sslContext != null) {
       tls = new SslContextFactory.Server();

@@ -1,5 +1,8 @@
 package io.wimbrel.metadata;
 
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import java.util.Set;
 import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
@@ -39,6 +42,14 @@ import org.slf4j.LoggerFactory;
 
 /** A metadata process: its Raft replicas and the services on top of them. */
 public final class MetadataNode implements Node {
+  /** The handlers of these methods run on the I/O thread. */
+  private static final Set<String> NON_BLOCKING_METHODS = Set.of(
+    NamespaceServiceGrpc.getGetFileMethod().getFullMethodName(),
+    NamespaceServiceGrpc.getGetWriteEpochMethod().getFullMethodName(),
+    NamespaceServiceGrpc.getPutFilesMethod().getFullMethodName(),
+    NamespaceServiceGrpc.getDeleteFilesMethod().getFullMethodName(),
+    RaftServiceGrpc.getCheckTermsMethod().getFullMethodName());
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(250);
   private static final Duration CONFIGURATION_RETRY_INTERVAL = Duration.ofSeconds(2);
@@ -96,7 +107,7 @@ public final class MetadataNode implements Node {
     services.addService(maintenance.createService());
     services.addService(
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
-    var server = context.transport().startServer(context.listenAddress(), services);
+    var server = context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
     resources.addResource(
         PeriodicTask.start(
             "local-groups",

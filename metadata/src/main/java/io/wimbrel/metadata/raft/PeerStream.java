@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import java.util.function.Supplier;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -27,13 +28,13 @@ final class PeerStream extends ClientCall.Listener<RaftMessage> {
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile boolean closed;
 
-  PeerStream(Channel channel, Duration silenceTimeout, Executor executor) {
+  PeerStream(Supplier<ClientCall<RaftMessage, RaftMessage>> callFactory, Duration silenceTimeout, Executor executor) {
     this.silenceTimeout = silenceTimeout;
     this.executor = executor;
     // The stream must outlive any server call on the current thread.
     Context previous = Context.ROOT.attach();
     try {
-      call = channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT);
+      call = callFactory.get();
       call.start(this, new Metadata());
       call.request(1);
     } finally {

@@ -4,7 +4,11 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
+import com.alipay.sofa.jraft.entity.PeerId;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.TermCheck;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftMessage;
@@ -21,9 +25,11 @@ final class PeerStreams {
 
   private record AcceptedAppend(long previousLogIndex, long timeNanos) {}
 
-  private final RaftGroup group;
+  private record StreamKey(String address, boolean checksTerms) {}
+
+private final RaftGroup group;
   private final Map<String, AcceptedAppend> lastAppendsByAddress = new ConcurrentHashMap<>();
-  private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
+  private final Map<StreamKey, PeerStream> streams = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
   private volatile boolean enabled;
@@ -43,7 +49,7 @@ final class PeerStreams {
 
   void finishStreams() {
     enabled = false;
-    streamsByAddress.values().forEach(PeerStream::finishStream);
+    streams.values().forEach(PeerStream::finishStream);
   }
 
   List<String> takeStalledPeers() {
@@ -87,17 +93,32 @@ final class PeerStreams {
               }
               callback.complete(message, error);
             });
-    streamsByAddress
-        .compute(
-            address,
-            (_, stream) -> stream == null || stream.isClosed() ? openStream(address) : stream)
+    getStream(new StreamKey(address, false))
         .sendRequest(
             RaftMessages.wrapMessage(request).setGroupIndex(group.index()), timeoutMs, response);
   }
 
-  private PeerStream openStream(String address) {
+  /** Returns whether the replica confirmed term. Callbacks run on the I/O thread. */
+  CompletableFuture<Boolean> checkTerm(PeerId replica, long term) {
+    var check = TermCheck.newBuilder().setReplicaId(replica.toString()).setTerm(term).build();
+    var response = new CompletableFuture<RaftMessage>();
+    getStream(new StreamKey(replica.getEndpoint().toString(), true))
+        .sendRequest(RaftMessage.newBuilder().setGroupIndex(group.index()).setType(RaftMessage.Type.TERM_CHECK).setPayload(check.toByteString()),
+            group.settings().electionTimeout().toMillis() / 2, response);
+    return response.handle((message, error) -> error == null && message.getType() == RaftMessage.Type.TERM_CHECK);
+  }
+
+  private PeerStream getStream(StreamKey key) {
+    return streams.compute(key, (_, stream) -> stream == null || stream.isClosed() ? openStream(key) : stream);
+  }
+
+  private PeerStream openStream(StreamKey key) {
     Channel channel =
-        group.context().transport().getChannel(Endpoint.parse(address), Role.METADATA);
-    return new PeerStream(channel, group.settings().electionTimeout(), group.executor());
+        group.context().transport().getChannel(Endpoint.parse(key.address()), Role.METADATA);
+    return new PeerStream(
+        () -> key.checksTerms()
+            ? channel.newCall(RaftServiceGrpc.getCheckTermsMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run))
+            : channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT),
+        group.settings().electionTimeout(), group.executor());
   }
 }

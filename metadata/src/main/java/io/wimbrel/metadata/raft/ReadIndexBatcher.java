@@ -50,10 +50,10 @@ final class ReadIndexBatcher {
             .whenCompleteAsync(
                 (_, error) -> {
                   startRound();
-                  // A task per reader keeps a long scan from delaying the others.
+                  
                   for (CompletableFuture<Void> reader : readers) {
                     if (error == null) {
-                      executor.execute(() -> reader.complete(null));
+                      reader.complete(null);
                     } else {
                       reader.completeExceptionally(error);
                     }

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import java.util.Set;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -27,8 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** Serves files and uploads. Reads run on the handler's thread, after ReadIndex. */
+/** Serves files and uploads. Reads follow ReadIndex. The handlers that MetadataNode lists as non-blocking run on the I/O thread. */
 final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImplBase {
+  
+
   private final IntFunction<ShardReplica> replicas;
 
   NamespaceRpcService(IntFunction<ShardReplica> replicas) {
@@ -54,14 +57,7 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
 
   @Override
   public void getFile(GetFileRequest request, StreamObserver<GetFileResponse> observer) {
-    respondWithQuery(
-        request.getHeader(),
-        observer,
-        rows -> {
-          ShardReplica replica = getReplica(request.getHeader());
-          replica.recordFileRead();
-          return NamespaceQueries.getFile(rows, replica.getHostTable(), request);
-        });
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).getFile(request));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.GetFileResponse;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -127,8 +129,11 @@ public final class ShardReplica implements Shard {
     return stateMachine.getHostTable();
   }
 
-  void recordFileRead() {
-    fileReadCount.incrementAndGet();
+  CompletableFuture<GetFileResponse> getFile(GetFileRequest request) {
+    return awaitReadIndex().thenApply(_ -> {
+      fileReadCount.incrementAndGet();
+      return stateMachine.queryRows(ReadPurpose.CLIENT, rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
+    });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.raft;
 
+import io.wimbrel.protocol.v1.TermCheck;
 import static io.wimbrel.metadata.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +70,27 @@ class RaftRuntimeTest {
     group.reconnectNode(0);
     waitUntilAsserted(() -> Rpcs.await(oldLeader.awaitReadIndex()));
     assertThat(group.getMember(0).state().listValues()).containsOnly("first", "marker", "second");
+  }
+
+  @Test
+  void confirmsOnlyCurrentTermUnderOwnIdAndNeedsOneFollowerForReads() {
+    startGroup();
+    ReplicatedLog<Long> leader = group.getMember(0).log();
+    RaftReplica<?> follower = group.getMember(1).runtime().getReplica(0);
+    group.isolateNode(2);
+    waitUntilAsserted(() -> Rpcs.await(leader.awaitReadIndex()));
+
+    var status = follower.getStatus(false);
+    var check = TermCheck.newBuilder().setReplicaId(status.getReplicaId()).setTerm(status.getTerm()).build();
+    RaftNode<?> node = follower.getActiveNode();
+    assertThat(node.confirmsTerm(check)).isTrue();
+    assertThat(node.confirmsTerm(check.toBuilder().setTerm(check.getTerm() - 1).build())).isFalse();
+    assertThat(node.confirmsTerm(check.toBuilder().setReplicaId("other").build())).isFalse();
+
+    follower.getFile().raiseFence(status.getFence().toBuilder().setTerm(check.getTerm() + 1).build());
+    assertThat(node.confirmsTerm(check)).isFalse();
+    group.isolateNode(1);
+    assertUnavailable(leader.awaitReadIndex());
   }
 
   @Test

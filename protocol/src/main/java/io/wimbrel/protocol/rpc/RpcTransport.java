@@ -1,11 +1,16 @@
 package io.wimbrel.protocol.rpc;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import java.util.concurrent.Executor;
+import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.NettyChannelBuilder;
@@ -45,6 +50,14 @@ public final class RpcTransport implements AutoCloseable {
   private static final int KEEPALIVE_SECONDS = 10;
   private static final int CONNECT_TIMEOUT_MS = 3000;
 
+  /** Null keeps a call on the server's own executor, the I/O thread. */
+  private record HandlerExecutors(Executor blockingExecutor, Set<String> nonBlockingMethods) implements ServerCallExecutorSupplier {
+    @Override
+    public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata callHeaders) {
+      return nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName()) ? null : blockingExecutor;
+    }
+  }
+
   private final Metadata headers = new Metadata();
   private final Credentials credentials;
   private final NetworkInterceptors interceptors;
@@ -76,11 +89,16 @@ public final class RpcTransport implements AutoCloseable {
   public Server startServer(Endpoint endpoint, List<? extends BindableService> services) {
     var registry = new MutableHandlerRegistry();
     services.forEach(registry::addService);
-    return startServer(endpoint, registry);
+    return startServer(endpoint, registry, Set.of());
   }
 
-  /** Starts a server whose services may change while it runs. */
-  public Server startServer(Endpoint endpoint, MutableHandlerRegistry services) {
+  /**
+   * Starts a server whose services may change while it runs.
+   *
+   * @param nonBlockingMethods the full names of methods whose handlers never block. They run on the
+   *     I/O thread, which saves at least three thread handoffs per call.
+   */
+  public Server startServer(Endpoint endpoint, MutableHandlerRegistry services, Set<String> nonBlockingMethods) {
     var tls =
         TlsServerCredentials.newBuilder()
             .keyManager(credentials.getKeyManagers().getKeyManagers())
@@ -90,8 +108,7 @@ public final class RpcTransport implements AutoCloseable {
         NettyServerBuilder.forAddress(endpoint.toBindAddress(), tls.build())
             .bossEventLoopGroup(controlGroup)
             .workerEventLoopGroup(controlGroup)
-            .channelType(EpollServerSocketChannel.class)
-            .executor(executor)
+            .channelType(EpollServerSocketChannel.class).directExecutor().callExecutor(new HandlerExecutors(executor, nonBlockingMethods))
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .keepAliveTime(3L * KEEPALIVE_SECONDS, TimeUnit.SECONDS)
