@@ -27,6 +27,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
@@ -97,6 +98,11 @@ final class InMemoryNamespace implements ShardCaller {
     switch (message) {
       case DeleteFilesRequest request ->
           request.getKeysList().forEach(getFiles(request.getHeader())::remove);
+      case UpdateAttributesRequest request ->
+          getFiles(request.getHeader())
+              .computeIfPresent(
+                  request.getInfo().getKey(),
+                  (_, file) -> file.toBuilder().setInfo(request.getInfo()).build());
       case BeginUploadRequest request ->
           uploads.put(
               request.getUpload().getUploadId(),

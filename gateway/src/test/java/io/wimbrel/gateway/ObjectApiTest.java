@@ -174,6 +174,36 @@ class ObjectApiTest {
   }
 
   @Test
+  void rewritesDataOfCopyOntoItsSourceOnlyForNewChecksum() {
+    byte[] content = createContent(5000);
+    var stored = gateway.putObject("key", content, request -> request.metadata(Map.of("old", "1")));
+    gateway.chunks.remainingWrites.set(0);
+    copyObject(
+        "key", "key", request -> request.metadataDirective("REPLACE").metadata(Map.of("new", "2")));
+
+    var updated = gateway.getObject("key", request -> request.checksumMode("ENABLED"));
+    assertThat(updated.asByteArray()).isEqualTo(content);
+    assertThat(updated.response().metadata()).isEqualTo(Map.of("new", "2"));
+    assertThat(updated.response().eTag()).isEqualTo(stored.eTag());
+    assertThat(updated.response().checksumCRC32()).isNotNull().isEqualTo(stored.checksumCRC32());
+
+    gateway.chunks.remainingWrites.set(Integer.MAX_VALUE);
+    assertS3Error(
+        "PreconditionFailed",
+        () ->
+            copyObject(
+                "key", "key", request -> request.metadataDirective("REPLACE").ifMatch("other")));
+    copyObject(
+        "key", "key", request -> request.metadataDirective("REPLACE").checksumAlgorithm("SHA256"));
+    assertThat(
+            gateway
+                .getObject("key", request -> request.checksumMode("ENABLED"))
+                .response()
+                .checksumSHA256())
+        .isNotNull();
+  }
+
+  @Test
   void evaluatesReadPreconditions() {
     String etag = gateway.putObject("key", createContent(10)).eTag();
     Instant modifiedAt =

@@ -1,8 +1,5 @@
 package io.wimbrel.metadata;
 
-import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import java.util.Set;
 import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
@@ -28,6 +25,8 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.io.IOException;
@@ -37,18 +36,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A metadata process: its Raft replicas and the services on top of them. */
 public final class MetadataNode implements Node {
   /** The handlers of these methods run on the I/O thread. */
-  private static final Set<String> NON_BLOCKING_METHODS = Set.of(
-    NamespaceServiceGrpc.getGetFileMethod().getFullMethodName(),
-    NamespaceServiceGrpc.getGetWriteEpochMethod().getFullMethodName(),
-    NamespaceServiceGrpc.getPutFilesMethod().getFullMethodName(),
-    NamespaceServiceGrpc.getDeleteFilesMethod().getFullMethodName(),
-    RaftServiceGrpc.getCheckTermsMethod().getFullMethodName());
+  private static final Set<String> NON_BLOCKING_METHODS =
+      Set.of(
+          NamespaceServiceGrpc.getGetFileMethod().getFullMethodName(),
+          NamespaceServiceGrpc.getGetWriteEpochMethod().getFullMethodName(),
+          NamespaceServiceGrpc.getPutFilesMethod().getFullMethodName(),
+          NamespaceServiceGrpc.getDeleteFilesMethod().getFullMethodName(),
+          RaftServiceGrpc.getCheckTermsMethod().getFullMethodName());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(250);
@@ -107,7 +108,8 @@ public final class MetadataNode implements Node {
     services.addService(maintenance.createService());
     services.addService(
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
-    var server = context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
+    var server =
+        context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
     resources.addResource(
         PeriodicTask.start(
             "local-groups",

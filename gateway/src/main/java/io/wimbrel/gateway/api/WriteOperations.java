@@ -15,8 +15,11 @@ import io.wimbrel.gateway.storage.ObjectTarget;
 import io.wimbrel.gateway.storage.PartTarget;
 import io.wimbrel.gateway.storage.StoredPayload;
 import io.wimbrel.gateway.storage.WriteTarget;
+import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
+import io.wimbrel.protocol.v1.WriteCondition;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,10 @@ final class WriteOperations {
           "x-amz-metadata-directive must be COPY or REPLACE, but was " + directive);
     }
     GetFileResponse source = locateSource(exchange);
+    if (directive.equals("REPLACE") && changesOnlyMetadata(exchange, source.getInfo())) {
+      replaceMetadata(exchange, source.getInfo());
+      return;
+    }
     Map<String, String> sourceAttributes = source.getInfo().getAttributesMap();
     ChecksumAlgorithm algorithm = exchange.body().getChecksumAlgorithm();
     if (algorithm == null) {
@@ -91,11 +98,46 @@ final class WriteOperations {
       throws IOException {
     StoredPayload stored =
         exchange.store().copyPayload(exchange.requester(), source, target, exchange.response());
+    sendCopyResult(exchange, rootName, stored.toFileInfo(exchange.getKey(), Map.of()));
+  }
+
+  /** A copy onto its source needs the data only for a new checksum, or to commit conditionally. */
+  private static boolean changesOnlyMetadata(Exchange exchange, FileInfo source) {
+    ChecksumAlgorithm algorithm = exchange.body().getChecksumAlgorithm();
+    boolean requestsChecksum =
+        algorithm != null || exchange.request().findHeader(ChecksumAlgorithm.TYPE_HEADER) != null;
+    boolean composite =
+        source
+            .getAttributesOrDefault(ChecksumAlgorithm.TYPE_HEADER, "")
+            .equals(ChecksumAlgorithm.COMPOSITE);
+    return source.getKey().equals(exchange.getKey())
+        && Preconditions.parseWriteCondition(exchange.request())
+            .equals(WriteCondition.getDefaultInstance())
+        && (algorithm == null || source.containsAttributes(algorithm.getHeaderName()))
+        && !(requestsChecksum && composite);
+  }
+
+  private static void replaceMetadata(Exchange exchange, FileInfo source) throws IOException {
+    Map<String, String> attributes = new HashMap<>(source.getAttributesMap());
+    attributes.keySet().removeAll(ObjectAttributes.selectMetadata(attributes).keySet());
+    attributes.putAll(ObjectAttributes.selectMetadata(exchange.request().headers()));
+    FileInfo file =
+        source.toBuilder()
+            .setModifiedAtMs(System.currentTimeMillis())
+            .clearAttributes()
+            .putAllAttributes(attributes)
+            .build();
+    exchange.getBucket().updateAttributes(file);
+    sendCopyResult(exchange, "CopyObjectResult", file);
+  }
+
+  private static void sendCopyResult(Exchange exchange, String rootName, FileInfo copy)
+      throws IOException {
     XmlWriter document =
         XmlWriter.startDocument(rootName)
-            .addElement("ETag", S3Response.quoteEtag(stored.etag()))
-            .addTime("LastModified", stored.modifiedAtMs());
-    ObjectAttributes.addChecksumElements(document, stored.checksums());
+            .addElement("ETag", S3Response.quoteEtag(copy.getEtag()))
+            .addTime("LastModified", copy.getModifiedAtMs());
+    ObjectAttributes.addChecksumElements(document, copy.getAttributesMap());
     exchange.response().sendXml(document);
   }
 

@@ -25,6 +25,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
@@ -92,6 +93,13 @@ public final class Bucket {
     if (!rejection.isEmpty()) {
       throw parseRejection(rejection);
     }
+  }
+
+  /** Stores the attributes and modification time of file, if it is still the current version. */
+  public void updateAttributes(FileInfo file) {
+    callShard(
+        NamespaceServiceGrpc.getUpdateAttributesMethod(),
+        UpdateAttributesRequest.newBuilder().setHeader(createWriteHeader()).setInfo(file).build());
   }
 
   public void deleteFiles(List<String> keys) {

@@ -42,15 +42,7 @@ public final class ObjectTarget implements WriteTarget {
 
   @Override
   public void commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
-    FileInfo file =
-        FileInfo.newBuilder()
-            .setKey(key)
-            .setSize(payload.size())
-            .setEtag(payload.etag())
-            .setModifiedAtMs(payload.modifiedAtMs())
-            .putAllAttributes(attributes)
-            .putAllAttributes(payload.checksums())
-            .build();
+    FileInfo file = payload.toFileInfo(key, attributes);
     if (hiddenPart == null) {
       bucket.putFile(
           NewFile.newBuilder()

@@ -17,7 +17,7 @@ import java.util.concurrent.locks.Lock;
 final class NodeInternals {
   private static final VarHandle CURRENT_TERM = findTermField();
 
-private NodeInternals() {}
+  private NodeInternals() {}
 
   static LogManager getLogManager(NodeImpl node) {
     return (LogManager) readField(node, "logManager");
@@ -60,7 +60,8 @@ private NodeInternals() {}
 
   private static VarHandle findTermField() {
     try {
-      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup()).findVarHandle(NodeImpl.class, "currTerm", long.class);
+      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
+          .findVarHandle(NodeImpl.class, "currTerm", long.class);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot read NodeImpl.currTerm", e);
     }

@@ -1,14 +1,10 @@
 package io.wimbrel.metadata.raft;
 
-import java.util.function.Supplier;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.wimbrel.protocol.v1.RaftMessage;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /** One gRPC stream of Raft requests, whose responses arrive in any order. Thread-safe. */
 final class PeerStream extends ClientCall.Listener<RaftMessage> {
@@ -28,7 +25,10 @@ final class PeerStream extends ClientCall.Listener<RaftMessage> {
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile boolean closed;
 
-  PeerStream(Supplier<ClientCall<RaftMessage, RaftMessage>> callFactory, Duration silenceTimeout, Executor executor) {
+  PeerStream(
+      Supplier<ClientCall<RaftMessage, RaftMessage>> callFactory,
+      Duration silenceTimeout,
+      Executor executor) {
     this.silenceTimeout = silenceTimeout;
     this.executor = executor;
     // The stream must outlive any server call on the current thread.

@@ -1,17 +1,17 @@
 package io.wimbrel.metadata.raft;
 
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
-import com.alipay.sofa.jraft.entity.PeerId;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.v1.TermCheck;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftMessage;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.TermCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class PeerStreams {
 
   private record StreamKey(String address, boolean checksTerms) {}
 
-private final RaftGroup group;
+  private final RaftGroup group;
   private final Map<String, AcceptedAppend> lastAppendsByAddress = new ConcurrentHashMap<>();
   private final Map<StreamKey, PeerStream> streams = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
@@ -103,22 +103,33 @@ private final RaftGroup group;
     var check = TermCheck.newBuilder().setReplicaId(replica.toString()).setTerm(term).build();
     var response = new CompletableFuture<RaftMessage>();
     getStream(new StreamKey(replica.getEndpoint().toString(), true))
-        .sendRequest(RaftMessage.newBuilder().setGroupIndex(group.index()).setType(RaftMessage.Type.TERM_CHECK).setPayload(check.toByteString()),
-            group.settings().electionTimeout().toMillis() / 2, response);
-    return response.handle((message, error) -> error == null && message.getType() == RaftMessage.Type.TERM_CHECK);
+        .sendRequest(
+            RaftMessage.newBuilder()
+                .setGroupIndex(group.index())
+                .setType(RaftMessage.Type.TERM_CHECK)
+                .setPayload(check.toByteString()),
+            group.settings().electionTimeout().toMillis() / 2,
+            response);
+    return response.handle(
+        (message, error) -> error == null && message.getType() == RaftMessage.Type.TERM_CHECK);
   }
 
   private PeerStream getStream(StreamKey key) {
-    return streams.compute(key, (_, stream) -> stream == null || stream.isClosed() ? openStream(key) : stream);
+    return streams.compute(
+        key, (_, stream) -> stream == null || stream.isClosed() ? openStream(key) : stream);
   }
 
   private PeerStream openStream(StreamKey key) {
     Channel channel =
         group.context().transport().getChannel(Endpoint.parse(key.address()), Role.METADATA);
     return new PeerStream(
-        () -> key.checksTerms()
-            ? channel.newCall(RaftServiceGrpc.getCheckTermsMethod(), CallOptions.DEFAULT.withExecutor(Runnable::run))
-            : channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT),
-        group.settings().electionTimeout(), group.executor());
+        () ->
+            key.checksTerms()
+                ? channel.newCall(
+                    RaftServiceGrpc.getCheckTermsMethod(),
+                    CallOptions.DEFAULT.withExecutor(Runnable::run))
+                : channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT),
+        group.settings().electionTimeout(),
+        group.executor());
   }
 }

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.raft;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+
 /** Combines the answers of a group's voters. */
 final class Quorums {
   private Quorums() {}
@@ -13,11 +14,12 @@ final class Quorums {
     var missingApprovals = new AtomicInteger(answers.size() / 2 + 1);
     var missingRefusals = new AtomicInteger((answers.size() + 1) / 2);
     for (CompletableFuture<Boolean> answer : answers) {
-      var _ = answer.thenAccept(approved -> {
-        if ((approved ? missingApprovals : missingRefusals).decrementAndGet() == 0) {
-          result.complete(approved);
-        }
-      });
+      var _ =
+          answer.thenAccept(approved -> {
+            if ((approved ? missingApprovals : missingRefusals).decrementAndGet() == 0) {
+              result.complete(approved);
+            }
+          });
     }
     return result;
   }

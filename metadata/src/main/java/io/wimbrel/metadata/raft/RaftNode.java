@@ -1,9 +1,7 @@
 package io.wimbrel.metadata.raft;
 
-import java.util.ArrayList;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -24,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -116,23 +115,33 @@ final class RaftNode<R> {
     ConfigurationEntry configuration = getConfiguration();
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     for (PeerId voter : configuration.getConf()) {
-      answers.add(voter.equals(node.getServerId()) ? CompletableFuture.completedFuture(isInTerm(term)) : streams.checkTerm(voter, term));
+      answers.add(
+          voter.equals(node.getServerId())
+              ? CompletableFuture.completedFuture(isInTerm(term))
+              : streams.checkTerm(voter, term));
     }
-    return Quorums.awaitMajority(answers).thenAccept(confirmed -> {
-      // During a change, a majority of the new voters does not exclude another leader.
-      if (!confirmed || term == 0 || driver.getLeadingTerm() != term || !configuration.isStable()) {
-        throw group.createUnavailableError("no majority of a stable membership confirmed term " + term);
-      }
-    });
+    return Quorums.awaitMajority(answers)
+        .thenAccept(confirmed -> {
+          // During a change, a majority of the new voters does not exclude another leader.
+          if (!confirmed
+              || term == 0
+              || driver.getLeadingTerm() != term
+              || !configuration.isStable()) {
+            throw group.createUnavailableError(
+                "no majority of a stable membership confirmed term " + term);
+          }
+        });
   }
 
   /** Never blocks. A replica does not answer under the id of the disk that it replaces. */
   boolean confirmsTerm(TermCheck check) {
-    return check.getReplicaId().equals(replicaFile.getRecord().getReplicaId()) && isInTerm(check.getTerm());
+    return check.getReplicaId().equals(replicaFile.getRecord().getReplicaId())
+        && isInTerm(check.getTerm());
   }
 
   private boolean isInTerm(long term) {
-    return term >= replicaFile.getRecord().getFence().getTerm() && term == NodeInternals.peekTerm(node);
+    return term >= replicaFile.getRecord().getFence().getTerm()
+        && term == NodeInternals.peekTerm(node);
   }
 
   List<String> listVoterIds() {

@@ -1,7 +1,6 @@
 package io.wimbrel.metadata.raft;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -126,13 +125,14 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
 
     RequestStream(StreamObserver<RaftMessage> responses) {
       this.responses = responses;
-    // With a handler, gRPC discards responses to a cancelled stream instead of throwing.
-    ((ServerCallStreamObserver<RaftMessage>) responses).setOnCancelHandler(() -> {});
+      // With a handler, gRPC discards responses to a cancelled stream instead of throwing.
+      ((ServerCallStreamObserver<RaftMessage>) responses).setOnCancelHandler(() -> {});
     }
 
     @Override
     public void onNext(RaftMessage request) {
-      if (request.getType() == RaftMessage.Type.APPEND_ENTRIES || request.getType() == RaftMessage.Type.TERM_CHECK) {
+      if (request.getType() == RaftMessage.Type.APPEND_ENTRIES
+          || request.getType() == RaftMessage.Type.TERM_CHECK) {
         handleRequest(request);
       } else {
         executor.execute(() -> handleRequest(request));
@@ -156,9 +156,14 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         RaftNode<?> node = runtime.getReplica(request.getGroupIndex()).getActiveNode();
         if (request.getType() == RaftMessage.Type.TERM_CHECK) {
           boolean confirmed = node.confirmsTerm(TermCheck.parseFrom(request.getPayload()));
-          sendResponse(requestId, RaftMessage.newBuilder().setType(confirmed ? RaftMessage.Type.TERM_CHECK : RaftMessage.Type.ERROR));
+          sendResponse(
+              requestId,
+              RaftMessage.newBuilder()
+                  .setType(confirmed ? RaftMessage.Type.TERM_CHECK : RaftMessage.Type.ERROR));
         } else {
-          node.handleRequest(RaftMessages.parseRequest(request), response -> sendResponse(requestId, RaftMessages.wrapMessage(response)));
+          node.handleRequest(
+              RaftMessages.parseRequest(request),
+              response -> sendResponse(requestId, RaftMessages.wrapMessage(response)));
         }
       } catch (InvalidProtocolBufferException | RuntimeException e) {
         sendResponse(requestId, RaftMessages.wrapMessage(RaftMessages.createError(e.toString())));

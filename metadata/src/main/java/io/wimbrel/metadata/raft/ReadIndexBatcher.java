@@ -50,7 +50,7 @@ final class ReadIndexBatcher {
             .whenCompleteAsync(
                 (_, error) -> {
                   startRound();
-                  
+
                   for (CompletableFuture<Void> reader : readers) {
                     if (error == null) {
                       reader.complete(null);

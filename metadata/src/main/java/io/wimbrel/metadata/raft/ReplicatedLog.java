@@ -12,7 +12,10 @@ public interface ReplicatedLog<R> {
   /** Completes after a majority has synced the command and this replica has applied it. */
   CompletableFuture<R> proposeCommand(byte[] command);
 
-  /** Completes once local state includes every write acknowledged before the call (ReadIndex). Concurrent callers' callbacks share a thread, so they must not scan or wait. */
+  /**
+   * Completes once local state includes every write acknowledged before the call (ReadIndex).
+   * Concurrent callers' callbacks share a thread, so they must not scan or wait.
+   */
   CompletableFuture<Void> awaitReadIndex();
 
   boolean isLeader();

@@ -43,6 +43,10 @@ final class CommandDispatcher {
           requests.applyOnce(
               command.getDeleteFiles().getHeader(),
               result -> result.setRemainingKeyCount(files.deleteFiles(command.getDeleteFiles())));
+      case UPDATE_ATTRIBUTES ->
+          requests.applyOnce(
+              command.getUpdateAttributes().getHeader(),
+              _ -> files.updateAttributes(command.getUpdateAttributes()));
       case BEGIN_UPLOAD ->
           requests.applyOnce(
               command.getBeginUpload().getHeader(),

@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,25 @@ final class FileCommands {
         info,
         chunks.addChunks(owner, records),
         records.stream().mapToLong(ChunkRecord::getChunkId).toArray());
+  }
+
+  void updateAttributes(UpdateAttributesRequest request) {
+    int subscriberId = request.getHeader().getSubscriberId();
+    FileInfo info = request.getInfo();
+    validateInfo(info);
+    FileRow file = context.rows.findFile(subscriberId, info.getKey());
+    if (file == null || file.getInfo().getVersion() != info.getVersion()) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable", "version %d was overwritten or deleted", info.getVersion());
+    }
+    FileRow.Builder updated = file.toBuilder();
+    updated
+        .getInfoBuilder()
+        .setModifiedAtMs(info.getModifiedAtMs())
+        .clearAttributes()
+        .putAllAttributes(info.getAttributesMap());
+    context.putRow(
+        ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, info.getKey()), updated.build());
   }
 
   /** Deletes a prefix of the keys, and returns the number of keys after it. */

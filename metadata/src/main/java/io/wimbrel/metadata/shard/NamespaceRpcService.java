@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.shard;
 
-import java.util.Set;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -21,6 +20,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
@@ -28,9 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
-/** Serves files and uploads. Reads follow ReadIndex. The handlers that MetadataNode lists as non-blocking run on the I/O thread. */
+/**
+ * Serves files and uploads. Reads follow ReadIndex. The handlers that MetadataNode lists as
+ * non-blocking run on the I/O thread.
+ */
 final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImplBase {
-  
 
   private final IntFunction<ShardReplica> replicas;
 
@@ -63,6 +65,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   @Override
   public void deleteFiles(DeleteFilesRequest request, StreamObserver<Empty> observer) {
     Rpcs.respond(observer, () -> getReplica(request.getHeader()).deleteFiles(request));
+  }
+
+  @Override
+  public void updateAttributes(UpdateAttributesRequest request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> getReplica(request.getHeader()).updateAttributes(request));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.wimbrel.metadata.shard;
 
-import io.wimbrel.protocol.v1.GetFileRequest;
-import io.wimbrel.protocol.v1.GetFileResponse;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -25,6 +23,8 @@ import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.GetFileRequest;
+import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -36,6 +36,7 @@ import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
@@ -130,10 +131,12 @@ public final class ShardReplica implements Shard {
   }
 
   CompletableFuture<GetFileResponse> getFile(GetFileRequest request) {
-    return awaitReadIndex().thenApply(_ -> {
-      fileReadCount.incrementAndGet();
-      return stateMachine.queryRows(ReadPurpose.CLIENT, rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
-    });
+    return awaitReadIndex()
+        .thenApply(_ -> {
+          fileReadCount.incrementAndGet();
+          return stateMachine.queryRows(
+              ReadPurpose.CLIENT, rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
+        });
   }
 
   @Override
@@ -242,6 +245,14 @@ public final class ShardReplica implements Shard {
             result.getRemainingKeyCount() == 0
                 ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
                 : deleteLastKeys(request, result.getRemainingKeyCount()));
+  }
+
+  CompletableFuture<Empty> updateAttributes(UpdateAttributesRequest request) {
+    return discardResult(
+        proposeWrite(
+            request.getHeader(),
+            ShardCommand.newBuilder().setUpdateAttributes(request),
+            Stream.empty()));
   }
 
   CompletableFuture<Empty> closeSubscriber(RequestHeader header) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardStorage implements AutoCloseable {
   /** The version of the keys, rows and log entries. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStorage.class);
 

@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.raft;
 
-import io.wimbrel.protocol.v1.TermCheck;
 import static io.wimbrel.metadata.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import io.wimbrel.protocol.v1.TermCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,13 +81,19 @@ class RaftRuntimeTest {
     waitUntilAsserted(() -> Rpcs.await(leader.awaitReadIndex()));
 
     var status = follower.getStatus(false);
-    var check = TermCheck.newBuilder().setReplicaId(status.getReplicaId()).setTerm(status.getTerm()).build();
+    var check =
+        TermCheck.newBuilder()
+            .setReplicaId(status.getReplicaId())
+            .setTerm(status.getTerm())
+            .build();
     RaftNode<?> node = follower.getActiveNode();
     assertThat(node.confirmsTerm(check)).isTrue();
     assertThat(node.confirmsTerm(check.toBuilder().setTerm(check.getTerm() - 1).build())).isFalse();
     assertThat(node.confirmsTerm(check.toBuilder().setReplicaId("other").build())).isFalse();
 
-    follower.getFile().raiseFence(status.getFence().toBuilder().setTerm(check.getTerm() + 1).build());
+    follower
+        .getFile()
+        .raiseFence(status.getFence().toBuilder().setTerm(check.getTerm() + 1).build());
     assertThat(node.confirmsTerm(check)).isFalse();
     group.isolateNode(1);
     assertUnavailable(leader.awaitReadIndex());

@@ -23,6 +23,7 @@ import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardCheck;
+import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,30 @@ class FileCommandsTest extends ShardFixture {
             .contains(error));
     assertThat(shard.getFile("a")).isEqualTo(expected);
     assertThat(shard.assertConsistent().getChunkCount()).isEqualTo(1);
+  }
+
+  @Test
+  void updatesAttributesOfCurrentVersionOnly() {
+    shard.putChunk("a", 1, 2, 3, 4);
+    GetFileResponse.Builder expected = shard.getFile("a").toBuilder();
+    expected.getInfoBuilder().setModifiedAtMs(7).putAttributes("name", "value");
+    Runnable update =
+        () ->
+            Rpcs.await(
+                shard.replica.updateAttributes(
+                    UpdateAttributesRequest.newBuilder()
+                        .setHeader(TestShard.createHeader())
+                        .setInfo(expected.getInfo())
+                        .build()));
+    update.run();
+    assertThat(shard.getFile("a")).isEqualTo(expected.build());
+
+    shard.putChunk("a", 1, 2, 3, 4);
+    assertThatThrownBy(update::run).hasMessageContaining("overwritten or deleted");
+    assertThat(shard.getFile("a").getInfo().getAttributesMap()).isEmpty();
+    shard.deleteFile("a");
+    assertThatThrownBy(update::run).hasMessageContaining("overwritten or deleted");
+    assertThat(shard.getFile("a").hasInfo()).isFalse();
   }
 
   @Test

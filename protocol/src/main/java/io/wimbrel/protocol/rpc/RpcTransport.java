@@ -1,7 +1,5 @@
 package io.wimbrel.protocol.rpc;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -9,7 +7,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
-import java.util.concurrent.Executor;
 import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
@@ -33,11 +30,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The gRPC channels and servers of one process. Both sides must present a cluster certificate. */
 public final class RpcTransport implements AutoCloseable {
@@ -51,10 +51,13 @@ public final class RpcTransport implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 3000;
 
   /** Null keeps a call on the server's own executor, the I/O thread. */
-  private record HandlerExecutors(Executor blockingExecutor, Set<String> nonBlockingMethods) implements ServerCallExecutorSupplier {
+  private record HandlerExecutors(Executor blockingExecutor, Set<String> nonBlockingMethods)
+      implements ServerCallExecutorSupplier {
     @Override
     public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata callHeaders) {
-      return nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName()) ? null : blockingExecutor;
+      return nonBlockingMethods.contains(call.getMethodDescriptor().getFullMethodName())
+          ? null
+          : blockingExecutor;
     }
   }
 
@@ -98,7 +101,8 @@ public final class RpcTransport implements AutoCloseable {
    * @param nonBlockingMethods the full names of methods whose handlers never block. They run on the
    *     I/O thread, which saves at least three thread handoffs per call.
    */
-  public Server startServer(Endpoint endpoint, MutableHandlerRegistry services, Set<String> nonBlockingMethods) {
+  public Server startServer(
+      Endpoint endpoint, MutableHandlerRegistry services, Set<String> nonBlockingMethods) {
     var tls =
         TlsServerCredentials.newBuilder()
             .keyManager(credentials.getKeyManagers().getKeyManagers())
@@ -108,7 +112,9 @@ public final class RpcTransport implements AutoCloseable {
         NettyServerBuilder.forAddress(endpoint.toBindAddress(), tls.build())
             .bossEventLoopGroup(controlGroup)
             .workerEventLoopGroup(controlGroup)
-            .channelType(EpollServerSocketChannel.class).directExecutor().callExecutor(new HandlerExecutors(executor, nonBlockingMethods))
+            .channelType(EpollServerSocketChannel.class)
+            .directExecutor()
+            .callExecutor(new HandlerExecutors(executor, nonBlockingMethods))
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .keepAliveTime(3L * KEEPALIVE_SECONDS, TimeUnit.SECONDS)
