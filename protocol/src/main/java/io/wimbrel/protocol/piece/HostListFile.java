@@ -5,6 +5,7 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.security.SecretFiles;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,19 +123,27 @@ public final class HostListFile {
           "expected " + header.size() + " columns, but found " + fields.size());
     }
     UnaryOperator<String> column = name -> fields.get(header.indexOf(name));
-    String capacity = column.apply("capacity_bytes");
-    if (!capacity.matches("[1-9]\\d{0,17}")) {
-      throw new IllegalArgumentException(
-          "capacity_bytes must be a positive integer, but was '" + capacity + "'");
-    }
+
     return HostRecord.newBuilder()
         .setAddress(Endpoint.parse(column.apply("address")).toString())
         .setProvider(checkProvider(column.apply("provider")))
-        .setCapacityBytes(Long.parseLong(capacity))
+        .setCapacityBytes(parseCapacity(column.apply("capacity_bytes")))
         .setIdentity(parseHex("identity", column.apply("identity"), HostIdentities.IDENTITY_BYTES))
         .setSecretKey(
             parseHex("secret_key", column.apply("secret_key"), HostIdentities.SECRET_KEY_BYTES))
         .build();
+  }
+
+  /** Accepts the decimal and exponent forms in which spreadsheets save large integers. */
+  private static long parseCapacity(String text) {
+    if (text.matches("[1-9]\\d{0,17}(\\.\\d{1,18})?([eE]\\+?\\d{1,2})?")) {
+      BigDecimal value = new BigDecimal(text).stripTrailingZeros();
+      if (value.scale() <= 0 && value.precision() - value.scale() <= 18) {
+        return value.longValueExact();
+      }
+    }
+    throw new IllegalArgumentException(
+        "capacity_bytes must be a positive integer, but was '" + text + "'");
   }
 
   private static ByteString parseHex(String column, String text, int byteCount) {

@@ -49,6 +49,8 @@ class HostListFileTest {
         List.of(
             "\uFEFF" + text.replace("\n", "\r\n\r\n"),
             "Our hosts\n" + text.replace(",", "; ").replace("address", "\"Address\"") + ";;;;\n",
+            text.replace(",777,", ",7.77E+02,"),
+            text.replace(",777,", ",777.0,"),
             text + text)) {
       assertThat(HostListFile.readHosts(Files.writeString(file, variant))).isEqualTo(hosts);
     }
@@ -61,6 +63,8 @@ class HostListFileTest {
         Map.of(
             text.replace(",777,", ",7 TB,"),
             "line 3: capacity_bytes must be a positive integer, but was '7 TB'",
+            text.replace(",777,", ",777.5,"),
+            "line 3: capacity_bytes must be a positive integer, but was '777.5'",
             text.replace(key, key.substring(1)),
             "line 3: secret_key must be 64",
             text.replace("127.0.0.1:1", key),
