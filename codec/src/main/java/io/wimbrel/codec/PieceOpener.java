@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * cache, so the piece is written to main memory once. Not thread-safe.
  */
 public final class PieceOpener {
+  /** A socket read of several frames causes one TCP window update instead of several. */
+  private static final int FRAMES_PER_READ = Integer.getInteger("k.fr", 4);
+
   private final PieceCipher cipher;
   private final PieceFormat format;
   private final int pieceIndex;
@@ -38,33 +41,39 @@ public final class PieceOpener {
   public ByteBuffer getInputBuffer() {
     if (input == null) {
       piece = PieceBuffers.acquireBuffer(format.getSealedBytes());
-      input = ByteBuffer.wrap(PieceBuffers.acquireBuffer(format.getFrameEnd(0)));
+      input = ByteBuffer.wrap(PieceBuffers.acquireBuffer(getInputEnd()));
     }
     return input;
   }
 
-  /** Decrypts the frame in the input buffer, if it is complete. */
+  /** Decrypts the frames in the input buffer, if it is full. */
   public void processInput() {
-    ByteBuffer frame = getInputBuffer();
-    if (frame.hasRemaining() || frameIndex == format.getFrameCount()) {
+    ByteBuffer frames = getInputBuffer();
+    if (frames.hasRemaining() || frameIndex == format.getFrameCount()) {
       return;
     }
-    int nonceOffset = frameIndex == 0 ? PieceFormat.PREFIX_BYTES : 0;
-    int contentOffset = format.getContentOffset() + frameIndex * PieceFormat.FRAME_CONTENT_BYTES;
-    rejected =
-        rejected
-            || (frameIndex == 0 && !format.matchesPrefix(frame.array()))
-            || !cipher.decryptFrame(
-                pieceIndex,
-                frameIndex,
-                frame.array(),
-                nonceOffset,
-                Objects.requireNonNull(piece),
-                contentOffset);
-    frameIndex++;
-    if (frameIndex < format.getFrameCount()) {
-      frame.clear().limit(format.getFrameEnd(frameIndex) - format.getFrameStart(frameIndex));
+    int inputStart = frameIndex == 0 ? 0 : format.getFrameStart(frameIndex);
+    int inputEnd = getInputEnd();
+    rejected |= frameIndex == 0 && !format.matchesPrefix(frames.array());
+    for (; format.getFrameStart(frameIndex) < inputEnd; frameIndex++) {
+      rejected =
+          rejected
+              || !cipher.decryptFrame(
+                  pieceIndex,
+                  frameIndex,
+                  frames.array(),
+                  format.getFrameStart(frameIndex) - inputStart,
+                  Objects.requireNonNull(piece),
+                  format.getContentOffset() + frameIndex * PieceFormat.FRAME_CONTENT_BYTES);
     }
+    if (frameIndex < format.getFrameCount()) {
+      frames.clear().limit(getInputEnd() - inputEnd);
+    }
+  }
+
+  /** Returns the offset in the sealed piece at which the input buffer ends. */
+  private int getInputEnd() {
+    return format.getFrameEnd(Math.min(frameIndex + FRAMES_PER_READ, format.getFrameCount()) - 1);
   }
 
   /**

@@ -21,9 +21,7 @@ final class HostTable {
   private final LinkEstimate.FleetMean writeMean = new LinkEstimate.FleetMean();
   private final Map<String, Integer> providerIds = new HashMap<>();
 
-  @SuppressWarnings("ThreadLocalUsage") // A window holds the hosts of this table.
-  private final ThreadLocal<PlacementWindow> placementWindows =
-      ThreadLocal.withInitial(PlacementWindow::new);
+  private final PlacementWindow placementWindow = new PlacementWindow();
 
   private volatile Int2ObjectMap<TrackedHost> hostsById = new Int2ObjectOpenHashMap<>();
   private volatile PlacementPool placementPool;
@@ -66,8 +64,8 @@ final class HostTable {
     placementPool = new PlacementPool(writableHosts, config);
   }
 
-  ThreadLocal<PlacementWindow> getPlacementWindows() {
-    return placementWindows;
+  PlacementWindow getPlacementWindow() {
+    return placementWindow;
   }
 
   Collection<TrackedHost> listHosts() {

@@ -25,7 +25,7 @@ final class Placement {
   private final IntArrayList providerIds = new IntArrayList(32);
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
-  private @Nullable ThreadLocal<PlacementWindow> windows;
+  private @Nullable PlacementWindow reusedHosts;
   private long maxReuseNanos;
   private long overwritableMask;
   private long deferredMask;
@@ -43,12 +43,10 @@ final class Placement {
     this.typicalWriteNanos = typicalWriteNanos;
   }
 
-  /**
-   * Prefers the hosts that the calling thread chose for other chunks, up to a predicted duration.
-   */
-  void reuseHosts(ThreadLocal<PlacementWindow> newWindows, long maxPredictedNanos) {
+  /** Prefers the hosts that this process chose for other chunks, up to a predicted duration. */
+  void reuseHosts(PlacementWindow window, long maxPredictedNanos) {
     maxReuseNanos = maxPredictedNanos;
-    windows = newWindows;
+    reusedHosts = window;
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -120,7 +118,7 @@ final class Placement {
     if (pool.isEmpty()) {
       return null;
     }
-    TrackedHost host = windows == null ? null : sampleWindow(windows.get(), nowNanos);
+    TrackedHost host = reusedHosts == null ? null : sampleWindow(reusedHosts, nowNanos);
     if (host == null) {
       host = sampleHosts(nowNanos);
     }

@@ -12,12 +12,12 @@ import io.wimbrel.protocol.piece.FrameCodec;
 import io.wimbrel.protocol.piece.FrameWriter;
 import io.wimbrel.protocol.piece.ReceiveBufferAllocator;
 import io.wimbrel.protocol.v1.HostRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -41,7 +41,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private final RequestMemory memory;
   private final Duration stallTimeout;
   private final FrameCodec codec;
-  private final Map<Long, Exchange> exchanges = new HashMap<>();
+  private final Long2ObjectMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
   private final FrameWriter writer;
 
@@ -66,6 +66,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     this.stallTimeout = stallTimeout;
     codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
     channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(codec));
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new io.netty.channel.WriteBufferWaterMark(
+                32 << 10, Integer.getInteger("k.wm", 256) << 10));
     writer = new FrameWriter(channel, codec);
   }
 
@@ -157,21 +162,41 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       }
       return;
     }
+    if (!releaseExchange(exchange) || response == null) {
+      ReferenceCountUtil.release(region);
+      return;
+    }
+    scheduleFlush();
+    writer.writeFrame(response, payload);
+    if (region != null) {
+      writer.writeRegion(region);
+    }
+  }
+
+  /** Sends a DATA response from the event loop. The exchange stays open if source fails. */
+  boolean finishRead(Exchange exchange, Frame response, FrameWriter.PayloadSource source)
+      throws IOException {
+    scheduleFlush();
+    boolean written = writer.writeData(response, source);
+    if (written) {
+      releaseExchange(exchange);
+    }
+    return written;
+  }
+
+  /** Returns whether the client awaits a response. */
+  private boolean releaseExchange(Exchange exchange) {
     boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
     int reservation = getReservation(exchange.getRequest());
     if (open && reservation > 0) {
       memory.releaseBytes(reservation);
     }
-    if (!open || response == null || exchange.isCancelled()) {
-      ReferenceCountUtil.release(region);
-      return;
-    }
+    return open && !exchange.isCancelled();
+  }
+
+  private void scheduleFlush() {
     if (!writer.isFlushNeeded() && !decoding) {
       channel.eventLoop().execute(writer::flushFrames);
-    }
-    writer.writeFrame(response, payload);
-    if (region != null) {
-      writer.writeRegion(region);
     }
   }
 

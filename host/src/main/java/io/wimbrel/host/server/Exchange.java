@@ -1,7 +1,9 @@
 package io.wimbrel.host.server;
 
 import io.netty.channel.FileRegion;
+import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.protocol.piece.Frame;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request that awaits its response. */
@@ -48,10 +50,20 @@ public final class Exchange {
 
   /** Sends the region as a DATA response without copying it, and releases it. */
   public void sendRegion(FileRegion region) {
-    var response =
-        new Frame(
-            Frame.Type.DATA, false, request.sequence(), Frame.NO_KEY, 0, 0, (int) region.count());
-    connection.finishExchange(this, response, Frame.NO_PAYLOAD, region);
+    connection.finishExchange(this, createDataFrame(region.count()), Frame.NO_PAYLOAD, region);
+  }
+
+  /**
+   * Copies range into a DATA response, or returns false if it is not cached. Call it on the
+   * connection's event loop.
+   */
+  boolean sendCachedRange(PieceRange range) throws IOException {
+    return connection.finishRead(this, createDataFrame(range.count()), range::readCachedBytes);
+  }
+
+  private Frame createDataFrame(long payloadLength) {
+    return new Frame(
+        Frame.Type.DATA, false, request.sequence(), Frame.NO_KEY, 0, 0, (int) payloadLength);
   }
 
   /** Frees the exchange without a response. */

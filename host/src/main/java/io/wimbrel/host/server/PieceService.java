@@ -1,6 +1,7 @@
 package io.wimbrel.host.server;
 
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceRange;
@@ -96,30 +97,35 @@ public final class PieceService implements RequestHandler {
 
   private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
+    PieceRange range = null;
     try {
-      PieceRange range =
+      range =
           store.openRange(host, request.key(), request.firstArgument(), request.secondArgument());
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
-      } else if (range.count() > MAX_INLINE_READ_BYTES) {
-        if (range.isCached()) {
-          exchange.sendRegion(range);
-        } else {
-          server.executeRead(request.background(), () -> sendRange(exchange, range));
-        }
       } else {
-        try {
-          exchange.sendResponse(Frame.Type.DATA, 0, 0, range.readBytes());
-        } finally {
-          range.release();
-        }
+        sendRange(exchange, range);
       }
     } catch (IOException e) {
+      ReferenceCountUtil.release(range);
       failRead(exchange, e);
     }
   }
 
-  private static void sendRange(Exchange exchange, PieceRange range) {
+  /** Takes ownership of range, unless it throws IOException. */
+  private void sendRange(Exchange exchange, PieceRange range) throws IOException {
+    boolean small = range.count() <= MAX_INLINE_READ_BYTES;
+    if (small && exchange.sendCachedRange(range)) {
+      range.release();
+    } else if (!small && range.isCached()) {
+      exchange.sendRegion(range);
+    } else {
+      server.executeRead(
+          exchange.getRequest().background(), () -> loadAndSendRange(exchange, range));
+    }
+  }
+
+  private static void loadAndSendRange(Exchange exchange, PieceRange range) {
     try {
       if (!exchange.isCancelled()) {
         range.loadPages();

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
 
+  /** A direct write is a separate disk operation, which fewer uncached bytes do not justify. */
+  private static final int MIN_DIRECT_BYTES = 64 << 10;
+
   private final PieceLog log;
   private final LogIndex index;
   private final InstantSource clock;
@@ -40,6 +43,7 @@ final class LogWriter {
     try {
       var headers = new RecordHeader[writes.size()];
       long[] locations = new long[writes.size()];
+      boolean direct = countUncachedBytes(writes) >= MIN_DIRECT_BYTES;
       log.beginBatch();
       for (int i = 0; i < headers.length; i++) {
         PieceWrite write = writes.get(i);
@@ -52,7 +56,7 @@ final class LogWriter {
                 write.payload().remaining(),
                 RecordHeader.computeChecksum(write.payload().duplicate()));
         locations[i] =
-            log.appendRecord(headers[i], write.payload().duplicate(), write.bypassesCache());
+            log.appendRecord(headers[i], write.payload().duplicate(), direct && write.uncached());
       }
       log.commitBatch();
       for (int i = 0; i < headers.length; i++) {
@@ -76,6 +80,14 @@ final class LogWriter {
       write.host().releaseBytes(write.payload().remaining());
       write.callback().accept(statuses[i]);
     }
+  }
+
+  private static long countUncachedBytes(List<PieceWrite> writes) {
+    long byteCount = 0;
+    for (PieceWrite write : writes) {
+      byteCount += write.uncached() ? write.payload().remaining() : 0;
+    }
+    return byteCount;
   }
 
   /** Returns the pieces that met the change's condition. */

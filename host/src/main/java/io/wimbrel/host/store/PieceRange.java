@@ -4,7 +4,6 @@ import io.netty.channel.DefaultFileRegion;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -21,24 +20,23 @@ public final class PieceRange extends DefaultFileRegion {
     this.segment = segment;
   }
 
-  public byte[] readBytes() throws IOException {
-    byte[] bytes = new byte[(int) count()];
-    segment.readFully(ByteBuffer.wrap(bytes), position());
-    return bytes;
+  /** Fills target, which has at most count() bytes remaining, from the start of the range. */
+  public void readBytes(ByteBuffer target) throws IOException {
+    segment.readFully(target, position());
   }
 
   /** Returns whether the whole range is known to be in the page cache. It does not block. */
-  public boolean isCached() {
-    try (var arena = Arena.ofConfined()) {
-      // Mapping a range beyond the end of a damaged segment would extend the file.
-      return position() + count() <= segment.channel.size()
-          && segment
-              .channel
-              .map(FileChannel.MapMode.READ_ONLY, position(), count(), arena)
-              .isLoaded();
-    } catch (IOException e) {
-      return false;
-    }
+  public boolean isCached() throws IOException {
+    // A damaged segment can end within a cached page.
+    return position() + count() <= segment.channel.size()
+        && segment.pageCache.containsRange(position(), count());
+  }
+
+  /**
+   * As {@link #readBytes} for a direct buffer, but returns false instead of waiting for the disk.
+   */
+  public boolean readCachedBytes(ByteBuffer target) throws IOException {
+    return segment.readCached(target, position());
   }
 
   /**

@@ -245,7 +245,7 @@ public final class PieceStore implements AutoCloseable {
     if (!batch.isEmpty()) {
       fileSystemFreeBytes.addAndGet(-batchBytes);
       // Adjacent uncached records share a direct write.
-      batch.sort(Comparator.comparing(PieceWrite::bypassesCache));
+      batch.sort(Comparator.comparing(PieceWrite::uncached));
       writer.writeBatch(batch);
     }
     return batchBytes;

@@ -16,11 +16,4 @@ public record PieceWrite(
     ByteBuffer payload,
     boolean background,
     boolean uncached,
-    Consumer<Frame.Type> callback) {
-  /** A direct write is a separate disk operation, which a small piece does not justify. */
-  private static final int MIN_DIRECT_BYTES = 64 << 10;
-
-  boolean bypassesCache() {
-    return uncached && payload.remaining() >= MIN_DIRECT_BYTES;
-  }
-}
+    Consumer<Frame.Type> callback) {}

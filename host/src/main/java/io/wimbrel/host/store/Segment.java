@@ -2,11 +2,11 @@ package io.wimbrel.host.store;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One log file. It stays open until the log and every reader have released it. */
@@ -18,6 +18,7 @@ final class Segment {
   final int id;
   final Path path;
   final FileChannel channel;
+  final PageCache pageCache;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** The synced length. This field and the next two belong to the writer thread. */
@@ -28,22 +29,18 @@ final class Segment {
 
   boolean compactionFailed;
 
-  private Segment(int id, Path path, FileChannel channel) {
+  /** Set before the segment is shared. */
+  private boolean nonBlockingReads;
+
+  private Segment(int id, Path path, RandomAccessFile file) throws IOException {
     this.id = id;
     this.path = path;
-    this.channel = channel;
+    channel = file.getChannel();
+    pageCache = new PageCache(file.getFD());
   }
 
   static Segment open(int id, Path path) throws IOException {
-    var segment =
-        new Segment(
-            id,
-            path,
-            FileChannel.open(
-                path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE));
+    var segment = new Segment(id, path, new RandomAccessFile(path.toFile(), "rw"));
     try {
       if (segment.channel.size() <= HEADER_BYTES) {
         segment.writeFully(
@@ -57,6 +54,9 @@ final class Segment {
             "%s is not a piece log of format %d: its header is %016x"
                 .formatted(path, VERSION, header.getLong(0)));
       }
+      // The header was just read, so only a lack of support makes this fail.
+      segment.nonBlockingReads =
+          segment.pageCache.readRange(ByteBuffer.allocateDirect(HEADER_BYTES), 0);
       segment.length = Math.toIntExact(segment.channel.size());
       return segment;
     } catch (IOException | RuntimeException e) {
@@ -79,6 +79,19 @@ final class Segment {
 
   int getGarbageBytes() {
     return length - HEADER_BYTES - liveBytes;
+  }
+
+  /**
+   * Fills target, a direct buffer, or returns false if that needs the disk. It blocks on a file
+   * system without non-blocking reads.
+   */
+  boolean readCached(ByteBuffer target, long offset) throws IOException {
+    // An interrupt closes the channel, and its descriptor may then belong to another file.
+    if (nonBlockingReads && channel.isOpen()) {
+      return pageCache.readRange(target, offset);
+    }
+    readFully(target, offset);
+    return true;
   }
 
   void readFully(ByteBuffer target, long offset) throws IOException {

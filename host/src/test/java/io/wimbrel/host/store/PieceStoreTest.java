@@ -9,8 +9,11 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -83,6 +86,25 @@ class PieceStoreTest {
   }
 
   @Test
+  void returnsNoCachedBytesBeyondTheEndOfATruncatedSegment() throws IOException {
+    fixture.writePiece(1, 1, new byte[20_000], false).join();
+    PieceRange range = fixture.store.openRange(fixture.host, new PieceKey(0, 1, 1), 0, 20_000);
+    ByteBuffer target = ByteBuffer.allocateDirect(20_000);
+    assertThat(range.readCachedBytes(target)).isTrue();
+    try (var file = FileChannel.open(fixture.listSegments().getFirst(), StandardOpenOption.WRITE)) {
+      file.truncate(10_000);
+    }
+    assertThatThrownBy(
+            () -> {
+              if (!range.readCachedBytes(target.clear())) {
+                range.loadPages();
+              }
+            })
+        .hasMessageContaining("ends before offset");
+    range.release();
+  }
+
+  @Test
   void rejectsALowerEpochAlsoAfterARestart() throws IOException {
     var first = fixture.writePiece(1, 5);
     assertThat(fixture.writePiece(1, 4).join()).isEqualTo(Frame.Type.STALE_EPOCH);
@@ -124,7 +146,7 @@ class PieceStoreTest {
         .until(() ->
             fixture.listSegments().stream().mapToLong(file -> file.toFile().length()).sum()
                 < 200_000);
-    assertThat(openRange.readBytes()).isEqualTo(createPiece(0, 1));
+    assertThat(StoreFixture.readRange(openRange)).isEqualTo(createPiece(0, 1));
     openRange.release();
     reopenStore();
     assertThat(fixture.changePieces(new StateChange.Restore(), 10)).isOne();

@@ -68,10 +68,16 @@ final class StoreFixture implements AutoCloseable {
   byte[] readPiece(long chunkId) throws IOException {
     PieceRange range = store.openRange(host, new PieceKey(0, chunkId, 1), 0, Integer.MAX_VALUE);
     try {
-      return range == null ? null : range.readBytes();
+      return range == null ? null : readRange(range);
     } finally {
       ReferenceCountUtil.release(range);
     }
+  }
+
+  static byte[] readRange(PieceRange range) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate((int) range.count());
+    range.readBytes(bytes);
+    return bytes.array();
   }
 
   int changePieces(StateChange change, long... chunkIds) {

@@ -3,6 +3,8 @@ package io.wimbrel.protocol.piece;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.FileRegion;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +12,19 @@ import org.jspecify.annotations.Nullable;
  * Writes frames to a channel; consecutive small ones share a buffer. Confined to the event loop.
  */
 public final class FrameWriter {
-  private static final int MAX_SHARED_BYTES = 32 << 10;
+  /** Supplies a payload without an intermediate array. */
+  public interface PayloadSource {
+    /** Fills the remaining space of target, a direct buffer, or returns false. */
+    boolean readPayload(ByteBuffer target) throws IOException;
+  }
+
+  private static final int MAX_SHARED_BYTES = 64 << 10;
   private static final int FRAMES_PER_BUFFER = 16;
 
   private final Channel channel;
   private final FrameCodec codec;
   private @Nullable ByteBuf buffer;
+  private @Nullable ByteBuf fullBuffer;
   private boolean flushNeeded;
 
   public FrameWriter(Channel channel, FrameCodec codec) {
@@ -30,29 +39,31 @@ public final class FrameWriter {
   /** Writes nothing, and returns false, if cancelled is true once content has been copied. */
   public boolean writeFrame(Frame frame, byte[] content, BooleanSupplier cancelled) {
     int frameBytes = FrameCodec.PREFIX_BYTES + content.length;
-    ByteBuf target = buffer;
-    ByteBuf fullBuffer = null;
-    if (target == null || target.writableBytes() < frameBytes) {
-      fullBuffer = target;
-      int frameCount = Math.clamp(MAX_SHARED_BYTES / frameBytes, 1, FRAMES_PER_BUFFER);
-      target = SendBuffer.allocateBuffer(channel.alloc(), frameCount * frameBytes);
-      buffer = target;
-    }
-    flushNeeded = true;
+    ByteBuf target = reserveBytes(frameBytes);
     codec.encodeFrame(target, frame, content);
     boolean written = !cancelled.getAsBoolean();
     if (!written) {
       target.writerIndex(target.writerIndex() - frameBytes);
     }
-    if (fullBuffer != null) {
-      // This can run a writability listener, whose frames must follow the one above.
-      var _ = channel.write(fullBuffer, channel.voidPromise());
-    }
-    if (frameBytes > MAX_SHARED_BYTES / 2) {
-      // The channel's writability must count a large frame at once.
-      writeBuffer();
-    }
+    writeFullBuffers(frameBytes);
     return written;
+  }
+
+  /** Writes a DATA frame and returns true, unless source fails. */
+  public boolean writeData(Frame frame, PayloadSource source) throws IOException {
+    int payloadLength = frame.payloadLength();
+    int frameBytes = FrameCodec.PREFIX_BYTES + payloadLength;
+    ByteBuf target = reserveBytes(frameBytes);
+    try {
+      int payloadIndex = target.writerIndex() + FrameCodec.PREFIX_BYTES;
+      if (!source.readPayload(target.internalNioBuffer(payloadIndex, payloadLength))) {
+        return false;
+      }
+      codec.encodeFrame(target, frame, Frame.NO_PAYLOAD).writerIndex(payloadIndex + payloadLength);
+      return true;
+    } finally {
+      writeFullBuffers(frameBytes);
+    }
   }
 
   /** Writes the payload of the preceding frame, and releases it. */
@@ -70,6 +81,30 @@ public final class FrameWriter {
       flushNeeded = false;
       writeBuffer();
       channel.flush();
+    }
+  }
+
+  private ByteBuf reserveBytes(int frameBytes) {
+    if (buffer == null || buffer.writableBytes() < frameBytes) {
+      int frameCount = Math.clamp(MAX_SHARED_BYTES / frameBytes, 1, FRAMES_PER_BUFFER);
+      ByteBuf newBuffer = SendBuffer.allocateBuffer(channel.alloc(), frameCount * frameBytes);
+      fullBuffer = buffer;
+      buffer = newBuffer;
+    }
+    flushNeeded = true;
+    return buffer;
+  }
+
+  /** This can run a writability listener that writes frames, so the last one must be complete. */
+  private void writeFullBuffers(int lastFrameBytes) {
+    ByteBuf target = fullBuffer;
+    if (target != null) {
+      fullBuffer = null;
+      var _ = channel.write(target, channel.voidPromise());
+    }
+    if (lastFrameBytes > MAX_SHARED_BYTES / 2) {
+      // The channel's writability must count a large frame at once.
+      writeBuffer();
     }
   }
 

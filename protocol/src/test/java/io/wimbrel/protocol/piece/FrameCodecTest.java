@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,36 @@ class FrameCodecTest {
     writer.flushFrames();
     for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
       session.host.decodeBytes(bytes);
+      bytes.release();
+    }
+    assertThat(session.received).isEqualTo(expected);
+  }
+
+  @Test
+  void writerOmitsDataFramesWhoseSourceFails() throws IOException {
+    var channel = new EmbeddedChannel();
+    var writer = new FrameWriter(channel, session.host);
+    List<FrameSession.Received> expected = new ArrayList<>();
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      byte[] payload = new byte[300 * (sequence - 1)];
+      Arrays.fill(payload, (byte) sequence);
+      FrameSession.Received frame = createFrame(Frame.Type.DATA, sequence, payload);
+      boolean readable = sequence % 3 != 0;
+      boolean written =
+          writer.writeData(
+              frame.frame(),
+              target -> {
+                target.put(payload);
+                return readable;
+              });
+      assertThat(written).isEqualTo(readable);
+      if (readable) {
+        expected.add(frame);
+      }
+    }
+    writer.flushFrames();
+    for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+      session.client.decodeBytes(bytes);
       bytes.release();
     }
     assertThat(session.received).isEqualTo(expected);

@@ -22,6 +22,7 @@ import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.Shaping;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -186,7 +187,8 @@ final class FaultyHost implements RequestHandler {
       if (range == null || range.count() == 0) {
         service.handleRequest(exchange);
       } else {
-        byte[] bytes = range.readBytes();
+        byte[] bytes = new byte[(int) range.count()];
+        range.readBytes(ByteBuffer.wrap(bytes));
         bytes[bytes.length / 2] ^= 1;
         exchange.sendResponse(Frame.Type.DATA, 0, 0, bytes);
       }

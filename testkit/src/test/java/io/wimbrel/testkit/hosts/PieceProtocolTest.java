@@ -129,6 +129,20 @@ class PieceProtocolTest {
   }
 
   @Test
+  void readsSmallPiecesThatBypassedThePageCache() {
+    IntStream.range(0, 2000)
+        .mapToObj(id -> fixture.writePiece(host, id, 1, createPiece(id, 4000 + id)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    for (int pass = 0; pass < 2; pass++) {
+      var reads = IntStream.range(0, 2000).mapToObj(id -> fixture.readPiece(host, id)).toList();
+      for (int id = 0; id < reads.size(); id++) {
+        assertThat(reads.get(id).join()).isEqualTo(createPiece(id, 4000 + id));
+      }
+    }
+  }
+
+  @Test
   void keepsIdentityAndPiecesButChangesBootIdOnRestart() {
     long bootId = fixture.writePiece(host, 1, 1, createPiece(1, 100)).join();
     assertThat(fixture.client.probeHost(host, TIMEOUT).join().bootId()).isEqualTo(bootId);

@@ -20,10 +20,13 @@ import java.util.function.Predicate;
  */
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
-  private static final int PACING_TICK_MS = 4;
+  private static final int PACING_TICK_MS = Integer.getInteger("k.tick", 4);
 
   /** A larger request costs more than its flush. */
   private static final int MAX_PACED_BYTES = 32 << 10;
+
+  /** After this many paced calls in one dispatch, further ones wait for the next pacing tick. */
+  private static final int MIN_BUSY_CALL_COUNT = Integer.getInteger("k.busy", 16);
 
   private final EventLoop eventLoop;
   private final NetworkInterceptors interceptors;
@@ -33,7 +36,7 @@ final class CallDispatcher {
   private final FlushPacer<HostConnection> pacer = new FlushPacer<>(System.nanoTime());
   private final TimeoutWheel timeouts = new TimeoutWheel();
   private boolean tickScheduled;
-  private boolean flushScheduled;
+  private volatile boolean flushScheduled;
   private volatile boolean closed;
 
   CallDispatcher(EventLoop eventLoop, NetworkInterceptors interceptors) {
@@ -44,7 +47,8 @@ final class CallDispatcher {
   /** Starts a new call, or withdraws a cancelled one. Thread-safe. */
   void submitCall(HostCall<?> call) {
     submittedCalls.add(call);
-    if (!dispatchScheduled.get() && dispatchScheduled.compareAndSet(false, true)) {
+    boolean awaitsTick = flushScheduled && isPaced(call.request);
+    if (!awaitsTick && !dispatchScheduled.get() && dispatchScheduled.compareAndSet(false, true)) {
       executeTask(this::dispatchCalls);
     }
     if (closed) {
@@ -86,6 +90,7 @@ final class CallDispatcher {
       failSubmittedCalls();
       return;
     }
+    int pacedCount = 0;
     for (int count = 0; count < MAX_BATCH_CALLS; count++) {
       HostCall<?> call = submittedCalls.poll();
       if (call == null) {
@@ -101,10 +106,11 @@ final class CallDispatcher {
           connection.sendQueuedCalls();
         } else {
           pacer.addConnection(connection, !call.deferrable);
+          pacedCount++;
         }
       }
     }
-    flushConnections();
+    flushConnections(pacedCount >= MIN_BUSY_CALL_COUNT);
     dispatchScheduled.set(false);
     if (!submittedCalls.isEmpty() && dispatchScheduled.compareAndSet(false, true)) {
       // A scheduled task, unlike an executed one, lets the loop read responses first.
@@ -146,7 +152,7 @@ final class CallDispatcher {
       call.failCall(HostException.Code.TIMEOUT, "no response before the timeout");
       withdrawCall(call);
     }
-    flushConnections();
+    flushConnections(false);
   }
 
   void setLongBatching(boolean enabled) {
@@ -157,17 +163,21 @@ final class CallDispatcher {
     return pacer.getDelayNanos();
   }
 
-  private void flushDueConnections() {
-    pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
-    flushScheduled = pacer.getDelayNanos() > 0;
-    if (flushScheduled) {
-      var _ = eventLoop.schedule(this::flushDueConnections, PACING_TICK_MS, TimeUnit.MILLISECONDS);
+  private void handlePacingTick() {
+    flushScheduled = false;
+    // Otherwise a dispatch is already scheduled, and it takes the calls that awaited this tick.
+    if (dispatchScheduled.compareAndSet(false, true)) {
+      dispatchCalls();
     }
   }
 
-  private void flushConnections() {
+  private void flushConnections(boolean busy) {
     if (!flushScheduled) {
-      flushDueConnections();
+      pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
+      if (busy || pacer.getDelayNanos() > 0) {
+        flushScheduled = true;
+        var _ = eventLoop.schedule(this::handlePacingTick, PACING_TICK_MS, TimeUnit.MILLISECONDS);
+      }
     }
     if (!tickScheduled && !timeouts.isEmpty()) {
       tickScheduled = true;

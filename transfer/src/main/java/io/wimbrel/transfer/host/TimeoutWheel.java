@@ -3,6 +3,7 @@ package io.wimbrel.transfer.host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A hashed timing wheel that allocates nothing per call. Not thread-safe. */
 final class TimeoutWheel {
@@ -10,8 +11,11 @@ final class TimeoutWheel {
   static final long TICK_NANOS = 1L << TICK_SHIFT;
   private static final int SLOT_COUNT = 1024;
 
-  private final List<ArrayList<HostCall<?>>> slots =
-      Stream.<ArrayList<HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
+  /** A removed call leaves null, because moving another call would cost a cache miss. */
+  private final List<ArrayList<@Nullable HostCall<?>>> slots =
+      Stream.<ArrayList<@Nullable HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
+
+  private final int[] slotCallCounts = new int[SLOT_COUNT];
   private final long originNanos = System.nanoTime();
   private long nextTick;
   private int callCount;
@@ -22,7 +26,8 @@ final class TimeoutWheel {
 
   void addCall(HostCall<?> call) {
     call.wheelSlot = (int) (Math.max(toTick(call.deadlineNanos), nextTick) % SLOT_COUNT);
-    List<HostCall<?>> slot = slots.get(call.wheelSlot);
+    List<@Nullable HostCall<?>> slot = slots.get(call.wheelSlot);
+    slotCallCounts[call.wheelSlot]++;
     call.wheelIndex = slot.size();
     slot.add(call);
     callCount++;
@@ -32,11 +37,10 @@ final class TimeoutWheel {
     if (call.wheelSlot < 0) {
       return;
     }
-    List<HostCall<?>> slot = slots.get(call.wheelSlot);
-    HostCall<?> last = slot.removeLast();
-    if (last.wheelIndex != call.wheelIndex) {
-      last.wheelIndex = call.wheelIndex;
-      slot.set(call.wheelIndex, last);
+    List<@Nullable HostCall<?>> slot = slots.get(call.wheelSlot);
+    slot.set(call.wheelIndex, null);
+    if (--slotCallCounts[call.wheelSlot] == 0) {
+      slot.clear();
     }
     call.wheelSlot = -1;
     callCount--;
@@ -49,11 +53,11 @@ final class TimeoutWheel {
     for (nextTick = Math.max(nextTick, currentTick - SLOT_COUNT);
         nextTick < currentTick;
         nextTick++) {
-      ArrayList<HostCall<?>> slot = slots.get((int) (nextTick % SLOT_COUNT));
+      ArrayList<@Nullable HostCall<?>> slot = slots.get((int) (nextTick % SLOT_COUNT));
       // Otherwise every slot would grow to the largest burst.
       slot.trimToSize();
       for (HostCall<?> call : slot) {
-        if (toTick(call.deadlineNanos) < currentTick) {
+        if (call != null && toTick(call.deadlineNanos) < currentTick) {
           expired.add(call);
         }
       }
