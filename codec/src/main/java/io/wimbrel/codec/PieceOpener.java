@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PieceOpener {
   /** A socket read of several frames causes one TCP window update instead of several. */
-  private static final int FRAMES_PER_READ = Integer.getInteger("k.fr", 4);
+  private static final int FRAMES_PER_READ = 4;
 
   private final PieceCipher cipher;
   private final PieceFormat format;

@@ -21,7 +21,9 @@ final class HostTable {
   private final LinkEstimate.FleetMean writeMean = new LinkEstimate.FleetMean();
   private final Map<String, Integer> providerIds = new HashMap<>();
 
-  private final PlacementWindow placementWindow = new PlacementWindow();
+  @SuppressWarnings("ThreadLocalUsage") // A window holds the hosts of this table.
+  private final ThreadLocal<PlacementWindow> placementWindows =
+      ThreadLocal.withInitial(PlacementWindow::new);
 
   private volatile Int2ObjectMap<TrackedHost> hostsById = new Int2ObjectOpenHashMap<>();
   private volatile PlacementPool placementPool;
@@ -64,8 +66,8 @@ final class HostTable {
     placementPool = new PlacementPool(writableHosts, config);
   }
 
-  PlacementWindow getPlacementWindow() {
-    return placementWindow;
+  ThreadLocal<PlacementWindow> getPlacementWindows() {
+    return placementWindows;
   }
 
   Collection<TrackedHost> listHosts() {

@@ -23,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Events run one at a time, without a lock, on whichever thread finds the event queue idle.
  * Subclass state is accessed only from events.
  *
- * <p>While a background operation needs all of its small responses, only the last of them, a
- * failure or the timer causes an event. The responses are then handled together, with one key
- * expansion and one transfer of the operation's state between processor caches.
- *
  * @param <R> the result type
  */
 abstract class PieceOperation<R> {
@@ -52,10 +48,7 @@ abstract class PieceOperation<R> {
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger eventCount = new AtomicInteger();
 
-  private final DeferredEvents deferredEvents = new DeferredEvents();
-  private boolean deferringResponses;
   private @Nullable ScheduledFuture<?> timer;
-  static final boolean DEFER = !Boolean.getBoolean("k.nodefer");
   private long timerDeadlineNanos;
   private boolean deadlinesChanged;
   private boolean released;
@@ -73,8 +66,6 @@ abstract class PieceOperation<R> {
     this.policy = policy;
     this.direction = direction;
     counters = context.metrics().getCounters(direction);
-    deferringResponses =
-        DEFER && policy.priority() != HostClient.Priority.CLIENT && policy.sparePieceCount() == 0;
   }
 
   /** Runs after each event. Sends requests, and returns the result or null to keep waiting. */
@@ -111,7 +102,6 @@ abstract class PieceOperation<R> {
     request.overdue = !reliable;
     request.batchDelayNanos = getBatchDelayNanos();
     pendingRequests.add(request);
-    deferringResponses &= reliable && requestBytes <= TransferContext.MAX_INLINE_PIECE_BYTES;
     sentCount++;
     deadlinesChanged = true;
     return request;
@@ -120,13 +110,12 @@ abstract class PieceOperation<R> {
   /**
    * Handles the response to request when it arrives.
    *
-   * @param responseHandler may run on the I/O thread, concurrently with events, and returns the
-   *     event that applies the response
+   * @param responseHandler runs on the I/O thread, concurrently with events, and returns the event
+   *     that applies the response
    */
   final <T> void trackResponse(
       PieceRequest request, CompletableFuture<T> response, Function<T, Runnable> responseHandler) {
     request.response = response;
-    boolean deferred = deferringResponses;
     var _ =
         response.whenComplete((value, failure) -> {
           long nowNanos = System.nanoTime();
@@ -134,14 +123,14 @@ abstract class PieceOperation<R> {
             submitEvent(() -> failRequest(request, PieceRequest.getFailureCode(failure), nowNanos));
             return;
           }
-          request.recordSuccess(direction, nowNanos);
-          if (deferred) {
-            deferEvent(() -> completeRequest(request, responseHandler.apply(value)));
-            return;
-          }
           try {
             Runnable event = responseHandler.apply(value);
-            submitEvent(() -> completeRequest(request, event));
+            submitEvent(() -> {
+              if (pendingRequests.remove(request)) {
+                completeRequest(request, nowNanos);
+                event.run();
+              }
+            });
           } catch (RuntimeException e) {
             submitEvent(() -> failOperation(e));
           }
@@ -169,8 +158,9 @@ abstract class PieceOperation<R> {
     for (int index = pendingRequests.size() - 1; index >= 0; index--) {
       if (filter.test(pendingRequests.get(index))) {
         PieceRequest request = pendingRequests.remove(index);
-        if (request.cancelResponse()) {
-          abortRequest(request, System.nanoTime());
+        abortRequest(request, System.nanoTime());
+        if (request.response != null) {
+          request.response.cancel(false);
         }
       }
     }
@@ -193,20 +183,6 @@ abstract class PieceOperation<R> {
         byteCount, succeededCount, failedCount, (long) (queuedFraction * maxElapsedNanos));
   }
 
-  private void deferEvent(Runnable event) {
-    if (deferredEvents.offerEvent(event)) {
-      return;
-    }
-    if (POOL && direction == Direction.READ && deferredEvents.hasEvents()) {
-      // The busiest I/O thread tends to receive the last response, and would do all the decoding.
-      context.batchingExecutor().execute(() -> submitEvent(event));
-    } else {
-      submitEvent(event);
-    }
-  }
-
-  static final boolean POOL = !Boolean.getBoolean("k.nopool");
-
   private void submitEvent(Runnable event) {
     if (eventCount.compareAndSet(0, 1)) {
       runEvent(event);
@@ -227,9 +203,6 @@ abstract class PieceOperation<R> {
       return;
     }
     try {
-      for (Runnable deferredEvent : deferredEvents.takeEvents()) {
-        deferredEvent.run();
-      }
       event.run();
       long nowNanos = System.nanoTime();
       R value = released ? null : advanceOperation(nowNanos);
@@ -238,9 +211,6 @@ abstract class PieceOperation<R> {
         result.complete(value);
       } else if (!released && deadlinesChanged) {
         updateTimer(nowNanos);
-      }
-      if (deferringResponses && pendingRequests.size() > 1) {
-        deferredEvents.acceptEvents(pendingRequests.size() - 1);
       }
     } catch (RuntimeException e) {
       failOperation(e);
@@ -253,13 +223,16 @@ abstract class PieceOperation<R> {
     result.completeExceptionally(failure);
   }
 
-  private void completeRequest(PieceRequest request, Runnable responseEvent) {
-    if (!pendingRequests.remove(request)) {
-      return;
-    }
-    long elapsedNanos = request.elapsedNanos;
+  private void completeRequest(PieceRequest request, long nowNanos) {
+    long elapsedNanos = Math.max(1, nowNanos - request.startNanos);
+    request.host.recordResponse(nowNanos);
+    long queuedNanos =
+        request
+            .host
+            .getLink(direction)
+            .completeRequest(request.byteCount, request.initialCost, elapsedNanos, nowNanos);
     // Waiting for a batch is not congestion: more concurrency makes it more efficient.
-    totalQueuedNanos += Math.max(0, request.queuedNanos - request.batchWaitNanos);
+    totalQueuedNanos += Math.max(0, queuedNanos - request.batchWaitNanos);
     totalElapsedNanos += elapsedNanos;
     maxElapsedNanos = Math.max(maxElapsedNanos, elapsedNanos);
     byteCount += request.byteCount;
@@ -268,7 +241,6 @@ abstract class PieceOperation<R> {
       medianNanos = elapsedNanos;
       deadlinesChanged = true;
     }
-    responseEvent.run();
   }
 
   private void failRequest(PieceRequest request, HostException.Code code, long nowNanos) {
@@ -330,8 +302,6 @@ abstract class PieceOperation<R> {
   }
 
   private void handleTimer(boolean deferrable) {
-    // From now on a response can shorten the hedge delays of the others.
-    deferringResponses = false;
     long nowNanos = System.nanoTime();
     if (deferrable && nowNanos - timerDeadlineNanos > MAX_TIMER_LAG_NANOS) {
       // This process was paused or short of CPU, so responses may be waiting in its sockets.

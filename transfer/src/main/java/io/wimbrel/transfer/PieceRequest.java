@@ -37,12 +37,6 @@ final class PieceRequest {
 
   @Nullable CompletableFuture<?> response;
 
-  /** Set by {@link #recordSuccess}, before the event of the response. */
-  long elapsedNanos;
-
-  /** The part of elapsedNanos that the request spent in queues. */
-  long queuedNanos;
-
   PieceRequest(
       int pieceIndex, TrackedHost host, Direction direction, int byteCount, long startNanos) {
     this.pieceIndex = pieceIndex;
@@ -51,19 +45,6 @@ final class PieceRequest {
     this.startNanos = startNanos;
     predictedNanos = host.predictNanos(direction, byteCount, startNanos);
     initialCost = host.getLink(direction).beginRequest(byteCount);
-  }
-
-  /** Updates the host's estimates. It runs once for each successful response, on its I/O thread. */
-  void recordSuccess(Direction direction, long nowNanos) {
-    elapsedNanos = Math.max(1, nowNanos - startNanos);
-    host.recordResponse(nowNanos);
-    queuedNanos =
-        host.getLink(direction).completeRequest(byteCount, initialCost, elapsedNanos, nowNanos);
-  }
-
-  /** Returns false if the response has already succeeded. */
-  boolean cancelResponse() {
-    return response == null || response.cancel(false) || response.isCompletedExceptionally();
   }
 
   Duration getTimeout() {

@@ -25,7 +25,7 @@ final class Placement {
   private final IntArrayList providerIds = new IntArrayList(32);
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
-  private @Nullable PlacementWindow reusedHosts;
+  private @Nullable ThreadLocal<PlacementWindow> windows;
   private long maxReuseNanos;
   private long overwritableMask;
   private long deferredMask;
@@ -43,10 +43,12 @@ final class Placement {
     this.typicalWriteNanos = typicalWriteNanos;
   }
 
-  /** Prefers the hosts that this process chose for other chunks, up to a predicted duration. */
-  void reuseHosts(PlacementWindow window, long maxPredictedNanos) {
+  /**
+   * Prefers the hosts that the calling thread chose for other chunks, up to a predicted duration.
+   */
+  void reuseHosts(ThreadLocal<PlacementWindow> newWindows, long maxPredictedNanos) {
     maxReuseNanos = maxPredictedNanos;
-    reusedHosts = window;
+    windows = newWindows;
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -118,7 +120,7 @@ final class Placement {
     if (pool.isEmpty()) {
       return null;
     }
-    TrackedHost host = reusedHosts == null ? null : sampleWindow(reusedHosts, nowNanos);
+    TrackedHost host = windows == null ? null : sampleWindow(windows.get(), nowNanos);
     if (host == null) {
       host = sampleHosts(nowNanos);
     }

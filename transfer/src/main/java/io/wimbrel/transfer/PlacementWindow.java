@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recently chosen targets, each reused for a fixed number of bytes so that the small writes of many
  * chunks share a flush. Every entry is an ordinary random choice, so hosts keep their shares of the
- * pieces (journal/request-batching.md). Thread-safe.
+ * pieces (journal/request-batching.md). Not thread-safe.
  */
 final class PlacementWindow {
-  static final int SLOT_COUNT = 64;
+  static final int SLOT_COUNT = 48;
   static final int BYTES_PER_HOST = 32 << 10;
 
   private final @Nullable TrackedHost[] hosts = new TrackedHost[SLOT_COUNT];
@@ -21,7 +21,7 @@ final class PlacementWindow {
    * Returns the host of a random slot, which hostSampler refills unless it is reusable and has
    * room.
    */
-  synchronized @Nullable TrackedHost sampleHost(
+  @Nullable TrackedHost sampleHost(
       int sealedBytes,
       Predicate<TrackedHost> reusable,
       Supplier<@Nullable TrackedHost> hostSampler) {

@@ -132,7 +132,7 @@ final class RepairAttempt {
     long batchDelayNanos = context.client().getBatchDelayNanos();
     if (batchDelayNanos > 0) {
       // The bound keeps writes from queueing at a slow host.
-      placement.reuseHosts(context.hosts().getPlacementWindow(), 2 * batchDelayNanos);
+      placement.reuseHosts(context.hosts().getPlacementWindows(), 2 * batchDelayNanos);
     }
     return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
         .startOperation(owner)

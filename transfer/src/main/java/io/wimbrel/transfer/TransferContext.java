@@ -23,11 +23,10 @@ record TransferContext(
     EvidenceReporter reporter,
     TransferMetrics metrics,
     Executor codingExecutor,
-    BatchingExecutor batchingExecutor,
     ScheduledExecutorService timer) {
 
-  /** Decoding sealed pieces up to this size costs less than a thread handoff. */
-  static final int MAX_INLINE_PIECE_BYTES = 17 * 1024;
+  /** Decoding pieces up to this size costs less than a thread handoff. */
+  private static final int MAX_INLINE_PAYLOAD_BYTES = 16 * 1024;
 
   ChunkCodec createCodec(ChunkRecord record) {
     return codecs.createCodec(
@@ -35,7 +34,7 @@ record TransferContext(
   }
 
   Executor getDecodingExecutor(ChunkCodec codec) {
-    return codec.getFormat().getSealedBytes() <= MAX_INLINE_PIECE_BYTES
+    return codec.getFormat().payloadBytes() <= MAX_INLINE_PAYLOAD_BYTES
         ? Runnable::run
         : codingExecutor;
   }

@@ -50,7 +50,6 @@ public final class Transfers implements AutoCloseable {
             reporter,
             new TransferMetrics(registry),
             codingExecutor,
-            new BatchingExecutor(codingExecutor, timer),
             timer);
     tasks.addResource(
         PeriodicTask.start(

@@ -55,7 +55,7 @@ class PlacementTest {
     List<Integer> hostIds = new ArrayList<>();
     for (int chunk = 0; chunk < 20_000; chunk++) {
       Placement placement = table.createPlacement(PIECE_BYTES, 1);
-      placement.reuseHosts(table.getPlacementWindow(), Long.MAX_VALUE);
+      placement.reuseHosts(table.getPlacementWindows(), Long.MAX_VALUE);
       List<Integer> chosen =
           IntStream.range(0, 10)
               .mapToObj(index -> placement.chooseHost(index, System.nanoTime()).getHostId())

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FileRegion;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.protocol.piece.Frame;
@@ -36,6 +37,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   private static final int EXCHANGE_OVERHEAD_BYTES = 256;
   private static final int RETRY_MILLIS = 2;
 
+  /** Small responses share a socket write up to the high watermark. */
+  private static final WriteBufferWaterMark RESPONSE_WATERMARK =
+      new WriteBufferWaterMark(32 << 10, 256 << 10);
+
   private final Channel channel;
   private final RequestHandler handler;
   private final RequestMemory memory;
@@ -66,11 +71,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     this.stallTimeout = stallTimeout;
     codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
     channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(codec));
-    channel
-        .config()
-        .setWriteBufferWaterMark(
-            new io.netty.channel.WriteBufferWaterMark(
-                32 << 10, Integer.getInteger("k.wm", 256) << 10));
+    channel.config().setWriteBufferWaterMark(RESPONSE_WATERMARK);
     writer = new FrameWriter(channel, codec);
   }
 

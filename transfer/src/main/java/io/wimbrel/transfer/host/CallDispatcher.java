@@ -20,13 +20,13 @@ import java.util.function.Predicate;
  */
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
-  private static final int PACING_TICK_MS = Integer.getInteger("k.tick", 4);
+  private static final int PACING_TICK_MS = 4;
 
   /** A larger request costs more than its flush. */
   private static final int MAX_PACED_BYTES = 32 << 10;
 
   /** After this many paced calls in one dispatch, further ones wait for the next pacing tick. */
-  private static final int MIN_BUSY_CALL_COUNT = Integer.getInteger("k.busy", 16);
+  private static final int MIN_BUSY_CALL_COUNT = 16;
 
   private final EventLoop eventLoop;
   private final NetworkInterceptors interceptors;

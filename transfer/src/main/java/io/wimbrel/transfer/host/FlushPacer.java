@@ -14,13 +14,12 @@ import java.util.function.Consumer;
  * @param <C> the connection type
  */
 final class FlushPacer<C> {
-  static final long FLUSH_INTERVAL_NANOS =
-      TimeUnit.SECONDS.toNanos(1) / Integer.getInteger("k.fl", 3000);
+  static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 3000;
 
   private static final long LONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 1000;
 
   /** Lets the first, least healthy, repairs after an outage proceed without delay. */
-  static final int BURST_FLUSH_COUNT = Integer.getInteger("k.burst", 4096);
+  static final int BURST_FLUSH_COUNT = 4096;
 
   /**
    * Expedited calls go to few hosts, so this fraction of the flushes gives them a much shorter
