@@ -39,6 +39,14 @@ final class ProbeTracker {
   /** This many suspects at once indicate a correlated outage, so every host is probed at once. */
   private static final int SWEEP_SUSPECT_COUNT = 5;
 
+  /**
+   * A sweep also starts before any host is suspect, once this fraction of the hosts has a delayed
+   * probe. A sweep does not shorten the silence after which a host is marked offline.
+   */
+  private static final double SWEEP_DELAYED_FRACTION = 0.003;
+
+  private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
   /** An observer that reaches less than this fraction of the online hosts reports no failure. */
   private static final double MIN_REACHABLE_FRACTION = 0.1;
 
@@ -79,9 +87,14 @@ final class ProbeTracker {
     }
 
     boolean isSuspect(long nowNanos) {
+      return isUnanswered(MIN_SUSPICION_NANOS, nowNanos);
+    }
+
+    /** Returns whether the host has been silent for marginNanos plus twice its latency. */
+    boolean isUnanswered(long marginNanos, long nowNanos) {
       return phase != Phase.ANSWERING
           && nowNanos - unansweredSinceNanos
-              >= Math.min(MAX_SUSPICION_NANOS, MIN_SUSPICION_NANOS + 2 * peakLatencyNanos);
+              >= Math.min(MAX_SUSPICION_NANOS, marginNanos + 2 * peakLatencyNanos);
     }
   }
 
@@ -206,14 +219,18 @@ final class ProbeTracker {
   private boolean assessSilence(List<HostRecord> hosts, long nowNanos) {
     int onlineCount = 0;
     suspectCount = 0;
-    int newSuspectCount = 0;
+    int newSuspectCount = 0; int newDelayedCount = 0;
     for (HostRecord host : hosts) {
       if (host.getStatus().getOnline() && !host.getStatus().getRemoved()) {
         HostState state = getState(host.getStatus().getHostId(), nowNanos);
         onlineCount++;
+        int newCount = state.unansweredSinceNanos - lastSweepNanos > 0 ? 1 : 0;
         if (state.isSuspect(nowNanos)) {
           suspectCount++;
-          newSuspectCount += state.unansweredSinceNanos - lastSweepNanos > 0 ? 1 : 0;
+          newSuspectCount += newCount;
+        }
+        if (state.isUnanswered(MIN_PROBE_DELAY_NANOS, nowNanos)) {
+          newDelayedCount += newCount;
         }
       }
     }
@@ -222,8 +239,8 @@ final class ProbeTracker {
     if (wasIsolated && !isolated) {
       discardSilence(nowNanos);
     }
-    boolean sweep =
-        newSuspectCount >= SWEEP_SUSPECT_COUNT && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
+    boolean correlated = newSuspectCount >= SWEEP_SUSPECT_COUNT || newDelayedCount >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount);
+ boolean sweep = correlated && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
     if (sweep) {
       lastSweepNanos = nowNanos;
     }

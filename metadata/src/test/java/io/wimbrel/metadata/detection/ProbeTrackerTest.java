@@ -58,7 +58,7 @@ class ProbeTrackerTest {
   @Test
   void detectsCorrelatedOutageWithoutWaitingForProbeInterval() {
     latencyMs = hostId -> hostId % 12 == 0 ? SILENT : 20;
-    advanceTime(3600);
+    advanceTime(3200);
     assertThat(markedOffline).hasSize(HOST_COUNT / 12).allMatch(hostId -> hostId % 12 == 0);
   }
 
