@@ -18,7 +18,6 @@ final class CpuThrottle {
   /** Other processes that use this fraction of the CPU time make the machine a shared one. */
   private static final double MIN_OTHER_LOAD = 0.2;
 
-  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long CLIENT_ACTIVITY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double MAX_BURST_S = 0.2;
 
@@ -64,13 +63,9 @@ final class CpuThrottle {
     return isActive(nowNanos) ? (int) tokenCount : Integer.MAX_VALUE;
   }
 
-  /** Moves the rate toward the target load, when a sample is due. */
-  void updateRate(long nowNanos, Supplier<WorkerOperations.CpuLoad> loadSampler) {
+  /** Moves the rate toward the target load, given the load since the previous call. */
+  void updateRate(long nowNanos, WorkerOperations.CpuLoad load) {
     long elapsedNanos = nowNanos - sampleNanos;
-    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
-      return;
-    }
-    WorkerOperations.CpuLoad load = loadSampler.get();
     double startedPerS = startedCount * 1e9 / elapsedNanos;
     // An idle worker assumes contention, because its first repairs precede the next sample.
     boolean stillNeeded = load.machine() > RELEASE_LOAD || startedPerS > 0.8 * repairsPerS;

@@ -29,17 +29,17 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
   private final WorkerEnvironment environment;
-  private final RepairSlots slots;
+  private final RepairSlots slots; private final TransferWindow window;
   private final CommitBatcher commits;
   private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
-  private long activeBytes;
+  
   private long nextStallCheckNanos;
 
   RepairExecutor(
-      WorkerEnvironment environment, RepairSlots slots, Consumer<GrantResult> resultHandler) {
+      WorkerEnvironment environment, RepairSlots slots, TransferWindow window, Consumer<GrantResult> resultHandler) {
     this.environment = environment;
-    this.slots = slots;
+    this.slots = slots; this.window = window;
     this.resultHandler = resultHandler;
     commits = new CommitBatcher(environment.operations(), this::handleCommitResponse);
     retries = new RepairRetries(environment, this);
@@ -48,11 +48,6 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   int getActiveCount() {
     return repairs.size();
-  }
-
-  /** Returns the memory reserved by running transfers. */
-  long getActiveBytes() {
-    return activeBytes;
   }
 
   boolean hasUnsentCommits() {
@@ -96,7 +91,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   void runStep(long nowNanos) {
-    commits.sendDueBatches(nowNanos, repairs.size(), activeBytes);
+    commits.sendDueBatches(nowNanos, repairs.size(), window.getActiveBytes());
     retries.runStep(nowNanos);
     if (nowNanos - nextStallCheckNanos >= 0) {
       nextStallCheckNanos = nowNanos + STALL_CHECK_INTERVAL_NANOS;
@@ -183,7 +178,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   private void startTransfer(ActiveRepair repair, long epoch) {
     BegunRepair begun = repair.admission;
     WorkerOperations operations = environment.operations();
-    activeBytes += repair.reservedBytes;
+    window.recordStart(repair.reservedBytes);
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
@@ -201,7 +196,7 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
-    activeBytes -= repair.reservedBytes;
+    window.recordEnd(repair.reservedBytes, result != null && result.commit().getReplacementsCount() > 0, nowNanos);
     repair.recordTransferEnd(result, nowNanos);
     slots.recordTransfer(repair, nowNanos);
     if (result == null) {

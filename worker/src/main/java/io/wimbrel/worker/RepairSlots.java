@@ -16,14 +16,14 @@ final class RepairSlots {
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final long maxRepairBytes;
   private final int safeHealth;
-  private final CpuThrottle throttle;
+  private final CpuThrottle throttle; private final TransferWindow window;
   private long freeBytes;
   private int usedCount;
   private int retryingCount;
   private double failureFraction;
   private long lastFailureNanos;
 
-  RepairSlots(int memoryMib, long maxRepairBytes, int safeHealth, CpuThrottle throttle) {
+  RepairSlots(int memoryMib, long maxRepairBytes, int safeHealth, CpuThrottle throttle, TransferWindow window) { this.window = window;
     this.throttle = throttle;
     this.safeHealth = safeHealth;
     this.maxRepairBytes = Math.max(1, maxRepairBytes);
@@ -55,7 +55,8 @@ final class RepairSlots {
 
   private int countUnusedSlots(long nowNanos) {
     int limit = Math.max(getLimit(), throttle.isActive(nowNanos) ? MIN_THROTTLED_LIMIT : 0);
-    return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, limit - usedCount));
+    // Retries mostly wait, so they do not count against the window.
+ return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, Math.min(limit - retryingCount, window.getLimit(nowNanos)) - (usedCount - retryingCount)));
   }
 
   int getLimit() {

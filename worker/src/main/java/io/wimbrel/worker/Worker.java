@@ -24,7 +24,7 @@ public final class Worker {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long THROTTLED_POLL_NANOS = Duration.ofMillis(80).toNanos();
-  private static final int IDLE_WAIT_MS = 500;
+  private static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos(); private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
   private static final int BUSY_WAIT_MS = 100;
@@ -33,7 +33,7 @@ public final class Worker {
   private final long workerId;
   private final String name;
   private final CpuThrottle throttle;
-  private final RepairSlots slots;
+  private final TransferWindow window; private final RepairSlots slots;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
@@ -41,7 +41,7 @@ public final class Worker {
   private long sequence;
   private long acceptedSequence;
   private boolean pollPending;
-  private long pollSentNanos;
+  private long pollSentNanos; private long loadSampleNanos;
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
@@ -54,11 +54,10 @@ public final class Worker {
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
     throttle = new CpuThrottle(environment.getTimeNanos());
-    slots =
-        new RepairSlots(
-            config.workerMemoryMib(), maxRepairBytes, config.minUploadPieces(), throttle);
-    executor = new RepairExecutor(environment, slots, newResults::add);
-    pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
+    window = new TransferWindow(maxRepairBytes, environment.getTimeNanos()); slots = new RepairSlots(
+            config.workerMemoryMib(), maxRepairBytes, config.minUploadPieces(), throttle, window);
+    executor = new RepairExecutor(environment, slots, window, newResults::add);
+    loadSampleNanos = environment.getTimeNanos(); pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 
   /**
@@ -74,7 +73,12 @@ public final class Worker {
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
-    throttle.updateRate(nowNanos, environment.operations()::measureCpuLoad);
+    if (nowNanos - loadSampleNanos >= LOAD_SAMPLE_INTERVAL_NANOS) {
+      loadSampleNanos = nowNanos;
+      WorkerOperations.CpuLoad load = environment.operations().measureCpuLoad();
+      throttle.updateRate(nowNanos, load);
+      window.recordLoad(load.machine());
+    }
     environment.operations().setLongBatching(throttle.isActive(nowNanos));
     executor.runStep(nowNanos);
     collectResults();
@@ -104,7 +108,7 @@ public final class Worker {
       return 0;
     }
     return freeCount > 0 || !unacknowledgedResults.isEmpty()
-        ? BatchLimits.computeDelayNanos(activeCount, executor.getActiveBytes())
+        ? BatchLimits.computeDelayNanos(activeCount, window.getActiveBytes())
         : HEARTBEAT_NANOS;
   }
 

@@ -1,0 +1,58 @@
+package io.wimbrel.worker;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class TransferWindowTest {
+  private static final long REPAIR_BYTES = 16 << 20;
+
+  private final TransferWindow window = new TransferWindow(2 * REPAIR_BYTES, 0);
+
+  @Test
+  void saturatedMachineKeepsTheInitialWindowUntilRepairsFinish() {
+    startRepairs(6);
+    window.recordLoad(0.2);
+    window.recordLoad(1);
+    assertThat(window.getLimit(0)).isEqualTo(6);
+
+    window.recordEnd(REPAIR_BYTES, false, 0);
+    assertThat(window.getLimit(0)).isEqualTo(6);
+    window.recordEnd(REPAIR_BYTES, true, 0);
+    assertThat(window.getLimit(0)).isEqualTo(7);
+  }
+
+  @Test
+  void idleCpuEnlargesTheWindowBeforeAnyRepairFinishes() {
+    startRepairs(6);
+    window.recordLoad(0.2);
+    window.recordLoad(0.2);
+
+    assertThat(window.getLimit(0)).isEqualTo(24);
+  }
+
+  @Test
+  void throughputOfAnEarlierBacklogExpires() {
+    startRepairs(100);
+    for (int i = 0; i < 100; i++) {
+      window.recordEnd(REPAIR_BYTES, true, 0);
+    }
+
+    assertThat(window.getLimit(0)).isEqualTo(106);
+    assertThat(window.getLimit(Duration.ofMinutes(1).toNanos())).isEqualTo(6);
+  }
+
+  @Test
+  void shortChunksAreNotLimitedToTheCountOfFullOnes() {
+    for (int i = 0; i < 30; i++) {
+      window.recordStart(10_000);
+    }
+
+    assertThat(window.getLimit(0)).isGreaterThan(5000);
+  }
+
+  private void startRepairs(int count) {
+    for (int i = 0; i < count; i++) {
+      window.recordStart(REPAIR_BYTES);
+    }
+  }
+}
