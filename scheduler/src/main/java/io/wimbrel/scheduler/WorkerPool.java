@@ -97,9 +97,11 @@ final class WorkerPool {
     PolledWorker worker = responders.sequencedKeySet().getFirst();
     int batchSize =
         Math.max(MIN_BATCH_SIZE, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
-    List<SelectedChunk> chunks =
-        heap.removeLeastHealthy(
-            Math.min(Math.min(batchSize, allowedCount), worker.request.getFreeSlots()), maxHealth);
+    List<SelectedChunk> chunks = removeChunks(heap, worker.request, Math.min(batchSize, allowedCount), maxHealth);
+    if (chunks.isEmpty()) {
+      sendResponse(worker, emptyResponse);
+      return true;
+    }
     trace.recordGranted(worker.request.getWorkerName(), chunks);
     PollGrantsResponse.Builder response = emptyResponse.toBuilder();
     for (SelectedChunk chunk : chunks) {
@@ -117,6 +119,14 @@ final class WorkerPool {
     grantedCount += chunks.size();
     sendResponse(worker, response.build());
     return true;
+  }
+
+  /** Removes the least healthy chunks for which request has slots, at most maxCount. */
+  private static List<SelectedChunk> removeChunks(UploadHeap heap, PollGrantsRequest request, int maxCount, int maxHealth) {
+    var chunks = new ArrayList<>(heap.removeLeastHealthy(Math.min(maxCount, request.getFreeSlots()), Math.min(maxHealth, request.getSafeHealth() - 1)));
+    int unreservedCount = Math.min(maxCount, request.getFreeSlots() - request.getReservedSlots());
+    chunks.addAll(heap.removeLeastHealthy(unreservedCount - chunks.size(), maxHealth));
+    return chunks;
   }
 
   /** Answers requests that reached their max_wait_ms, and expires workers that stopped polling. */

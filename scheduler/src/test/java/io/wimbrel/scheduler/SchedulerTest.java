@@ -50,7 +50,18 @@ class SchedulerTest {
   }
 
   @Test
-  void lessHealthyChunkEvictsFromAFullQueue() {
+  void reservedSlotsGoOnlyToChunksAtRisk() {
+    first.addChunks(30, 19);
+    second.addChunks(100, 20);
+    fixture.reservedSlotCount = 45;
+    fixture.advanceTime(500);
+
+    assertThat(fixture.pollGrants(50)).extracting(Grant::getHealth).hasSize(30).containsOnly(19);
+    assertThat(fixture.pollGrants(50)).extracting(Grant::getHealth).hasSize(5).containsOnly(20);
+    assertThat(fixture.pollGrants(45)).isEmpty();
+  }
+
+  @Test void lessHealthyChunkEvictsFromAFullQueue() {
     first.addChunks(3000, 28);
     fixture.advanceTime(500);
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);

@@ -20,8 +20,9 @@ final class ConcurrencyLimit {
     /** Does not lower the limit below its initial value. */
     SMALL,
     /** A small repair of a chunk at risk, which also accepts the longest queue delay. */
-    SMALL_AT_RISK
-  }
+    SMALL_AT_RISK;
+
+ boolean isSmall() { return this == SMALL || this == SMALL_AT_RISK; } }
 
   static final int MINIMUM = 8;
   static final int MAXIMUM = 8000;
@@ -73,10 +74,7 @@ final class ConcurrencyLimit {
     // A repair that started at a much different concurrency says nothing about the current limit.
     if (change > 0 ? limit < 2.0 * startConcurrency : limit > 0.5 * startConcurrency) {
       double minimum =
-          kind == RepairKind.LARGE || kind == RepairKind.LARGE_AT_RISK
-              ? MINIMUM
-              : Math.min(limit, INITIAL);
-      limit = Math.clamp(limit + change, minimum, MAXIMUM);
+          kind.isSmall() ? Math.min(limit, INITIAL) : MINIMUM;limit = Math.clamp(limit + change, minimum, MAXIMUM);
     }
   }
 }

@@ -5,11 +5,15 @@ import java.util.function.Supplier;
 
 /**
  * Limits the rate of small repairs so that a machine that the worker shares with other processes
- * keeps idle CPU time for client reads (journal/restore-latency.md). It is active only while
- * clients read and no chunk at risk is being started.
+ * keeps idle CPU time for client reads (journal/restore-latency.md). It is active only while clients read, and does not apply to chunks at risk.
  */
 final class CpuThrottle {
+  private static final double INITIAL_REPAIRS_PER_S = 50;
+
+  /** The rate grows to this value at any load, by at most MAX_GROWTH_FACTOR per sample. */
   private static final double MIN_REPAIRS_PER_S = 1000;
+
+  private static final double MAX_GROWTH_FACTOR = 1.5;
   private static final double TARGET_LOAD = 0.7;
 
   /** Below this load, a throttle that does not limit the rate is released. */
@@ -24,9 +28,9 @@ final class CpuThrottle {
   private long clientReadNanos;
   private long sampleNanos;
   private long refillNanos;
-  private boolean deferrable;
+  private boolean smallRepairs;
   private boolean cpuContended;
-  private double repairsPerS = MIN_REPAIRS_PER_S;
+  private double repairsPerS = INITIAL_REPAIRS_PER_S;
   private double tokenCount;
   private int startedCount;
 
@@ -47,11 +51,11 @@ final class CpuThrottle {
 
   /** Chunks are granted worst first, so the last one represents those that wait. */
   void recordStart(ConcurrencyLimit.RepairKind kind) {
-    deferrable = kind == ConcurrencyLimit.RepairKind.SMALL;
+    smallRepairs = kind.isSmall();
   }
 
   boolean isActive(long nowNanos) {
-    return deferrable && cpuContended && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
+    return smallRepairs && cpuContended && nowNanos - clientReadNanos < CLIENT_ACTIVITY_NANOS;
   }
 
   /** Returns how many repairs may start now. */
@@ -69,11 +73,9 @@ final class CpuThrottle {
     double startedPerS = startedCount * 1e9 / elapsedNanos;
     // An idle worker assumes contention, because its first repairs precede the next sample.
     boolean stillNeeded = load.machine() > RELEASE_LOAD || startedPerS > 0.8 * repairsPerS;
-    cpuContended =
-        load.machine() - load.process() >= MIN_OTHER_LOAD
-            && (startedCount == 0 || (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
-    double usedPerS = Math.min(repairsPerS, 1.5 * startedPerS);
-    repairsPerS = Math.max(MIN_REPAIRS_PER_S, usedPerS * (1 + TARGET_LOAD - load.machine()));
+    cpuContended = startedCount == 0 || (load.machine() - load.process() >= MIN_OTHER_LOAD && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
+    double grownPerS = MAX_GROWTH_FACTOR * startedPerS;
+    repairsPerS = Math.max(Math.clamp(grownPerS, INITIAL_REPAIRS_PER_S, MIN_REPAIRS_PER_S), Math.min(repairsPerS, grownPerS) * (1 + TARGET_LOAD - load.machine()));
     sampleNanos = nowNanos;
     startedCount = 0;
   }

@@ -6,9 +6,9 @@ import java.time.Duration;
 /** Decides how many more repairs a worker can begin at once, from memory, delay and failures. */
 final class RepairSlots {
   private static final long TRIAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final double FAILURE_WEIGHT = 0.1;
+  private static final long FAILURE_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos(); private static final double FAILURE_WEIGHT = 0.1;
 
-  private static final long SMALL_REPAIR_BYTES = 128 << 10;
+  static final long SMALL_REPAIR_BYTES = 128 << 10;
 
   /** The long batches of a throttled worker double the duration of a repair. */
   private static final int MIN_THROTTLED_LIMIT = 512;
@@ -19,7 +19,7 @@ final class RepairSlots {
   private final CpuThrottle throttle; private final TransferWindow window;
   private long freeBytes;
   private int usedCount;
-  private int retryingCount;
+  private int retryingCount; private int atRiskCount;
   private double failureFraction;
   private long lastFailureNanos;
 
@@ -39,13 +39,24 @@ final class RepairSlots {
    * A chunk's length is unknown until its repair begins, so each slot has room for a full chunk.
    */
   int getFreeCount(long nowNanos) {
-    int freeCount = Math.min(countUnusedSlots(nowNanos), throttle.getAllowedCount(nowNanos));
+    int freeCount = countUnusedSlots(nowNanos);
     if (isFailing()) {
       boolean trialDue =
           usedCount == retryingCount && nowNanos - lastFailureNanos >= TRIAL_INTERVAL_NANOS;
       return trialDue ? Math.min(1, freeCount) : 0;
     }
     return freeCount;
+  }
+
+  /** Returns how many of freeCount slots may go to chunks that are not at risk. */
+  int getUnreservedCount(int freeCount, long nowNanos) {
+    return Math.clamp(window.getSafeLimit(nowNanos) - (usedCount - retryingCount), 0,
+        Math.min(freeCount, throttle.getAllowedCount(nowNanos)));
+  }
+
+  /** Returns whether requests and polls may be delayed to form larger batches. */
+  boolean isThrottled(long nowNanos) {
+    return atRiskCount == 0 && throttle.isActive(nowNanos);
   }
 
   /** Returns whether no repair can begin until another one ends. */
@@ -68,9 +79,16 @@ final class RepairSlots {
     return failureFraction > 0.5;
   }
 
+  /** Ends the failing state of a worker that has had no repair to try for FAILURE_EXPIRY_NANOS. */
+  void expireFailures(long nowNanos) {
+    if (usedCount == 0 && nowNanos - lastFailureNanos >= FAILURE_EXPIRY_NANOS) {
+      failureFraction = 0;
+    }
+  }
+
   void acquireSlot(ActiveRepair repair) {
     repair.startConcurrency = ++usedCount;
-    throttle.recordGrant();
+    throttle.recordGrant(); atRiskCount += isAtRisk(repair) ? 1 : 0;
     resizeReservation(repair, maxRepairBytes);
   }
 
@@ -108,7 +126,7 @@ final class RepairSlots {
   }
 
   void releaseSlot(ActiveRepair repair) {
-    usedCount--;
+    usedCount--; atRiskCount -= isAtRisk(repair) ? 1 : 0;
     if (repair.failedAttemptCount > 0) {
       retryingCount--;
     }
@@ -159,8 +177,10 @@ final class RepairSlots {
         repair.getQueueDelayNanos(nowNanos));
   }
 
-  private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
-    boolean atRisk = repair.grant.getHealth() < safeHealth;
+  private boolean isAtRisk(ActiveRepair repair) { return repair.grant.getHealth() < safeHealth; }
+
+ private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
+    boolean atRisk = isAtRisk(repair);
     if (repair.reservedBytes > SMALL_REPAIR_BYTES) {
       return atRisk ? ConcurrencyLimit.RepairKind.LARGE_AT_RISK : ConcurrencyLimit.RepairKind.LARGE;
     }

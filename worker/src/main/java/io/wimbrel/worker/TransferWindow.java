@@ -9,7 +9,7 @@ import java.time.Duration;
 final class TransferWindow {
   private static final long INITIAL_BYTES = 96 << 20;
   private static final int MIN_REPAIR_COUNT = 4;
-  private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int INITIAL_SAFE_COUNT = 16; private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double SATURATED_LOAD = 0.85;
   private static final double SIZE_WEIGHT = 0.25;
 
@@ -19,8 +19,10 @@ final class TransferWindow {
   /** The least activeBytes since the last load sample. */
   private long sustainedBytes;
 
-  /** Lets the window grow while slow hosts, and not this machine, limit the throughput. */
-  private long unsaturatedBytes;
+  /** The least activeBytes between the last two load samples. */
+  private long sampledBytes;
+
+  private boolean cpuSaturated;
 
   /** An exponentially decaying sum of the finished transfers' bytes, as of finishedNanos. */
   private double finishedBytes;
@@ -34,8 +36,23 @@ final class TransferWindow {
 
   /** Returns the number of repairs of the recent mean size that may run at once. */
   int getLimit(long nowNanos) {
-    double windowBytes = INITIAL_BYTES + unsaturatedBytes + getFinishedBytes(nowNanos);
-    return Math.max(MIN_REPAIR_COUNT, (int) (windowBytes / Math.max(1, meanRepairBytes)));
+    // With idle CPU time, hosts limit the throughput, and more repairs use more hosts.
+ long growthBytes = cpuSaturated ? 0 : 3 * sampledBytes;
+ return Math.max(MIN_REPAIR_COUNT, countRepairs(INITIAL_BYTES + growthBytes, nowNanos));
+  }
+
+  /**
+   * As {@link #getLimit}, for chunks that are not at risk. Small repairs cost CPU time per request,
+   * most while their code is not yet compiled, so their window starts with a count. It grows at any load, because they cost less in larger batches.
+   */
+  int getSafeLimit(long nowNanos) {
+    return meanRepairBytes > RepairSlots.SMALL_REPAIR_BYTES
+        ? getLimit(nowNanos)
+        : countRepairs(INITIAL_SAFE_COUNT * meanRepairBytes + 2.0 * sampledBytes, nowNanos);
+  }
+
+  private int countRepairs(double baseBytes, long nowNanos) {
+    return (int) ((baseBytes + getFinishedBytes(nowNanos)) / meanRepairBytes);
   }
 
   /** Returns the memory reserved by running transfers. */
@@ -45,7 +62,7 @@ final class TransferWindow {
 
   void recordStart(long byteCount) {
     activeBytes += byteCount;
-    meanRepairBytes += SIZE_WEIGHT * (byteCount - meanRepairBytes);
+    meanRepairBytes += SIZE_WEIGHT * (Math.max(1, byteCount) - meanRepairBytes);
   }
 
   void recordEnd(long byteCount, boolean succeeded, long nowNanos) {
@@ -59,7 +76,7 @@ final class TransferWindow {
 
   /** Records the busy fraction of the machine's CPU time since the previous call. */
   void recordLoad(double machineLoad) {
-    unsaturatedBytes = machineLoad < SATURATED_LOAD ? 3 * sustainedBytes : 0;
+    cpuSaturated = machineLoad >= SATURATED_LOAD; sampledBytes = sustainedBytes;
     sustainedBytes = activeBytes;
   }
 

@@ -40,7 +40,7 @@ public final class Worker {
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private long sequence;
   private long acceptedSequence;
-  private boolean pollPending;
+  private boolean pollPending; private boolean chunksAtRiskExpected;
   private long pollSentNanos; private long loadSampleNanos;
 
   /** The workerId differs for every instance. */
@@ -79,7 +79,7 @@ public final class Worker {
       throttle.updateRate(nowNanos, load);
       window.recordLoad(load.machine());
     }
-    environment.operations().setLongBatching(throttle.isActive(nowNanos));
+    environment.operations().setLongBatching(slots.isThrottled(nowNanos)); slots.expireFailures(nowNanos);
     executor.runStep(nowNanos);
     collectResults();
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
@@ -87,27 +87,27 @@ public final class Worker {
       return delayNanos;
     }
     int freeCount = slots.getFreeCount(nowNanos);
-    long remainingNanos = getPollIntervalNanos(freeCount) - (nowNanos - pollSentNanos);
+    int unreservedCount = slots.getUnreservedCount(freeCount, nowNanos); long remainingNanos = getPollIntervalNanos(chunksAtRiskExpected ? freeCount : unreservedCount) - (nowNanos - pollSentNanos);
     if (remainingNanos > 0) {
       return Math.min(delayNanos, remainingNanos);
     }
-    sendPoll(freeCount, nowNanos);
+    sendPoll(freeCount, freeCount - unreservedCount, nowNanos);
     return delayNanos;
   }
 
-  private long getPollIntervalNanos(int freeCount) {
+  private long getPollIntervalNanos(int usableCount) {
     if (acceptedSequence != sequence) {
       return RETRY_DELAY_NANOS;
     }
-    if (throttle.isActive(environment.getTimeNanos())) {
+    if (slots.isThrottled(environment.getTimeNanos())) {
       return THROTTLED_POLL_NANOS;
     }
     int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
-    if (freeCount >= BatchLimits.computeFullSize(activeCount) || 4 * freeCount > activeCount) {
+    if (usableCount >= BatchLimits.computeFullSize(activeCount) || 4 * usableCount > activeCount) {
       return 0;
     }
-    return freeCount > 0 || !unacknowledgedResults.isEmpty()
+    return slots.getFreeCount(environment.getTimeNanos()) > 0 || !unacknowledgedResults.isEmpty()
         ? BatchLimits.computeDelayNanos(activeCount, window.getActiveBytes())
         : HEARTBEAT_NANOS;
   }
@@ -131,14 +131,14 @@ public final class Worker {
     newResults.clear();
   }
 
-  private void sendPoll(int freeCount, long nowNanos) {
+  private void sendPoll(int freeCount, int reservedCount, long nowNanos) {
     PollGrantsRequest request =
         PollGrantsRequest.newBuilder()
             .setWorkerId(workerId)
             .setWorkerName(name)
             .setSequence(++sequence)
             .setAcceptedSequence(acceptedSequence)
-            .setFreeSlots(freeCount)
+            .setFreeSlots(freeCount).setReservedSlots(reservedCount).setSafeHealth(environment.config().minUploadPieces())
             .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
             .addAllResults(unacknowledgedResults)
             .setConcurrencyLimit(slots.getLimit())
@@ -182,7 +182,7 @@ public final class Worker {
     if (accepted) {
       acceptedSequence = sequence;
       unacknowledgedResults.subList(0, request.getResultsCount()).clear();
-      executor.applyRetryLimits(response);
+      chunksAtRiskExpected = response.getGrantsCount() > 0 && response.getGrantsList().getLast().getHealth() < request.getSafeHealth(); executor.applyRetryLimits(response);
       executor.beginGrants(response.getTerm(), response.getGrantsList());
     }
   }

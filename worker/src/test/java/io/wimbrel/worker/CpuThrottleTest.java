@@ -13,9 +13,9 @@ class CpuThrottleTest {
   private long nowNanos;
 
   @Test
-  void leavesIdleTimeOnASharedMachineUntilAChunkIsAtRisk() {
+  void leavesIdleTimeOnASharedMachineWhileRepairsAreSmall() {
     assertThat(measureRate(RepairKind.SMALL, 0.3, true)).isBetween(1800, 2200);
-    throttle.recordStart(RepairKind.SMALL_AT_RISK);
+    throttle.recordStart(RepairKind.LARGE);
     assertThat(throttle.getAllowedCount(nowNanos)).isEqualTo(Integer.MAX_VALUE);
   }
 

@@ -41,13 +41,14 @@ class TransferWindowTest {
     assertThat(window.getLimit(Duration.ofMinutes(1).toNanos())).isEqualTo(6);
   }
 
-  @Test
-  void shortChunksAreNotLimitedToTheCountOfFullOnes() {
+  @Test void smallRepairsStartWithAFewSafeChunksAndManyAtRisk() {
     for (int i = 0; i < 30; i++) {
       window.recordStart(10_000);
     }
 
-    assertThat(window.getLimit(0)).isGreaterThan(5000);
+    assertThat(window.getLimit(0)).isGreaterThan(5000); assertThat(window.getSafeLimit(0)).isEqualTo(16);
+
+ window.recordLoad(1); window.recordLoad(1); assertThat(window.getSafeLimit(0)).isGreaterThan(60);
   }
 
   private void startRepairs(int count) {

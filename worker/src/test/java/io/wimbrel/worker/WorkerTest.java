@@ -161,7 +161,7 @@ class WorkerTest {
   }
 
   @Test
-  void mostlyFailingWorkerOffersOneSlot() {
+  void mostlyFailingWorkerOffersOneSlotUntilItHasBeenIdle() {
     startTransfers(10);
     finishTransfers(RepairResult.Outcome.TOO_FEW_SOURCES, 0, 20);
     operations.commits.remove().callback().handleResult(null);
@@ -169,6 +169,8 @@ class WorkerTest {
 
     assertThat(getPoll().getFailing()).isTrue();
     assertThat(getPoll().getFreeSlots()).isEqualTo(1);
+
+ grantChunks(0); advanceTime(15_000); assertThat(getPoll().getFailing()).isFalse();
   }
 
   @Test
