@@ -97,7 +97,8 @@ final class WorkerPool {
     PolledWorker worker = responders.sequencedKeySet().getFirst();
     int batchSize =
         Math.max(MIN_BATCH_SIZE, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
-    List<SelectedChunk> chunks = removeChunks(heap, worker.request, Math.min(batchSize, allowedCount), maxHealth);
+    List<SelectedChunk> chunks =
+        removeChunks(heap, worker.request, Math.min(batchSize, allowedCount), maxHealth);
     if (chunks.isEmpty()) {
       sendResponse(worker, emptyResponse);
       return true;
@@ -122,8 +123,13 @@ final class WorkerPool {
   }
 
   /** Removes the least healthy chunks for which request has slots, at most maxCount. */
-  private static List<SelectedChunk> removeChunks(UploadHeap heap, PollGrantsRequest request, int maxCount, int maxHealth) {
-    var chunks = new ArrayList<>(heap.removeLeastHealthy(Math.min(maxCount, request.getFreeSlots()), Math.min(maxHealth, request.getSafeHealth() - 1)));
+  private static List<SelectedChunk> removeChunks(
+      UploadHeap heap, PollGrantsRequest request, int maxCount, int maxHealth) {
+    var chunks =
+        new ArrayList<>(
+            heap.removeLeastHealthy(
+                Math.min(maxCount, request.getFreeSlots()),
+                Math.min(maxHealth, request.getSafeHealth() - 1)));
     int unreservedCount = Math.min(maxCount, request.getFreeSlots() - request.getReservedSlots());
     chunks.addAll(heap.removeLeastHealthy(unreservedCount - chunks.size(), maxHealth));
     return chunks;

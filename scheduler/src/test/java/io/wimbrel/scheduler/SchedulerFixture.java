@@ -77,7 +77,8 @@ final class SchedulerFixture implements SchedulerRpcs {
           .setDurationMs(4000)
           .setLease(SchedulerLease.newBuilder().setTerm(1));
   final List<LeaseRequest> leaseRequests = new ArrayList<>();
-  boolean leaseReachable = true; int reservedSlotCount;
+  boolean leaseReachable = true;
+  int reservedSlotCount;
 
   /** Starts just below overflow, which deadline arithmetic must tolerate. */
   private long timeNanos = Long.MAX_VALUE - 1_000_000_000L;
@@ -134,7 +135,9 @@ final class SchedulerFixture implements SchedulerRpcs {
             .setWorkerId(7)
             .setSequence(++workerSequence)
             .setAcceptedSequence(acceptedSequence)
-            .setFreeSlots(freeSlots).setReservedSlots(reservedSlotCount).setSafeHealth(20)
+            .setFreeSlots(freeSlots)
+            .setReservedSlots(reservedSlotCount)
+            .setSafeHealth(20)
             .setMaxWaitMs(500)
             .addAllResults(List.of(results))
             .build(),

@@ -61,7 +61,8 @@ class SchedulerTest {
     assertThat(fixture.pollGrants(45)).isEmpty();
   }
 
-  @Test void lessHealthyChunkEvictsFromAFullQueue() {
+  @Test
+  void lessHealthyChunkEvictsFromAFullQueue() {
     first.addChunks(3000, 28);
     fixture.advanceTime(500);
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);

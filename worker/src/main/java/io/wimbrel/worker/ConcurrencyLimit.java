@@ -22,7 +22,10 @@ final class ConcurrencyLimit {
     /** A small repair of a chunk at risk, which also accepts the longest queue delay. */
     SMALL_AT_RISK;
 
- boolean isSmall() { return this == SMALL || this == SMALL_AT_RISK; } }
+    boolean isSmall() {
+      return this == SMALL || this == SMALL_AT_RISK;
+    }
+  }
 
   static final int MINIMUM = 8;
   static final int MAXIMUM = 8000;
@@ -73,8 +76,8 @@ final class ConcurrencyLimit {
     double change = Math.max(-0.5, 1 - (double) queueDelayNanos / targetNanos);
     // A repair that started at a much different concurrency says nothing about the current limit.
     if (change > 0 ? limit < 2.0 * startConcurrency : limit > 0.5 * startConcurrency) {
-      double minimum =
-          kind.isSmall() ? Math.min(limit, INITIAL) : MINIMUM;limit = Math.clamp(limit + change, minimum, MAXIMUM);
+      double minimum = kind.isSmall() ? Math.min(limit, INITIAL) : MINIMUM;
+      limit = Math.clamp(limit + change, minimum, MAXIMUM);
     }
   }
 }

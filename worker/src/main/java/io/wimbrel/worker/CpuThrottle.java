@@ -1,11 +1,11 @@
 package io.wimbrel.worker;
 
 import java.time.Duration;
-import java.util.function.Supplier;
 
 /**
  * Limits the rate of small repairs so that a machine that the worker shares with other processes
- * keeps idle CPU time for client reads (journal/restore-latency.md). It is active only while clients read, and does not apply to chunks at risk.
+ * keeps idle CPU time for client reads (journal/restore-latency.md). It is active only while
+ * clients read, and does not apply to chunks at risk.
  */
 final class CpuThrottle {
   private static final double INITIAL_REPAIRS_PER_S = 50;
@@ -73,9 +73,15 @@ final class CpuThrottle {
     double startedPerS = startedCount * 1e9 / elapsedNanos;
     // An idle worker assumes contention, because its first repairs precede the next sample.
     boolean stillNeeded = load.machine() > RELEASE_LOAD || startedPerS > 0.8 * repairsPerS;
-    cpuContended = startedCount == 0 || (load.machine() - load.process() >= MIN_OTHER_LOAD && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
+    cpuContended =
+        startedCount == 0
+            || (load.machine() - load.process() >= MIN_OTHER_LOAD
+                && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
     double grownPerS = MAX_GROWTH_FACTOR * startedPerS;
-    repairsPerS = Math.max(Math.clamp(grownPerS, INITIAL_REPAIRS_PER_S, MIN_REPAIRS_PER_S), Math.min(repairsPerS, grownPerS) * (1 + TARGET_LOAD - load.machine()));
+    repairsPerS =
+        Math.max(
+            Math.clamp(grownPerS, INITIAL_REPAIRS_PER_S, MIN_REPAIRS_PER_S),
+            Math.min(repairsPerS, grownPerS) * (1 + TARGET_LOAD - load.machine()));
     sampleNanos = nowNanos;
     startedCount = 0;
   }

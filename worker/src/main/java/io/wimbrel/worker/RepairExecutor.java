@@ -29,17 +29,22 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
   private final WorkerEnvironment environment;
-  private final RepairSlots slots; private final TransferWindow window;
+  private final RepairSlots slots;
+  private final TransferWindow window;
   private final CommitBatcher commits;
   private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
-  
+
   private long nextStallCheckNanos;
 
   RepairExecutor(
-      WorkerEnvironment environment, RepairSlots slots, TransferWindow window, Consumer<GrantResult> resultHandler) {
+      WorkerEnvironment environment,
+      RepairSlots slots,
+      TransferWindow window,
+      Consumer<GrantResult> resultHandler) {
     this.environment = environment;
-    this.slots = slots; this.window = window;
+    this.slots = slots;
+    this.window = window;
     this.resultHandler = resultHandler;
     commits = new CommitBatcher(environment.operations(), this::handleCommitResponse);
     retries = new RepairRetries(environment, this);
@@ -196,7 +201,10 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
-    window.recordEnd(repair.reservedBytes, result != null && result.commit().getReplacementsCount() > 0, nowNanos);
+    window.recordEnd(
+        repair.reservedBytes,
+        result != null && result.commit().getReplacementsCount() > 0,
+        nowNanos);
     repair.recordTransferEnd(result, nowNanos);
     slots.recordTransfer(repair, nowNanos);
     if (result == null) {

@@ -6,7 +6,8 @@ import java.time.Duration;
 /** Decides how many more repairs a worker can begin at once, from memory, delay and failures. */
 final class RepairSlots {
   private static final long TRIAL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long FAILURE_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos(); private static final double FAILURE_WEIGHT = 0.1;
+  private static final long FAILURE_EXPIRY_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final double FAILURE_WEIGHT = 0.1;
 
   static final long SMALL_REPAIR_BYTES = 128 << 10;
 
@@ -16,14 +17,22 @@ final class RepairSlots {
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final long maxRepairBytes;
   private final int safeHealth;
-  private final CpuThrottle throttle; private final TransferWindow window;
+  private final CpuThrottle throttle;
+  private final TransferWindow window;
   private long freeBytes;
   private int usedCount;
-  private int retryingCount; private int atRiskCount;
+  private int retryingCount;
+  private int atRiskCount;
   private double failureFraction;
   private long lastFailureNanos;
 
-  RepairSlots(int memoryMib, long maxRepairBytes, int safeHealth, CpuThrottle throttle, TransferWindow window) { this.window = window;
+  RepairSlots(
+      int memoryMib,
+      long maxRepairBytes,
+      int safeHealth,
+      CpuThrottle throttle,
+      TransferWindow window) {
+    this.window = window;
     this.throttle = throttle;
     this.safeHealth = safeHealth;
     this.maxRepairBytes = Math.max(1, maxRepairBytes);
@@ -50,7 +59,9 @@ final class RepairSlots {
 
   /** Returns how many of freeCount slots may go to chunks that are not at risk. */
   int getUnreservedCount(int freeCount, long nowNanos) {
-    return Math.clamp(window.getSafeLimit(nowNanos) - (usedCount - retryingCount), 0,
+    return Math.clamp(
+        window.getSafeLimit(nowNanos) - (usedCount - retryingCount),
+        0,
         Math.min(freeCount, throttle.getAllowedCount(nowNanos)));
   }
 
@@ -67,7 +78,13 @@ final class RepairSlots {
   private int countUnusedSlots(long nowNanos) {
     int limit = Math.max(getLimit(), throttle.isActive(nowNanos) ? MIN_THROTTLED_LIMIT : 0);
     // Retries mostly wait, so they do not count against the window.
- return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, Math.min(limit - retryingCount, window.getLimit(nowNanos)) - (usedCount - retryingCount)));
+    return Math.clamp(
+        freeBytes / maxRepairBytes,
+        0,
+        Math.max(
+            0,
+            Math.min(limit - retryingCount, window.getLimit(nowNanos))
+                - (usedCount - retryingCount)));
   }
 
   int getLimit() {
@@ -88,7 +105,8 @@ final class RepairSlots {
 
   void acquireSlot(ActiveRepair repair) {
     repair.startConcurrency = ++usedCount;
-    throttle.recordGrant(); atRiskCount += isAtRisk(repair) ? 1 : 0;
+    throttle.recordGrant();
+    atRiskCount += isAtRisk(repair) ? 1 : 0;
     resizeReservation(repair, maxRepairBytes);
   }
 
@@ -126,7 +144,8 @@ final class RepairSlots {
   }
 
   void releaseSlot(ActiveRepair repair) {
-    usedCount--; atRiskCount -= isAtRisk(repair) ? 1 : 0;
+    usedCount--;
+    atRiskCount -= isAtRisk(repair) ? 1 : 0;
     if (repair.failedAttemptCount > 0) {
       retryingCount--;
     }
@@ -177,9 +196,11 @@ final class RepairSlots {
         repair.getQueueDelayNanos(nowNanos));
   }
 
-  private boolean isAtRisk(ActiveRepair repair) { return repair.grant.getHealth() < safeHealth; }
+  private boolean isAtRisk(ActiveRepair repair) {
+    return repair.grant.getHealth() < safeHealth;
+  }
 
- private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
+  private ConcurrencyLimit.RepairKind classifyRepair(ActiveRepair repair) {
     boolean atRisk = isAtRisk(repair);
     if (repair.reservedBytes > SMALL_REPAIR_BYTES) {
       return atRisk ? ConcurrencyLimit.RepairKind.LARGE_AT_RISK : ConcurrencyLimit.RepairKind.LARGE;

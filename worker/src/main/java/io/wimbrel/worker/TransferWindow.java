@@ -1,15 +1,18 @@
 package io.wimbrel.worker;
 
 import java.time.Duration;
+
 /**
  * Limits the bytes of concurrent repairs to what the worker's machine is known to move in about two
- * seconds. {@link ConcurrencyLimit} reacts only to finished repairs, which is too late for the first
- * ones of an outage: they are the most urgent, and would share the CPU with all that fit in memory.
+ * seconds. {@link ConcurrencyLimit} reacts only to finished repairs, which is too late for the
+ * first ones of an outage: they are the most urgent, and would share the CPU with all that fit in
+ * memory.
  */
 final class TransferWindow {
   private static final long INITIAL_BYTES = 96 << 20;
   private static final int MIN_REPAIR_COUNT = 4;
-  private static final int INITIAL_SAFE_COUNT = 16; private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int INITIAL_SAFE_COUNT = 16;
+  private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double SATURATED_LOAD = 0.85;
   private static final double SIZE_WEIGHT = 0.25;
 
@@ -37,13 +40,14 @@ final class TransferWindow {
   /** Returns the number of repairs of the recent mean size that may run at once. */
   int getLimit(long nowNanos) {
     // With idle CPU time, hosts limit the throughput, and more repairs use more hosts.
- long growthBytes = cpuSaturated ? 0 : 3 * sampledBytes;
- return Math.max(MIN_REPAIR_COUNT, countRepairs(INITIAL_BYTES + growthBytes, nowNanos));
+    long growthBytes = cpuSaturated ? 0 : 3 * sampledBytes;
+    return Math.max(MIN_REPAIR_COUNT, countRepairs(INITIAL_BYTES + growthBytes, nowNanos));
   }
 
   /**
    * As {@link #getLimit}, for chunks that are not at risk. Small repairs cost CPU time per request,
-   * most while their code is not yet compiled, so their window starts with a count. It grows at any load, because they cost less in larger batches.
+   * most while their code is not yet compiled, so their window starts with a count. It grows at any
+   * load, because they cost less in larger batches.
    */
   int getSafeLimit(long nowNanos) {
     return meanRepairBytes > RepairSlots.SMALL_REPAIR_BYTES
@@ -76,7 +80,8 @@ final class TransferWindow {
 
   /** Records the busy fraction of the machine's CPU time since the previous call. */
   void recordLoad(double machineLoad) {
-    cpuSaturated = machineLoad >= SATURATED_LOAD; sampledBytes = sustainedBytes;
+    cpuSaturated = machineLoad >= SATURATED_LOAD;
+    sampledBytes = sustainedBytes;
     sustainedBytes = activeBytes;
   }
 

@@ -24,7 +24,8 @@ public final class Worker {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long THROTTLED_POLL_NANOS = Duration.ofMillis(80).toNanos();
-  private static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos(); private static final int IDLE_WAIT_MS = 500;
+  private static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
   private static final int BUSY_WAIT_MS = 100;
@@ -33,15 +34,18 @@ public final class Worker {
   private final long workerId;
   private final String name;
   private final CpuThrottle throttle;
-  private final TransferWindow window; private final RepairSlots slots;
+  private final TransferWindow window;
+  private final RepairSlots slots;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private long sequence;
   private long acceptedSequence;
-  private boolean pollPending; private boolean chunksAtRiskExpected;
-  private long pollSentNanos; private long loadSampleNanos;
+  private boolean pollPending;
+  private boolean chunksAtRiskExpected;
+  private long pollSentNanos;
+  private long loadSampleNanos;
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
@@ -54,10 +58,13 @@ public final class Worker {
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
     throttle = new CpuThrottle(environment.getTimeNanos());
-    window = new TransferWindow(maxRepairBytes, environment.getTimeNanos()); slots = new RepairSlots(
+    window = new TransferWindow(maxRepairBytes, environment.getTimeNanos());
+    slots =
+        new RepairSlots(
             config.workerMemoryMib(), maxRepairBytes, config.minUploadPieces(), throttle, window);
     executor = new RepairExecutor(environment, slots, window, newResults::add);
-    loadSampleNanos = environment.getTimeNanos(); pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
+    loadSampleNanos = environment.getTimeNanos();
+    pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 
   /**
@@ -79,7 +86,8 @@ public final class Worker {
       throttle.updateRate(nowNanos, load);
       window.recordLoad(load.machine());
     }
-    environment.operations().setLongBatching(slots.isThrottled(nowNanos)); slots.expireFailures(nowNanos);
+    environment.operations().setLongBatching(slots.isThrottled(nowNanos));
+    slots.expireFailures(nowNanos);
     executor.runStep(nowNanos);
     collectResults();
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
@@ -87,7 +95,10 @@ public final class Worker {
       return delayNanos;
     }
     int freeCount = slots.getFreeCount(nowNanos);
-    int unreservedCount = slots.getUnreservedCount(freeCount, nowNanos); long remainingNanos = getPollIntervalNanos(chunksAtRiskExpected ? freeCount : unreservedCount) - (nowNanos - pollSentNanos);
+    int unreservedCount = slots.getUnreservedCount(freeCount, nowNanos);
+    long remainingNanos =
+        getPollIntervalNanos(chunksAtRiskExpected ? freeCount : unreservedCount)
+            - (nowNanos - pollSentNanos);
     if (remainingNanos > 0) {
       return Math.min(delayNanos, remainingNanos);
     }
@@ -138,7 +149,9 @@ public final class Worker {
             .setWorkerName(name)
             .setSequence(++sequence)
             .setAcceptedSequence(acceptedSequence)
-            .setFreeSlots(freeCount).setReservedSlots(reservedCount).setSafeHealth(environment.config().minUploadPieces())
+            .setFreeSlots(freeCount)
+            .setReservedSlots(reservedCount)
+            .setSafeHealth(environment.config().minUploadPieces())
             .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
             .addAllResults(unacknowledgedResults)
             .setConcurrencyLimit(slots.getLimit())
@@ -182,7 +195,10 @@ public final class Worker {
     if (accepted) {
       acceptedSequence = sequence;
       unacknowledgedResults.subList(0, request.getResultsCount()).clear();
-      chunksAtRiskExpected = response.getGrantsCount() > 0 && response.getGrantsList().getLast().getHealth() < request.getSafeHealth(); executor.applyRetryLimits(response);
+      chunksAtRiskExpected =
+          response.getGrantsCount() > 0
+              && response.getGrantsList().getLast().getHealth() < request.getSafeHealth();
+      executor.applyRetryLimits(response);
       executor.beginGrants(response.getTerm(), response.getGrantsList());
     }
   }

@@ -45,7 +45,10 @@ class CpuThrottleTest {
       }
       repairsPerS = 10 * grantCount;
       double processLoad = (double) repairsPerS / SATURATING_REPAIRS_PER_S;
-      if (step % 5 == 4) { throttle.updateRate(nowNanos, new WorkerOperations.CpuLoad(otherLoad + processLoad, processLoad)); }
+      if (step % 5 == 4) {
+        throttle.updateRate(
+            nowNanos, new WorkerOperations.CpuLoad(otherLoad + processLoad, processLoad));
+      }
     }
     return repairsPerS;
   }

@@ -1,8 +1,10 @@
 package io.wimbrel.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TransferWindowTest {
   private static final long REPAIR_BYTES = 16 << 20;
 
@@ -41,14 +43,18 @@ class TransferWindowTest {
     assertThat(window.getLimit(Duration.ofMinutes(1).toNanos())).isEqualTo(6);
   }
 
-  @Test void smallRepairsStartWithAFewSafeChunksAndManyAtRisk() {
+  @Test
+  void smallRepairsStartWithAFewSafeChunksAndManyAtRisk() {
     for (int i = 0; i < 30; i++) {
       window.recordStart(10_000);
     }
 
-    assertThat(window.getLimit(0)).isGreaterThan(5000); assertThat(window.getSafeLimit(0)).isEqualTo(16);
+    assertThat(window.getLimit(0)).isGreaterThan(5000);
+    assertThat(window.getSafeLimit(0)).isEqualTo(16);
 
- window.recordLoad(1); window.recordLoad(1); assertThat(window.getSafeLimit(0)).isGreaterThan(60);
+    window.recordLoad(1);
+    window.recordLoad(1);
+    assertThat(window.getSafeLimit(0)).isGreaterThan(60);
   }
 
   private void startRepairs(int count) {

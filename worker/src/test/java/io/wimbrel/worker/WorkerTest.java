@@ -170,7 +170,9 @@ class WorkerTest {
     assertThat(getPoll().getFailing()).isTrue();
     assertThat(getPoll().getFreeSlots()).isEqualTo(1);
 
- grantChunks(0); advanceTime(15_000); assertThat(getPoll().getFailing()).isFalse();
+    grantChunks(0);
+    advanceTime(15_000);
+    assertThat(getPoll().getFailing()).isFalse();
   }
 
   @Test

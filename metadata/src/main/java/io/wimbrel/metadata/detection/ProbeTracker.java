@@ -219,7 +219,8 @@ final class ProbeTracker {
   private boolean assessSilence(List<HostRecord> hosts, long nowNanos) {
     int onlineCount = 0;
     suspectCount = 0;
-    int newSuspectCount = 0; int newDelayedCount = 0;
+    int newSuspectCount = 0;
+    int newDelayedCount = 0;
     for (HostRecord host : hosts) {
       if (host.getStatus().getOnline() && !host.getStatus().getRemoved()) {
         HostState state = getState(host.getStatus().getHostId(), nowNanos);
@@ -239,8 +240,11 @@ final class ProbeTracker {
     if (wasIsolated && !isolated) {
       discardSilence(nowNanos);
     }
-    boolean correlated = newSuspectCount >= SWEEP_SUSPECT_COUNT || newDelayedCount >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount);
- boolean sweep = correlated && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
+    boolean correlated =
+        newSuspectCount >= SWEEP_SUSPECT_COUNT
+            || newDelayedCount
+                >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount);
+    boolean sweep = correlated && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
     if (sweep) {
       lastSweepNanos = nowNanos;
     }
