@@ -1,5 +1,9 @@
 package io.wimbrel.worker;
 
+import java.util.Comparator;
+
+import java.util.Collections;
+
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
@@ -17,13 +21,20 @@ import org.jspecify.annotations.Nullable;
 final class CommitBatcher {
   private static final long PENDING_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
-  private record Batch(
+  /** Client requests to a shard wait while it applies a batch. */
+private static final int FULL_BATCH_SIZE = 768;
+
+/** Fewer unsent attempts than this always wait for their delay. */
+private static final int MIN_UNSENT_LIMIT = 128;
+
+private record Batch(
       long createdNanos, List<ActiveRepair> repairs, CommitRepairsRequest.Builder request) {}
 
   private final Map<Integer, Batch> batchesByShard = new LinkedHashMap<>();
   private final Int2IntOpenHashMap pendingCountsByShard = new Int2IntOpenHashMap();
   private final WorkerOperations operations;
   private final BiConsumer<List<ActiveRepair>, @Nullable CommitRepairsResponse> responseHandler;
+private int unsentCount;
 
   CommitBatcher(
       WorkerOperations operations,
@@ -43,6 +54,7 @@ final class CommitBatcher {
                     CommitRepairsRequest.newBuilder().setShardId(shardId)));
     RepairResult.Outcome outcome = result.outcome();
     batch.repairs().add(repair);
+unsentCount++;
     batch
         .request()
         .addAttempts(
@@ -56,25 +68,30 @@ final class CommitBatcher {
     return !batchesByShard.isEmpty();
   }
 
-  /** A small batch waits longer while an earlier one is unanswered, so batches grow with load. */
-  void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
-    for (var iterator = batchesByShard.values().iterator(); iterator.hasNext(); ) {
-      Batch batch = iterator.next();
-      int shardId = batch.request().getShardId();
-      long delayNanos =
-          BatchLimits.computeDelayNanos(activeCount, activeBytes)
-              + PENDING_DELAY_NANOS * pendingCountsByShard.get(shardId);
-      if (batch.repairs().size() >= BatchLimits.computeFullSize(activeCount) / 2
-          || nowNanos - batch.createdNanos() >= delayNanos) {
-        iterator.remove();
-        pendingCountsByShard.addTo(shardId, 1);
-        operations.commitRepairs(
-            batch.request().build(),
-            response -> {
-              pendingCountsByShard.addTo(shardId, -1);
-              responseHandler.accept(batch.repairs(), response);
-            });
-      }
-    }
-  }
+  /**
+ * A small batch waits longer while an earlier one is unanswered, so batches grow with load. The largest batches leave early when unsent attempts hold half of the used slots.
+ */
+void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
+long delayNanos = BatchLimits.computeCommitDelayNanos(activeCount, activeBytes);
+for (Batch batch : List.copyOf(batchesByShard.values())) {
+int pendingCount = pendingCountsByShard.get(batch.request().getShardId());
+if (batch.repairs().size() >= FULL_BATCH_SIZE || nowNanos - batch.createdNanos() >= delayNanos + PENDING_DELAY_NANOS * pendingCount) {
+sendBatch(batch);
+}
+}
+while (unsentCount >= Math.max(MIN_UNSENT_LIMIT, activeCount / 2)) {
+sendBatch(Collections.max(batchesByShard.values(), Comparator.comparingInt(batch -> batch.repairs().size())));
+}
+}
+
+private void sendBatch(Batch batch) {
+int shardId = batch.request().getShardId();
+batchesByShard.remove(shardId);
+unsentCount -= batch.repairs().size();
+pendingCountsByShard.addTo(shardId, 1);
+operations.commitRepairs(batch.request().build(), response -> {
+pendingCountsByShard.addTo(shardId, -1);
+responseHandler.accept(batch.repairs(), response);
+});
+}
 }

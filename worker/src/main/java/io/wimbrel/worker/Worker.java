@@ -30,7 +30,10 @@ public final class Worker {
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
   private static final int BUSY_WAIT_MS = 100;
 
-  private final WorkerEnvironment environment;
+  /** The scheduler's queue holds no more chunks than this. */
+private static final int FULL_POLL_SLOTS = 1000;
+
+private final WorkerEnvironment environment;
   private final long workerId;
   private final String name;
   private final CpuThrottle throttle;
@@ -115,11 +118,11 @@ public final class Worker {
     }
     int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
-    if (usableCount >= BatchLimits.computeFullSize(activeCount) || 4 * usableCount > activeCount) {
+    if (usableCount >= FULL_POLL_SLOTS || 4 * usableCount > activeCount) {
       return 0;
     }
     return slots.getFreeCount(environment.getTimeNanos()) > 0 || !unacknowledgedResults.isEmpty()
-        ? BatchLimits.computeDelayNanos(activeCount, window.getActiveBytes())
+        ? BatchLimits.computePollDelayNanos(activeCount, window.getActiveBytes())
         : HEARTBEAT_NANOS;
   }
 
