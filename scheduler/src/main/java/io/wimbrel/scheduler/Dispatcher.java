@@ -42,6 +42,7 @@ final class Dispatcher {
   private final DelayedSequence overdueHostEvent;
   private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
   private Settings settings;
+private long latestHostEventSequence;
   private boolean leaseValid = true;
 
   Dispatcher(
@@ -51,6 +52,7 @@ final class Dispatcher {
       Settings settings) {
     this.environment = environment;
     this.settings = settings;
+latestHostEventSequence = hostEventSequence;
     long nowNanos = environment.getTimeNanos();
     for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
       // A shard that never reported to any scheduler may hold a chunk of any health.
@@ -72,7 +74,8 @@ final class Dispatcher {
   }
 
   void updateCluster(long hostEventSequence, Settings newSettings) {
-    requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
+    latestHostEventSequence = hostEventSequence;
+requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     overdueHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     if (!newSettings.equals(settings)) {
       settings = newSettings;
@@ -121,7 +124,7 @@ final class Dispatcher {
     }
     // Without a lease, a report could not be passed on to a successor.
     if (leaseValid) {
-      poller.sendHeartbeats(nowNanos);
+      poller.sendHeartbeats(nowNanos, latestHostEventSequence);
     }
     if (nowNanos - rateSamples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
       rateSamples.addLast(new RateSample(nowNanos, workers.getRepairedCount()));

@@ -76,9 +76,10 @@ final class ShardPoller {
     return 2 * refillCount >= Math.min(targetCount, equalQuota) ? refillCount : 0;
   }
 
-  void sendHeartbeats(long nowNanos) {
+  void sendHeartbeats(long nowNanos, long hostEventSequence) {
+boolean clusterIdle = shards.stream().allMatch(shard -> shard.isIdle(hostEventSequence));
     for (TrackedShard shard : shards) {
-      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos)) {
+      if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos, clusterIdle)) {
         sendPoll(shard, 0, 0, nowNanos);
       }
     }

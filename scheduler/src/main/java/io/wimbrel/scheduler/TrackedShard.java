@@ -22,7 +22,10 @@ final class TrackedShard {
 
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(75).toNanos();
 
-  /** One failure is not enough: a pause of this process also makes a request time out. */
+  /** While nothing needs repair, only an upload or a piece report can lower a minimum unannounced. */
+private static final long IDLE_HEARTBEAT_NANOS = Duration.ofMillis(300).toNanos();
+
+/** One failure is not enough: a pause of this process also makes a request time out. */
   private static final int SILENT_FAILURE_COUNT = 2;
 
   private static final int MIN_REFILL_SIZE = 64;
@@ -64,7 +67,7 @@ final class TrackedShard {
             .setBlockedMinimum(Healths.NONE)
             .setOverallMinimum(inheritedMinimum)
             .build();
-    pollSentNanos = nowNanos - HEARTBEAT_NANOS;
+    pollSentNanos = nowNanos - IDLE_HEARTBEAT_NANOS;
     reportRequestedNanos = nowNanos - MAX_STALENESS_NANOS;
   }
 
@@ -110,9 +113,14 @@ final class TrackedShard {
     return pollPending;
   }
 
-  boolean isHeartbeatDue(long nowNanos) {
-    return nowNanos - pollSentNanos >= HEARTBEAT_NANOS;
-  }
+  /** Returns whether the shard has applied hostEventSequence and has nothing to repair. */
+boolean isIdle(long hostEventSequence) {
+return !hasFailedPoll() && getOverallMinimum() == Healths.NONE && report.getHostEventSequence() >= hostEventSequence;
+}
+
+boolean isHeartbeatDue(long nowNanos, boolean clusterIdle) {
+return nowNanos - pollSentNanos >= (clusterIdle ? IDLE_HEARTBEAT_NANOS : HEARTBEAT_NANOS);
+}
 
   /** Returns the least health among returned chunks that no report covers. */
   int getReturnedMinimum() {
