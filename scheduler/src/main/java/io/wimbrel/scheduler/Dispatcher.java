@@ -42,7 +42,7 @@ final class Dispatcher {
   private final DelayedSequence overdueHostEvent;
   private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
   private Settings settings;
-private long latestHostEventSequence;
+  private long latestHostEventSequence;
   private boolean leaseValid = true;
 
   Dispatcher(
@@ -52,7 +52,7 @@ private long latestHostEventSequence;
       Settings settings) {
     this.environment = environment;
     this.settings = settings;
-latestHostEventSequence = hostEventSequence;
+    latestHostEventSequence = hostEventSequence;
     long nowNanos = environment.getTimeNanos();
     for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
       // A shard that never reported to any scheduler may hold a chunk of any health.
@@ -75,7 +75,7 @@ latestHostEventSequence = hostEventSequence;
 
   void updateCluster(long hostEventSequence, Settings newSettings) {
     latestHostEventSequence = hostEventSequence;
-requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
+    requiredHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     overdueHostEvent.recordSequence(hostEventSequence, environment.getTimeNanos());
     if (!newSettings.equals(settings)) {
       settings = newSettings;

@@ -77,7 +77,7 @@ final class ShardPoller {
   }
 
   void sendHeartbeats(long nowNanos, long hostEventSequence) {
-boolean clusterIdle = shards.stream().allMatch(shard -> shard.isIdle(hostEventSequence));
+    boolean clusterIdle = shards.stream().allMatch(shard -> shard.isIdle(hostEventSequence));
     for (TrackedShard shard : shards) {
       if (!shard.isPollPending() && shard.isHeartbeatDue(nowNanos, clusterIdle)) {
         sendPoll(shard, 0, 0, nowNanos);

@@ -22,10 +22,12 @@ final class TrackedShard {
 
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(75).toNanos();
 
-  /** While nothing needs repair, only an upload or a piece report can lower a minimum unannounced. */
-private static final long IDLE_HEARTBEAT_NANOS = Duration.ofMillis(300).toNanos();
+  /**
+   * While nothing needs repair, only an upload or a piece report can lower a minimum unannounced.
+   */
+  private static final long IDLE_HEARTBEAT_NANOS = Duration.ofMillis(300).toNanos();
 
-/** One failure is not enough: a pause of this process also makes a request time out. */
+  /** One failure is not enough: a pause of this process also makes a request time out. */
   private static final int SILENT_FAILURE_COUNT = 2;
 
   private static final int MIN_REFILL_SIZE = 64;
@@ -114,13 +116,15 @@ private static final long IDLE_HEARTBEAT_NANOS = Duration.ofMillis(300).toNanos(
   }
 
   /** Returns whether the shard has applied hostEventSequence and has nothing to repair. */
-boolean isIdle(long hostEventSequence) {
-return !hasFailedPoll() && getOverallMinimum() == Healths.NONE && report.getHostEventSequence() >= hostEventSequence;
-}
+  boolean isIdle(long hostEventSequence) {
+    return !hasFailedPoll()
+        && getOverallMinimum() == Healths.NONE
+        && report.getHostEventSequence() >= hostEventSequence;
+  }
 
-boolean isHeartbeatDue(long nowNanos, boolean clusterIdle) {
-return nowNanos - pollSentNanos >= (clusterIdle ? IDLE_HEARTBEAT_NANOS : HEARTBEAT_NANOS);
-}
+  boolean isHeartbeatDue(long nowNanos, boolean clusterIdle) {
+    return nowNanos - pollSentNanos >= (clusterIdle ? IDLE_HEARTBEAT_NANOS : HEARTBEAT_NANOS);
+  }
 
   /** Returns the least health among returned chunks that no report covers. */
   int getReturnedMinimum() {

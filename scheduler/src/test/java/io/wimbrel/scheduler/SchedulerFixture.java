@@ -33,14 +33,14 @@ final class SchedulerFixture implements SchedulerRpcs {
     long hostEventSequence;
     long shardTerm = 1;
     boolean reachable = true;
-int pollCount;
+    int pollCount;
 
     void addChunks(int count, int health) {
       healths.addAll(Collections.nCopies(count, health));
     }
 
     PollShardResponse handlePoll(PollShardRequest request) {
-pollCount++;
+      pollCount++;
       request.getReleasedMarkIdsList().forEach(markId -> marks.clear(markId.intValue()));
       var response = PollShardResponse.newBuilder();
       response.getSessionBuilder().setShardTerm(shardTerm);

@@ -10,31 +10,31 @@ final class BatchLimits {
   private static final long BASE_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long POLL_NANOS_PER_REPAIR = 30_000;
 
-/** A commit costs several times as much as a poll: it is replicated, and synced three times. */
-private static final long COMMIT_NANOS_PER_REPAIR = 100_000;
+  /** A commit costs several times as much as a poll: it is replicated, and synced three times. */
+  private static final long COMMIT_NANOS_PER_REPAIR = 100_000;
 
-private static final long MAX_COUNT_DELAY_NANOS = Duration.ofMillis(240).toNanos();
+  private static final long MAX_COUNT_DELAY_NANOS = Duration.ofMillis(240).toNanos();
 
   /** About a tenth of the time in which a worker moves a MiB when nothing but its CPU limits it. */
   private static final long DELAY_NANOS_PER_MIB = 100_000;
 
   private static final long MAX_SIZE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  
 
   private BatchLimits() {}
 
   /** Returns how long a poll for few slots may wait while transfers of activeBytes run. */
-static long computePollDelayNanos(int activeCount, long activeBytes) {
-return computeDelayNanos(activeCount * POLL_NANOS_PER_REPAIR, activeBytes);
-}
+  static long computePollDelayNanos(int activeCount, long activeBytes) {
+    return computeDelayNanos(activeCount * POLL_NANOS_PER_REPAIR, activeBytes);
+  }
 
-/** Returns how long a small commit may wait while transfers of activeBytes run. */
-static long computeCommitDelayNanos(int activeCount, long activeBytes) {
-return computeDelayNanos(activeCount * COMMIT_NANOS_PER_REPAIR, activeBytes);
-}
+  /** Returns how long a small commit may wait while transfers of activeBytes run. */
+  static long computeCommitDelayNanos(int activeCount, long activeBytes) {
+    return computeDelayNanos(activeCount * COMMIT_NANOS_PER_REPAIR, activeBytes);
+  }
 
-private static long computeDelayNanos(long countDelayNanos, long activeBytes) {
-return BASE_DELAY_NANOS + Math.min(MAX_COUNT_DELAY_NANOS, countDelayNanos)
+  private static long computeDelayNanos(long countDelayNanos, long activeBytes) {
+    return BASE_DELAY_NANOS
+        + Math.min(MAX_COUNT_DELAY_NANOS, countDelayNanos)
         + Math.min(MAX_SIZE_DELAY_NANOS, (activeBytes >> 20) * DELAY_NANOS_PER_MIB);
   }
 }

@@ -1,9 +1,5 @@
 package io.wimbrel.worker;
 
-import java.util.Comparator;
-
-import java.util.Collections;
-
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
@@ -11,6 +7,8 @@ import io.wimbrel.transfer.RepairResult;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +20,19 @@ final class CommitBatcher {
   private static final long PENDING_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Client requests to a shard wait while it applies a batch. */
-private static final int FULL_BATCH_SIZE = 768;
+  private static final int FULL_BATCH_SIZE = 768;
 
-/** Fewer unsent attempts than this always wait for their delay. */
-private static final int MIN_UNSENT_LIMIT = 128;
+  /** Fewer unsent attempts than this always wait for their delay. */
+  private static final int MIN_UNSENT_LIMIT = 128;
 
-private record Batch(
+  private record Batch(
       long createdNanos, List<ActiveRepair> repairs, CommitRepairsRequest.Builder request) {}
 
   private final Map<Integer, Batch> batchesByShard = new LinkedHashMap<>();
   private final Int2IntOpenHashMap pendingCountsByShard = new Int2IntOpenHashMap();
   private final WorkerOperations operations;
   private final BiConsumer<List<ActiveRepair>, @Nullable CommitRepairsResponse> responseHandler;
-private int unsentCount;
+  private int unsentCount;
 
   CommitBatcher(
       WorkerOperations operations,
@@ -54,7 +52,7 @@ private int unsentCount;
                     CommitRepairsRequest.newBuilder().setShardId(shardId)));
     RepairResult.Outcome outcome = result.outcome();
     batch.repairs().add(repair);
-unsentCount++;
+    unsentCount++;
     batch
         .request()
         .addAttempts(
@@ -69,29 +67,35 @@ unsentCount++;
   }
 
   /**
- * A small batch waits longer while an earlier one is unanswered, so batches grow with load. The largest batches leave early when unsent attempts hold half of the used slots.
- */
-void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
-long delayNanos = BatchLimits.computeCommitDelayNanos(activeCount, activeBytes);
-for (Batch batch : List.copyOf(batchesByShard.values())) {
-int pendingCount = pendingCountsByShard.get(batch.request().getShardId());
-if (batch.repairs().size() >= FULL_BATCH_SIZE || nowNanos - batch.createdNanos() >= delayNanos + PENDING_DELAY_NANOS * pendingCount) {
-sendBatch(batch);
-}
-}
-while (unsentCount >= Math.max(MIN_UNSENT_LIMIT, activeCount / 2)) {
-sendBatch(Collections.max(batchesByShard.values(), Comparator.comparingInt(batch -> batch.repairs().size())));
-}
-}
+   * A small batch waits longer while an earlier one is unanswered, so batches grow with load. The
+   * largest batches leave early when unsent attempts hold half of the used slots.
+   */
+  void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
+    long delayNanos = BatchLimits.computeCommitDelayNanos(activeCount, activeBytes);
+    for (Batch batch : List.copyOf(batchesByShard.values())) {
+      int pendingCount = pendingCountsByShard.get(batch.request().getShardId());
+      if (batch.repairs().size() >= FULL_BATCH_SIZE
+          || nowNanos - batch.createdNanos() >= delayNanos + PENDING_DELAY_NANOS * pendingCount) {
+        sendBatch(batch);
+      }
+    }
+    while (unsentCount >= Math.max(MIN_UNSENT_LIMIT, activeCount / 2)) {
+      sendBatch(
+          Collections.max(
+              batchesByShard.values(), Comparator.comparingInt(batch -> batch.repairs().size())));
+    }
+  }
 
-private void sendBatch(Batch batch) {
-int shardId = batch.request().getShardId();
-batchesByShard.remove(shardId);
-unsentCount -= batch.repairs().size();
-pendingCountsByShard.addTo(shardId, 1);
-operations.commitRepairs(batch.request().build(), response -> {
-pendingCountsByShard.addTo(shardId, -1);
-responseHandler.accept(batch.repairs(), response);
-});
-}
+  private void sendBatch(Batch batch) {
+    int shardId = batch.request().getShardId();
+    batchesByShard.remove(shardId);
+    unsentCount -= batch.repairs().size();
+    pendingCountsByShard.addTo(shardId, 1);
+    operations.commitRepairs(
+        batch.request().build(),
+        response -> {
+          pendingCountsByShard.addTo(shardId, -1);
+          responseHandler.accept(batch.repairs(), response);
+        });
+  }
 }

@@ -31,9 +31,9 @@ public final class Worker {
   private static final int BUSY_WAIT_MS = 100;
 
   /** The scheduler's queue holds no more chunks than this. */
-private static final int FULL_POLL_SLOTS = 1000;
+  private static final int FULL_POLL_SLOTS = 1000;
 
-private final WorkerEnvironment environment;
+  private final WorkerEnvironment environment;
   private final long workerId;
   private final String name;
   private final CpuThrottle throttle;

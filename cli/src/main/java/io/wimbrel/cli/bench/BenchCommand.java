@@ -14,5 +14,6 @@ import picocli.CommandLine.Command;
       PolicyBenchCommand.class,
       RepairBenchCommand.class,
       SchedulerBenchCommand.class,
+      TurnoverBenchCommand.class,
     })
 public final class BenchCommand {}

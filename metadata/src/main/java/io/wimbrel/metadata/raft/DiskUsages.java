@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the disk space of a node's replicas while they run. */
-final class DiskUsages {
+public final class DiskUsages {
   private DiskUsages() {}
 
   static DiskUsage measureUsage(Path dataDirectory, Collection<Integer> groupIndexes) {
@@ -30,7 +30,8 @@ final class DiskUsages {
     return usage.build();
   }
 
-  private static long sumFileSizes(Path... directories) {
+  /** Returns the bytes of the files below directories. A hard-linked file counts once. */
+  public static long sumFileSizes(Path... directories) {
     Map<Object, Long> sizesByInode = new HashMap<>();
     var visitor =
         new SimpleFileVisitor<Path>() {

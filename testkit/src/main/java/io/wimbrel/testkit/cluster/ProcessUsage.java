@@ -12,13 +12,16 @@ public record ProcessUsage(double cpuSeconds, double peakRssMib) {
         ProcessHandle.of(pid)
             .flatMap(handle -> handle.info().totalCpuDuration())
             .orElse(Duration.ZERO);
-    long peakRssKib =
-        NodeProcess.readProcFile(pid + "/status")
-            .lines()
-            .filter(line -> line.startsWith("VmHWM:"))
-            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-            .sum();
-    return new ProcessUsage(cpuTime.toMillis() / 1e3, peakRssKib / 1024.0);
+    return new ProcessUsage(cpuTime.toMillis() / 1e3, readStatusKib(pid, "VmHWM") / 1024.0);
+  }
+
+  /** Returns a memory size from /proc/PID/status, or 0 for a process that no longer exists. */
+  public static long readStatusKib(long pid, String key) {
+    return NodeProcess.readProcFile(pid + "/status")
+        .lines()
+        .filter(line -> line.startsWith(key + ":"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   public ProcessUsage addUsage(ProcessUsage other) {
