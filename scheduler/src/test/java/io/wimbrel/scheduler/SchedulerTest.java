@@ -62,20 +62,20 @@ class SchedulerTest {
   }
 
   @Test
-void pollsIdleShardsSlowlyUntilAHostEvent() {
-fixture.advanceTime(3100);
-assertThat(first.pollCount).isBetween(10, 12);
+  void pollsIdleShardsSlowlyUntilAHostEvent() {
+    fixture.advanceTime(3100);
+    assertThat(first.pollCount).isBetween(10, 12);
 
-first.addChunks(1, 12);
-fixture.shards.forEach(shard -> shard.hostEventSequence = 1);
-fixture.scheduler.updateCluster(1, Settings.getDefaultInstance());
-fixture.advanceTime(50);
+    first.addChunks(1, 12);
+    fixture.shards.forEach(shard -> shard.hostEventSequence = 1);
+    fixture.scheduler.updateCluster(1, Settings.getDefaultInstance());
+    fixture.advanceTime(50);
 
-assertThat(fixture.pollGrants(1)).hasSize(1);
-}
+    assertThat(fixture.pollGrants(1)).hasSize(1);
+  }
 
-@Test
-void lessHealthyChunkEvictsFromAFullQueue() {
+  @Test
+  void lessHealthyChunkEvictsFromAFullQueue() {
     first.addChunks(3000, 28);
     fixture.advanceTime(500);
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isGreaterThan(950);

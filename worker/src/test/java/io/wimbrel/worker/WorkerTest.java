@@ -134,24 +134,30 @@ class WorkerTest {
   }
 
   @Test
-void sendsLargestCommitEarlyWhenUnsentAttemptsHoldHalfOfTheSlots() {
-var batcher = new CommitBatcher(operations, (_, _) -> {});
-var result = new RepairResult(RepairResult.Outcome.COMPLETE, RepairCommit.getDefaultInstance(), 0, 0, 0, 0, 0, 0);
-for (int index = 0; index < 300; index++) {
-var grant = Grant.newBuilder().setShardId(index < 100 ? 0 : 1).build();
-batcher.addAttempt(new ActiveRepair(1, grant, 0), result, 0);
-}
+  void sendsLargestCommitEarlyWhenUnsentAttemptsHoldHalfOfTheSlots() {
+    var batcher = new CommitBatcher(operations, (_, _) -> {});
+    var result =
+        new RepairResult(
+            RepairResult.Outcome.COMPLETE, RepairCommit.getDefaultInstance(), 0, 0, 0, 0, 0, 0);
+    for (int index = 0; index < 300; index++) {
+      var grant = Grant.newBuilder().setShardId(index < 100 ? 0 : 1).build();
+      batcher.addAttempt(new ActiveRepair(1, grant, 0), result, 0);
+    }
 
-batcher.sendDueBatches(0, 700, 0);
-assertThat(operations.commits).isEmpty();
-batcher.sendDueBatches(0, 600, 0);
-assertThat(operations.commits).map(call -> call.request().getAttemptsCount()).containsExactly(200);
-batcher.sendDueBatches(BatchLimits.computeCommitDelayNanos(600, 0), 600, 0);
-assertThat(operations.commits).map(call -> call.request().getAttemptsCount()).containsExactly(200, 100);
-}
+    batcher.sendDueBatches(0, 700, 0);
+    assertThat(operations.commits).isEmpty();
+    batcher.sendDueBatches(0, 600, 0);
+    assertThat(operations.commits)
+        .map(call -> call.request().getAttemptsCount())
+        .containsExactly(200);
+    batcher.sendDueBatches(BatchLimits.computeCommitDelayNanos(600, 0), 600, 0);
+    assertThat(operations.commits)
+        .map(call -> call.request().getAttemptsCount())
+        .containsExactly(200, 100);
+  }
 
-@Test
-void resumedWorkerDropsGrantsThatItHasNotBegun() {
+  @Test
+  void resumedWorkerDropsGrantsThatItHasNotBegun() {
     advanceTime(60_000);
     grantChunks(3);
     advanceTime(0);
