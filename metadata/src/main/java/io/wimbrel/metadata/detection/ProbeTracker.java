@@ -101,6 +101,7 @@ final class ProbeTracker {
   private final Map<Integer, HostState> states = new HashMap<>();
   private long lastTickNanos;
   private long lastSweepNanos;
+  private long lastSuspectSweepNanos;
   private long lastStatisticsNanos;
   private boolean isolated;
   private int suspectCount;
@@ -111,6 +112,7 @@ final class ProbeTracker {
   ProbeTracker(long nowNanos) {
     lastTickNanos = nowNanos;
     lastSweepNanos = nowNanos;
+    lastSuspectSweepNanos = nowNanos;
     lastStatisticsNanos = nowNanos;
   }
 
@@ -240,11 +242,18 @@ final class ProbeTracker {
     if (wasIsolated && !isolated) {
       discardSilence(nowNanos);
     }
-    boolean correlated =
+    // A sweep for probes that were only delayed must not postpone the sweep for an outage.
+    boolean suspectSweep =
         newSuspectCount >= SWEEP_SUSPECT_COUNT
-            || newDelayedCount
-                >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount);
-    boolean sweep = correlated && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS;
+            && nowNanos - lastSuspectSweepNanos >= PROBE_INTERVAL_NANOS;
+    if (suspectSweep) {
+      lastSuspectSweepNanos = nowNanos;
+    }
+    boolean sweep =
+        suspectSweep
+            || (newDelayedCount
+                    >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount)
+                && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS);
     if (sweep) {
       lastSweepNanos = nowNanos;
     }

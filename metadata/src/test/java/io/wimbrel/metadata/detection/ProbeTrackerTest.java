@@ -63,6 +63,18 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void shortDelayBeforeAnOutageDoesNotPostponeItsDetection() {
+    latencyMs = _ -> 400;
+    advanceTime(100);
+    latencyMs = _ -> 20;
+    advanceTime(500);
+    latencyMs = hostId -> hostId % 12 == 0 ? SILENT : 20;
+    advanceTime(3800);
+
+    assertThat(markedOffline).hasSize(HOST_COUNT / 12);
+  }
+
+  @Test
   void keepsSlowHostsOnline() {
     var random = new Random(1);
     latencyMs = hostId -> hostId % 3 == 0 ? random.nextInt(2400) : 20;
