@@ -27,6 +27,7 @@ import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.rpc.RelayService;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.io.IOException;
@@ -105,6 +106,8 @@ public final class MetadataNode implements Node {
     raft.getServices().forEach(services::addService);
     shards.createServices().forEach(services::addService);
     services.addService(repairService);
+    services.addService(
+        new RelayService(context.transport(), context.metadata().getPlacementCache()));
     services.addService(maintenance.createService());
     services.addService(
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));

@@ -17,7 +17,7 @@ public record Endpoint(String host, int port) {
   @JsonCreator
   public static Endpoint parse(String address) {
     String text = address.strip();
-    if (!text.matches(".+:\\d{1,5}")) {
+    if (!text.matches("[^\\s/,]+:\\d{1,5}")) {
       throw new IllegalArgumentException("address must be HOST:PORT, but was '" + address + "'");
     }
     int separator = text.lastIndexOf(':');

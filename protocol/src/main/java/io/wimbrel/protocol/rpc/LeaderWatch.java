@@ -13,37 +13,46 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Notices that a group has a new leader while a call still waits for the old one. Thread-safe. */
+/**
+ * Notices that a group has a new leader, or its leader a new relay, while a call still waits.
+ * Thread-safe.
+ */
 final class LeaderWatch {
   /** Longer than a long poll, and shorter than the election timeout. */
   private static final Duration WATCH_DELAY = Duration.ofMillis(1500);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(250);
 
-  private record Suspect(int groupIndex, Endpoint node) {}
+  private record Suspect(int groupIndex, Endpoint node, Endpoint nextHop) {}
 
   private final RpcTransport transport;
   private final PlacementCache placementCache;
+  private final NodeRoutes routes;
   private final Map<Suspect, CompletableFuture<Optional<Endpoint>>> searches =
       new ConcurrentHashMap<>();
 
-  LeaderWatch(RpcTransport transport, PlacementCache placementCache) {
+  LeaderWatch(RpcTransport transport, PlacementCache placementCache, NodeRoutes routes) {
+    this.routes = routes;
     this.transport = transport;
     this.placementCache = placementCache;
   }
 
-  /** Passes leaderConsumer another node, if it leads before attempt completes. */
+  /**
+   * Until attempt completes, passes leaderConsumer another node that leads, or node itself if it
+   * needs another relay than nextHop.
+   */
   void watchAttempt(
       CompletableFuture<?> attempt,
       int groupIndex,
       Endpoint node,
+      Endpoint nextHop,
       Consumer<Endpoint> leaderConsumer) {
     var _ =
         attempt
             .copy()
             .orTimeout(WATCH_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-            .whenComplete(
-                (_, _) -> continueWatch(attempt, new Suspect(groupIndex, node), leaderConsumer));
+            .whenComplete((_, _) ->
+                continueWatch(attempt, new Suspect(groupIndex, node, nextHop), leaderConsumer));
   }
 
   /** All slow attempts on one node share one search. */
@@ -52,6 +61,12 @@ final class LeaderWatch {
     if (attempt.isDone() || transport.isClosed()) {
       return;
     }
+    Endpoint nextHop = routes.getNextHop(suspect.node());
+    if (!nextHop.equals(suspect.nextHop()) && !nextHop.equals(suspect.node())) {
+      leaderConsumer.accept(suspect.node());
+      return;
+    }
+    routes.requestProbe(suspect.node());
     var _ =
         searches
             .compute(

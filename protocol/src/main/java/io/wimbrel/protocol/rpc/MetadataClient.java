@@ -4,7 +4,6 @@ import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.PollClusterRequest;
@@ -33,6 +32,7 @@ public final class MetadataClient {
   private final RpcTransport transport;
   private final int shardCount;
   private final PlacementCache placementCache;
+  private final NodeRoutes routes;
   private final LeaderWatch leaderWatch;
   private final Map<Integer, Endpoint> leadersByGroup = new ConcurrentHashMap<>();
 
@@ -40,7 +40,8 @@ public final class MetadataClient {
     this.transport = transport;
     this.shardCount = shardCount;
     placementCache = new PlacementCache(transport, nodes);
-    leaderWatch = new LeaderWatch(transport, placementCache);
+    routes = new NodeRoutes(transport, placementCache);
+    leaderWatch = new LeaderWatch(transport, placementCache, routes);
   }
 
   public PlacementCache getPlacementCache() {
@@ -147,23 +148,23 @@ public final class MetadataClient {
           Math.min(
               deadlineNanos - System.nanoTime(),
               Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6));
+      Endpoint nextHop = routes.getNextHop(node);
+      if (!nextHop.equals(node)) {
+        routes.requestProbe(node);
+      }
       CompletableFuture<R> attempt =
-          CompletableFuture.completedFuture(node)
-              .thenCompose(_ ->
-                  Rpcs.callUnary(
-                      transport.getChannel(node, Role.METADATA),
-                      method,
-                      request,
-                      Duration.ofNanos(attemptNanos),
-                      options));
+          routes.callNode(node, nextHop, method, request, Duration.ofNanos(attemptNanos), options);
       leaderWatch.watchAttempt(
           attempt,
           groupIndex,
           node,
+          nextHop,
           newLeader -> {
             leadersByGroup.put(groupIndex, newLeader);
             attempt.completeExceptionally(
-                Status.UNAVAILABLE.withDescription("the leader has changed").asRuntimeException());
+                Status.UNAVAILABLE
+                    .withDescription("the leader or its route has changed")
+                    .asRuntimeException());
           });
       var _ =
           attempt.whenComplete((response, error) -> {
@@ -182,6 +183,9 @@ public final class MetadataClient {
         return;
       }
       placementCache.requestRefresh();
+      if (status.getCode() == Status.Code.DEADLINE_EXCEEDED || status.getCause() != null) {
+        routes.requestProbe(node);
+      }
       List<Endpoint> nodes = placementCache.listLeaderCandidates(groupIndex);
       leadersByGroup.replace(groupIndex, node, nodes.get((nodes.indexOf(node) + 1) % nodes.size()));
       if (deadlineNanos - System.nanoTime() < TimeUnit.MILLISECONDS.toNanos(2L * RETRY_DELAY_MS)) {
