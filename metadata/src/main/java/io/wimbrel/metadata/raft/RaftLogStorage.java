@@ -24,7 +24,7 @@ final class RaftLogStorage extends RocksDBLogStorage {
     StorageOptionsFactory.registerRocksDBOptions(
         RocksDBLogStorage.class,
         StorageOptionsFactory.getDefaultRocksDBOptions()
-            .setMaxTotalWalSize(64 << 20)
+            .setMaxTotalWalSize(32 << 20)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0));

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.store;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
@@ -16,6 +17,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
 /**
@@ -27,6 +29,10 @@ final class Database {
 
   private static final long TOTAL_WRITE_BUFFER_BYTES = 256L << 20;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
+
+  /** A listing steps over deleted keys, so this many in a row trigger a flush and a compaction. */
+  private static final int MAX_TOMBSTONE_RUN = 20_000;
+
   private static final Options OPTIONS = createOptions();
 
   private final Path directory;
@@ -50,26 +56,34 @@ final class Database {
             .setBlockRestartInterval(4)
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    // Without this option, which has no Java setter, blocks of deleted files fill the cache.
+    // These options have no Java setters.
     var properties = new Properties();
+    // Otherwise blocks of deleted files fill the cache.
     properties.setProperty("uncache_aggressiveness", "300");
-    return new Options(
-            new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
-        .setCreateIfMissing(true)
-        .setTableFormatConfig(tableConfig)
-        .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))
-        .setWriteBufferSize(WRITE_BUFFER_BYTES)
-        .setMemtablePrefixBloomSizeRatio(0.02)
-        .setMemtableWholeKeyFiltering(true)
-        .setAllowConcurrentMemtableWrite(false)
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setMaxBackgroundJobs(4)
-        .setMaxOpenFiles(512)
-        .setAllowFAllocate(false)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(2)
-        .setStatsDumpPeriodSec(0);
+    properties.setProperty("memtable_op_scan_flush_trigger", Integer.toString(MAX_TOMBSTONE_RUN));
+    Options options =
+        new Options(
+                new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
+            .setCreateIfMissing(true)
+            .setTableFormatConfig(tableConfig)
+            .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
+            .setAllowConcurrentMemtableWrite(false)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setMaxBackgroundJobs(4)
+            .setMaxOpenFiles(512)
+            .setAllowFAllocate(false)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0);
+    options.setTablePropertiesCollectorFactory(
+        List.of(
+            TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                MAX_TOMBSTONE_RUN, MAX_TOMBSTONE_RUN * 9L / 10, 0)));
+    return options;
   }
 
   /** Valid only while the caller holds a reference. */
