@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import io.grpc.Status;
 import io.wimbrel.cli.bench.BenchCommand;
+import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.FatalErrors;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -50,6 +51,8 @@ public final class Main {
     FatalErrors.installHandler();
     if (arguments.length == 0 || !arguments[0].equals("server")) {
       System.setProperty("wimbrel.log.level", "WARN");
+    } else if (arguments.length > 1 && arguments[1].equals("worker")) {
+      CodecWarmup.startWarmup();
     }
     System.exit(createCommandLine().execute(arguments));
   }

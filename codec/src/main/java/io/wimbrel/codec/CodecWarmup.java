@@ -1,5 +1,9 @@
 package io.wimbrel.codec;
 
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Triggers compilation of the codec. The AES-GCM and Vector API intrinsics exist only in optimized
  * code, and the JIT compiler counts calls, not bytes, so large pieces alone run unoptimized for
@@ -14,10 +18,29 @@ public final class CodecWarmup {
   /** The kernels and the cipher take different paths below 512 bytes. */
   private static final int[] PIECE_LENGTHS = {140, 1030};
 
+  private static @Nullable CompletableFuture<Void> completion;
+
   private CodecWarmup() {}
 
-  /** Runs the warm-up on the calling thread. */
-  public static void runWarmup() {
+  /**
+   * Starts the warm-up in the background, once per process. Called first in main, it runs on cores
+   * that are idle while the main thread loads classes.
+   */
+  public static synchronized void startWarmup() {
+    if (completion == null) {
+      completion =
+          CompletableFuture.runAsync(
+              CodecWarmup::callCodec, Thread.ofPlatform().name("codec-warmup").daemon()::start);
+    }
+  }
+
+  /** Starts the warm-up if necessary, and waits until it ends. */
+  public static void awaitWarmup() {
+    startWarmup();
+    Objects.requireNonNull(completion).join();
+  }
+
+  private static void callCodec() {
     ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (int pieceBytes : PIECE_LENGTHS) {

@@ -33,7 +33,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
   }
 
   static void runWarmup(ClusterConfig config, CompletableFuture<Boolean> startsIdle) {
-    CodecWarmup.runWarmup();
+    CodecWarmup.awaitWarmup();
     if (!startsIdle.join()) {
       return;
     }

@@ -53,7 +53,7 @@ public final class CodecBenchmark {
 
   public static Result runBenchmark(int pieceBytes, Consumer<String> log) {
     Ranges.checkRange("--piece-bytes", pieceBytes, 1, MAX_PIECE_BYTES);
-    CodecWarmup.runWarmup();
+    CodecWarmup.awaitWarmup();
     CodecBenchmark benchmark = new CodecBenchmark(pieceBytes, log);
     int chunkCount =
         Math.clamp(

@@ -109,7 +109,7 @@ public final class RepairRoofline {
   }
 
   private void measureCoding() throws IOException, ChecksumMismatchException {
-    CodecWarmup.runWarmup();
+    CodecWarmup.awaitWarmup();
     var scheme = new ErasureScheme(options.dataPieces(), options.totalPieces());
     byte[] plaintext = createRandomBytes(options.dataPieces() * options.pieceBytes());
     ChunkCodec codec =

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.admin.AdminServer;
 import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
@@ -15,16 +16,16 @@ import io.wimbrel.testkit.hosts.LocalHostProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The main class of a local cluster's nodes. Arguments: the cluster directory, the node name. */
 public final class NodeMain {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
-
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    if (arguments[1].startsWith(Role.WORKER.toString())) {
+      CodecWarmup.startWarmup();
+    }
     runNode(arguments, RoleLauncher::startNode);
   }
 
@@ -67,7 +68,7 @@ public final class NodeMain {
       Files.writeString(getReadyFile(layout, spec), "");
       Thread.currentThread().join();
     } catch (Throwable e) {
-      LOGGER.error("Node {} failed to start", arguments[1], e);
+      LoggerFactory.getLogger(NodeMain.class).error("Node {} failed to start", arguments[1], e);
       Runtime.getRuntime().halt(1);
     }
   }
