@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,19 @@ final class HostPieceIndex implements AutoCloseable {
   /** A run is merged with all newer ones once it is at most this many times their total size. */
   private static final int SIZE_RATIO = 2;
 
+  /**
+   * The oldest run is merged sooner, because a host event applies its entries four times as fast.
+   */
+  private static final int OLDEST_RUN_SIZE_RATIO = 10;
+
   private static final int BULK_MAX_RUNS = 256;
   private static final int BULK_DELTA_FACTOR = 4;
   private static final String RUN_PREFIX = "health-run-";
+
+  /**
+   * With a cold cache, shards that request their lists in turn can compute while the others read.
+   */
+  private static final Semaphore PREFETCH_PERMITS = new Semaphore(4, true);
 
   static {
     ReadAhead.prepareCalls();
@@ -91,7 +102,12 @@ final class HostPieceIndex implements AutoCloseable {
 
   /** Prepares complete scans of the lists. The result is valid until the next write. */
   ListScan.Source prefetchLists(LongList listKeys) {
-    runs.forEach(run -> run.prefetchLists(listKeys));
+    PREFETCH_PERMITS.acquireUninterruptibly();
+    try {
+      runs.forEach(run -> run.prefetchLists(listKeys));
+    } finally {
+      PREFETCH_PERMITS.release();
+    }
     return selectLists(listKeys);
   }
 
@@ -212,12 +228,12 @@ final class HostPieceIndex implements AutoCloseable {
   private void flushDelta() {
     if (delta.getEntryCount() > 0) {
       try (var writer = new RunWriter(allocateRunPath())) {
-        delta.selectAllLists().writeEntries(writer);
+        delta.drainEntries(writer);
         runs.add(writer.finishRun());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      delta.clearEntries();
+
       writtenBytes += runs.getLast().getByteCount();
     }
     if (!bulkLoading) {
@@ -236,7 +252,8 @@ final class HostPieceIndex implements AutoCloseable {
     int firstInput = runs.size();
     long newerEntryCount = 0;
     for (int i = runs.size() - 1; i >= 0; i--) {
-      if (runs.get(i).getEntryCount() <= SIZE_RATIO * newerEntryCount) {
+      if (runs.get(i).getEntryCount()
+          <= (i == 0 ? OLDEST_RUN_SIZE_RATIO : SIZE_RATIO) * newerEntryCount) {
         firstInput = i;
       }
       newerEntryCount += runs.get(i).getEntryCount();

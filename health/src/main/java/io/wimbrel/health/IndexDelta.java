@@ -3,6 +3,7 @@ package io.wimbrel.health;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,7 @@ final class IndexDelta {
 
   private final List<long[]> pages = new ArrayList<>();
   private long[] lastPage = new long[0];
+  private long[][] sortBuffers = new long[2][0];
   private int recordCount;
 
   int getEntryCount() {
@@ -34,8 +36,12 @@ final class IndexDelta {
     recordCount++;
   }
 
-  /** Removes all entries, and keeps the pages for the next ones. */
-  void clearEntries() {
+  /** Moves all entries to writer, and keeps the pages and sort buffers for the next ones. */
+  void drainEntries(RunWriter writer) throws IOException {
+    if (sortBuffers[0].length < recordCount) {
+      sortBuffers = new long[2][recordCount];
+    }
+    sortRecords(sortBuffers[0], sortBuffers[1]).writeEntries(writer);
     recordCount = 0;
   }
 
@@ -56,16 +62,19 @@ final class IndexDelta {
         }
       }
     }
-    return new SortedDelta(records.toLongArray());
+    return new SortedDelta(records.elements(), records.size(), new long[records.size()]);
   }
 
   SortedDelta selectAllLists() {
-    long[] records = new long[recordCount];
+    return sortRecords(new long[recordCount], new long[recordCount]);
+  }
+
+  private SortedDelta sortRecords(long[] records, long[] scratch) {
     for (int pageIndex = 0; pageIndex * PAGE_SIZE < recordCount; pageIndex++) {
       System.arraycopy(
           pages.get(pageIndex), 0, records, pageIndex * PAGE_SIZE, countRecords(pageIndex));
     }
-    return new SortedDelta(records);
+    return new SortedDelta(records, recordCount, scratch);
   }
 
   private int countRecords(int pageIndex) {

@@ -66,6 +66,11 @@ final class JitWarmup {
   private static int runRound(ShardHealth health, int firstHostId) {
     // Every task of a large shard but the first starts its cursors within a block, as this does.
     health.listHostChunks(firstHostId, CHUNK_COUNT / 2, 1);
+    // The directory heap is empty here, as it is before any chunk needs repair.
+    for (int hostId = firstHostId; hostId <= HOST_COUNT; hostId += ROUND_COUNT) {
+      setHostsOnline(health, hostId, 1, false);
+      setHostsOnline(health, hostId, 1, true);
+    }
     int selectedCount = 0;
     for (int hostCount : new int[] {1, HOST_COUNT / 3}) {
       setHostsOnline(health, firstHostId, hostCount, false);

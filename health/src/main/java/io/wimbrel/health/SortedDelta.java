@@ -16,11 +16,11 @@ final class SortedDelta {
   private long[] records;
   private int recordCount;
 
-  /** Takes ownership of records, which are in arrival order. */
-  SortedDelta(long[] records) {
+  /** Takes ownership of both arrays. The first recordCount records are in arrival order. */
+  SortedDelta(long[] records, int recordCount, long[] scratch) {
     this.records = records;
-    recordCount = records.length;
-    sortRecords();
+    this.recordCount = recordCount;
+    sortRecords(scratch);
   }
 
   static long packRecord(long listKey, int entry) {
@@ -56,7 +56,7 @@ final class SortedDelta {
   }
 
   /** Sorts by list key and chunk index with a stable radix sort, and keeps the newest of each. */
-  private void sortRecords() {
+  private void sortRecords(long[] scratch) {
     long varyingBits = 0;
     boolean chunksAscend = true;
     for (int i = 1; i < recordCount; i++) {
@@ -64,7 +64,7 @@ final class SortedDelta {
       chunksAscend &= getEntry(i - 1) >>> 1 <= getEntry(i) >>> 1;
     }
     varyingBits &= -1L << (chunksAscend ? ENTRY_BITS : 1);
-    long[] output = new long[records.length];
+    long[] output = scratch;
     while (varyingBits != 0) {
       int shift = Long.numberOfTrailingZeros(varyingBits);
       long[] input = records;
