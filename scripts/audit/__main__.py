@@ -1,21 +1,16 @@
 """Checks what S3 clients observe while hosts and processes fail. It shares no code with Wimbrel."""
 
 import argparse
-import collections
-import concurrent.futures
-import dataclasses
-import json
 import pathlib
 import sys
-import threading
 import time
 
-from cluster import Cluster
-from linearizability import find_violation
-from phases import PHASES
-from workload import CONTENDED_KEYS, Workload
+from checks import run_checks
+from cluster import Cluster, collect_garbage
+from phases import PHASES, PHASES_WITH_ERRORS
+from record import check_record, save_record
+from workload import Workload
 
-CLIENT_COUNT = 8
 PHASE_INTERVAL_S = 5
 
 
@@ -26,46 +21,19 @@ def parse_arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--piece-bytes", type=int, default=70_000)
     parser.add_argument("--base-port", type=int, default=13_000)
-    parser.add_argument("--phases", nargs="+", choices=PHASES, default=list(PHASES))
+    parser.add_argument("--phases", nargs="*", choices=PHASES, default=list(PHASES))
     return parser.parse_args()
 
 
-def collect_garbage(cluster, stop_event):
-    """The short grace period makes collection race with uploads."""
-    while not stop_event.wait(10):
-        cluster.run_command("gc", "--grace-s", 2, check=False)
-
-
 def run_phases(cluster, workload, arguments):
-    stop_event = threading.Event()
-    with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT + 1) as executor:
-        tasks = [executor.submit(collect_garbage, cluster, stop_event)] + [
-            executor.submit(workload.run_client, arguments.seed * CLIENT_COUNT + index, stop_event)
-            for index in range(CLIENT_COUNT)
-        ]
-        try:
-            time.sleep(PHASE_INTERVAL_S)
-            for name in arguments.phases:
-                start, first_index = time.monotonic(), len(workload.requests)
+    with workload.run_clients(
+        arguments.seed, lambda stop_event: collect_garbage(cluster.program, cluster.environment, stop_event)
+    ):
+        time.sleep(PHASE_INTERVAL_S)
+        for name in arguments.phases:
+            with workload.report_requests(name, allow_errors=name in PHASES_WITH_ERRORS):
                 PHASES[name](cluster, workload)
                 time.sleep(PHASE_INTERVAL_S)
-                requests = workload.requests[first_index:]
-                errors = collections.Counter(f"{action} {code}" for _, _, action, code in requests if code)
-                print(f"{name}: {time.monotonic() - start:.0f} s, {len(requests)} actions, {dict(errors)}", flush=True)
-        finally:
-            stop_event.set()
-        for task in tasks:
-            task.result()
-
-
-def count_rejected_stale_histories(operations_by_key):
-    """Shows that the search can fail: reads that are moved 5 s later return stale values."""
-
-    def delay_read(operation):
-        delay_s = 0 if operation.written else 5
-        return dataclasses.replace(operation, start=operation.start + delay_s, end=operation.end + delay_s)
-
-    return sum(bool(find_violation(list(map(delay_read, operations_by_key[key])))) for key in CONTENDED_KEYS)
 
 
 def find_logged_secrets(cluster):
@@ -95,23 +63,13 @@ def main():
         workload = Workload(cluster.environment, cluster.endpoints, 10 * arguments.piece_bytes)
         run_phases(cluster, workload, arguments)
         workload.read_back()
+        run_checks(cluster, workload)
         cluster.run_command("fsck")
     finally:
         cluster.stop_processes()
-    record = {"operations": list(map(dataclasses.asdict, workload.operations)), "requests": workload.requests}
-    (arguments.output_dir / "record.json").write_text(json.dumps(record))
-    operations_by_key = workload.group_operations()
-    violations = workload.violations + find_logged_secrets(cluster)
-    violations += [f"no order explains {found}" for found in map(find_violation, operations_by_key.values()) if found]
-    summary = {
-        "successful_actions": sum(code is None for *_, code in workload.requests),
-        "checked_operations": len(workload.operations),
-        "keys": len(operations_by_key),
-        "rejected_stale_histories": count_rejected_stale_histories(operations_by_key),
-        "violations": violations,
-    }
-    print(json.dumps(summary, indent=2))
-    return 1 if violations or not summary["rejected_stale_histories"] else 0
+    save_record(workload, arguments.output_dir)
+    workload.violations += find_logged_secrets(cluster)
+    return check_record(workload)
 
 
 if __name__ == "__main__":

@@ -23,16 +23,7 @@ class Cluster:
         self.added_servers = {}
 
     def run_command(self, *arguments, check=True):
-        result = subprocess.run(
-            [self.program, *map(str, arguments)],
-            env=os.environ | self.environment,
-            capture_output=True,
-            text=True,
-            timeout=TIMEOUT_S,
-        )
-        if check and result.returncode:
-            raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
-        return result.stdout
+        return run_program(self.program, self.environment, *arguments, check=check)
 
     def query_json(self, *arguments):
         return json.loads(self.run_command(*arguments, "--json"))
@@ -42,8 +33,7 @@ class Cluster:
         options = [f"--set={key}={value}" for key, value in self.settings.items()]
         options += [f"--hosts={HOST_COUNT}", f"--base-port={self.base_port + 1}"]
         self.run_command("cluster", "start", "--data-dir", self.directory, *options)
-        words = shlex.split((self.directory / "client.env").read_text(), comments=True)
-        self.environment = dict(word.split("=", 1) for word in words if "=" in word)
+        self.environment = parse_environment((self.directory / "client.env").read_text())
         self.start_server("gateway-1", self.base_port)
         wait_until("gateway-1 is ready", lambda: is_ready(self.endpoints[0]))
 
@@ -87,6 +77,25 @@ class Cluster:
         self.send_signal(signal.SIGSTOP, *names)
         time.sleep(duration_s)
         self.send_signal(signal.SIGCONT, *names)
+
+
+def parse_environment(script):
+    return dict(word.split("=", 1) for word in shlex.split(script, comments=True) if "=" in word)
+
+
+def run_program(program, environment, *arguments, check=True):
+    result = subprocess.run(
+        [program, *map(str, arguments)], env=os.environ | environment, capture_output=True, text=True, timeout=TIMEOUT_S
+    )
+    if check and result.returncode:
+        raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
+    return result.stdout
+
+
+def collect_garbage(program, environment, stop_event):
+    """The short grace period makes collection race with uploads."""
+    while not stop_event.wait(10):
+        run_program(program, environment, "gc", "--grace-s", 2, check=False)
 
 
 def is_running(pid):

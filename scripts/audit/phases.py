@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from cluster import wait_until
+from cluster import is_ready, wait_until
 
 
 def leave_ten_pieces(cluster, workload):
@@ -102,13 +102,25 @@ def move_metadata(cluster, _):
     cluster.remove_server("metadata-3")
 
 
-def restart_in_turn(cluster, _):
-    for name in cluster.list_pids():
-        if not name.startswith("host"):
-            cluster.send_signal(signal.SIGTERM, name)
-            cluster.start_processes()
-        if name.startswith("metadata"):
-            wait_for_replicas(cluster)
+def restart_in_turn(cluster, workload):
+    """Routes requests as a load balancer does, by probing the gateways' readiness every second."""
+
+    def restart_processes():
+        for name in cluster.list_pids():
+            if not name.startswith("host"):
+                cluster.send_signal(signal.SIGTERM, name)
+                cluster.start_processes()
+                wait_until("both gateways get requests", lambda: workload.ready_clients == workload.clients)
+            if name.startswith("metadata"):
+                wait_for_replicas(cluster)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        restarts = executor.submit(restart_processes)
+        while not restarts.done():
+            ready_clients = [client for client in workload.clients if is_ready(client.meta.endpoint_url)]
+            workload.ready_clients = ready_clients or workload.clients
+            time.sleep(1)
+        restarts.result()
 
 
 def wait_for_replicas(cluster):
@@ -134,3 +146,6 @@ PHASES = {
         restart_in_turn,
     )
 }
+
+# These stop all gateways, all hosts or a majority of the metadata nodes.
+PHASES_WITH_ERRORS = {phase.__name__ for phase in (pause_roles, kill_all_processes, replace_metadata_disks)}

@@ -1,11 +1,15 @@
 """Sends S3 requests with boto3, verifies every byte read, and records each operation."""
 
 import collections
+import concurrent.futures
+import contextlib
 import hashlib
 import itertools
 import math
 import random
 import socket
+import ssl
+import threading
 import time
 import urllib.parse
 
@@ -14,27 +18,19 @@ import botocore.config
 import botocore.exceptions
 from linearizability import ABSENT, Operation
 
+CLIENT_COUNT = 8
 CONTENDED_KEYS = [f"contended/{index:02}" for index in range(12)]
 MIN_PART_BYTES = 5 << 20
 REQUEST_ERRORS = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError, OSError)
 
 
 class Workload:
-    """Any number of threads may call run_client. Requests are never retried."""
+    """Thread-safe. Requests are never retried."""
 
     def __init__(self, environment, endpoints, chunk_bytes):
-        config = botocore.config.Config(retries={"total_max_attempts": 1}, signature_version="s3v4")
-        self.clients = [
-            boto3.client(
-                "s3",
-                endpoint_url=endpoint,
-                region_name=environment["AWS_REGION"],
-                aws_access_key_id=environment["AWS_ACCESS_KEY_ID"],
-                aws_secret_access_key=environment["AWS_SECRET_ACCESS_KEY"],
-                config=config,
-            )
-            for endpoint in endpoints
-        ]
+        self.clients = [create_client(environment, endpoint) for endpoint in endpoints]
+        self.ready_clients = self.clients
+        self.tls_context = ssl.create_default_context(cafile=environment.get("AWS_CA_BUNDLE"))
         self.bucket = environment["WIMBREL_BUCKET"]
         self.chunk_bytes = chunk_bytes
         self.content_pool = random.Random(0).randbytes(8 * max(chunk_bytes, MIN_PART_BYTES))
@@ -46,6 +42,35 @@ class Workload:
         self.requests = []
         self.violations = []
 
+    @contextlib.contextmanager
+    def run_clients(self, seed, *background_tasks):
+        """Runs the clients and background_tasks, which take a stop event, until the block ends."""
+        stop_event = threading.Event()
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT + len(background_tasks)) as executor:
+            futures = [executor.submit(task, stop_event) for task in background_tasks] + [
+                executor.submit(self.run_client, seed * CLIENT_COUNT + index, stop_event)
+                for index in range(CLIENT_COUNT)
+            ]
+            try:
+                yield
+            finally:
+                stop_event.set()
+            for future in futures:
+                future.result()
+
+    @contextlib.contextmanager
+    def report_requests(self, label, allow_errors=True):
+        """Prints the count and the errors of the actions that end during the block."""
+        start, first_index = time.monotonic(), len(self.requests)
+        yield
+        requests = self.requests[first_index:]
+        errors = collections.Counter(f"{action} {code}" for _, _, action, code in requests if code)
+        print(f"{label}: {time.monotonic() - start:.0f} s, {len(requests)} actions, {dict(errors)}", flush=True)
+        # A copy can fail if its source is overwritten or deleted meanwhile.
+        del errors["copy_object ServiceUnavailable"]
+        if errors and not allow_errors:
+            self.violations.append(f"{label} must fail no action, but had {dict(errors)}")
+
     def run_client(self, seed, stop_event):
         generator = random.Random(seed)
         weights = {
@@ -54,7 +79,7 @@ class Workload:
             self.upload_parts: 1,
             self.abandon_upload: 2,
             self.delete_object: 5,
-            self.copy_object: 3,
+            self.copy_object: 4,
             self.read_object: 30,
             self.read_range: 20,
             self.abandon_download: 5,
@@ -67,14 +92,15 @@ class Workload:
                 key = f"saved/{seed}/{next(self.sequence)}"
             elif action in (self.read_object, self.read_range) and generator.random() < 0.4:
                 key = generator.choice(self.saved_keys or CONTENDED_KEYS)
-            if not self.send_request(action, key, generator):
+            if self.send_request(action, key, generator):
                 time.sleep(0.2)
 
-    def read_back(self):
+    def read_back(self, excluded_keys=frozenset()):
+        keys = list(self.group_operations().keys() - excluded_keys)
         generator = random.Random(0)
-        for key in self.group_operations():
-            if not self.send_request(self.read_object, key, generator):
-                self.violations.append(f"{key} is unreadable at the end: {self.requests[-1]}")
+        with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
+            error_codes = executor.map(lambda key: self.send_request(self.read_object, key, generator), keys)
+        self.violations += [f"{key} is unreadable at the end: {code}" for key, code in zip(keys, error_codes) if code]
 
     def group_operations(self):
         operations_by_key = collections.defaultdict(list)
@@ -83,16 +109,17 @@ class Workload:
         return operations_by_key
 
     def send_request(self, action, key, generator):
+        """Returns the error code, or None."""
         start = time.monotonic()
         error_code = None
         try:
-            action(generator.choice(self.clients), key, generator)
+            action(generator.choice(self.ready_clients), key, generator)
         except botocore.exceptions.FlexibleChecksumError as error:
             self.violations.append(f"{key}: {error}")
         except REQUEST_ERRORS as error:
             error_code = get_error_code(error)
         self.requests.append((start, time.monotonic(), action.__name__, error_code))
-        return error_code is None
+        return error_code
 
     def draw_content(self, generator, size=None):
         """Returns a slice of the pool at an offset that no other content has."""
@@ -160,28 +187,32 @@ class Workload:
     def abandon_upload(self, client, key, generator):
         """Omits the last byte. Nothing is recorded, so reading this content is a violation."""
         body = self.content_pool[self.draw_content(generator)]
-        url = urllib.parse.urlsplit(
-            client.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": key})
-        )
+        url = urllib.parse.urlsplit(client.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": key}))
         header = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
-        with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
+        connection = socket.create_connection((url.hostname, url.port), timeout=60)
+        if url.scheme == "https":
+            connection = self.tls_context.wrap_socket(connection, server_hostname=url.hostname)
+        with connection:
             connection.sendall(f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body[:-1])
 
     def delete_object(self, client, key, _):
         self.record_write(key, ABSENT, lambda: client.delete_object(Bucket=self.bucket, Key=key))
 
-    def copy_object(self, client, key, _):
-        target_key = f"copies/{next(self.sequence)}"
+    def copy_object(self, client, key, generator):
+        """A copy onto its source replaces only metadata, so it must not undo a concurrent write."""
+        target_key = key if generator.random() < 0.3 else f"copies/{next(self.sequence)}"
+        request = {"Bucket": self.bucket, "Key": target_key, "CopySource": f"{self.bucket}/{key}"}
         start = time.monotonic()
         try:
-            response = client.copy_object(Bucket=self.bucket, Key=target_key, CopySource=f"{self.bucket}/{key}")
+            response = client.copy_object(**request, MetadataDirective="REPLACE" if target_key == key else "COPY")
         except client.exceptions.NoSuchKey:
             self.record_read(key, start, ABSENT)
             return
         etag = response["CopyObjectResult"]["ETag"].strip('"')
         self.record_read(key, start, self.source_etags.get(etag, etag))
-        self.operations.append(Operation(target_key, start, time.monotonic(), written=etag))
-        self.saved_keys.append(target_key)
+        if target_key != key:
+            self.operations.append(Operation(target_key, start, time.monotonic(), written=etag))
+            self.saved_keys.append(target_key)
 
     def read_object(self, client, key, generator, byte_range=None, max_bytes=None):
         """Returns the ETag. Blocks are compared on arrival, so an aborted response is checked too."""
@@ -240,6 +271,17 @@ class Workload:
             self.violations.append(f"a listing is unsorted or repeats a key: {entries}")
         for key in CONTENDED_KEYS:
             self.record_read(key, start, etags.get(key, ABSENT))
+
+
+def create_client(environment, endpoint):
+    return boto3.client(
+        "s3",
+        endpoint_url=endpoint,
+        region_name=environment["AWS_REGION"],
+        aws_access_key_id=environment["AWS_ACCESS_KEY_ID"],
+        aws_secret_access_key=environment["AWS_SECRET_ACCESS_KEY"],
+        config=botocore.config.Config(retries={"total_max_attempts": 1}, signature_version="s3v4"),
+    )
 
 
 def get_error_code(error):
