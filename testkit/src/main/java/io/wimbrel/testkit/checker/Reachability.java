@@ -2,6 +2,7 @@ package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -63,30 +64,23 @@ final class Reachability {
                 && separatesFrom(fault.description, peerRoles));
   }
 
+  /** A node that its clients cannot reach counts as one that is down. */
   private boolean isMetadataReachable(long from, long to, String... clientRoles) {
-    for (Fault<ScenarioProcessFault> fault : faults) {
-      if (!affectsMetadata(fault) || fault.start > to || from >= getRecoveryTime(fault)) {
-        continue;
-      }
-      // A leader that still reaches its peers is not replaced, although its clients cannot reach
-      // it.
-      boolean unreachable =
-          separatesFrom(fault.description, METADATA)
-              ? !hasQuorum(Math.max(from, fault.start))
-              : separatesFrom(fault.description, clientRoles);
-      if (unreachable) {
-        return false;
-      }
-    }
-    return true;
+    List<Fault<ScenarioProcessFault>> outages =
+        faults.stream()
+            .filter(fault ->
+                isReplicaOutage(fault)
+                    || (affectsMetadata(fault) && separatesFrom(fault.description, clientRoles)))
+            .filter(fault -> fault.start <= to && from < getRecoveryTime(fault))
+            .toList();
+    return outages.stream().allMatch(fault -> hasQuorum(outages, Math.max(from, fault.start)));
   }
 
   /** A group has at most three replicas, so two unavailable nodes can be a majority of one. */
-  private boolean hasQuorum(long time) {
+  private boolean hasQuorum(List<Fault<ScenarioProcessFault>> outages, long time) {
     long unavailableCount =
-        faults.stream()
-            .filter(fault ->
-                isReplicaOutage(fault) && fault.start <= time && time < getRecoveryTime(fault))
+        outages.stream()
+            .filter(fault -> fault.start <= time && time < getRecoveryTime(fault))
             .flatMap(fault -> fault.description.getProcessNamesList().stream())
             .distinct()
             .count();

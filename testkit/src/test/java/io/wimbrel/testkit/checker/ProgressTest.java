@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stall rule and the timing figures. */
 final class ProgressTest {
@@ -22,19 +24,42 @@ final class ProgressTest {
 
   @Test
   void excusesReadsButNoStallWhenOnlyGatewaysLoseHosts() {
+    partitionProcesses("gateway", "host-0");
+    failReadAndStall();
+    assertEquals(
+        1, history.assertViolations(Rule.NO_STALL).series().health().getLast().histogram().get(25));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway", "scheduler", "worker"})
+  void excusesNothingWhenRoleLosesOneMetadataNode(String role) {
+    partitionProcesses(role, "metadata-0");
+    failReadAndStall();
+    history.assertViolations(Rule.DURABLE_UPLOAD, Rule.NO_STALL);
+  }
+
+  @Test
+  void excusesOnlyReadsWhenGatewaysLoseTwoMetadataNodes() {
+    partitionProcesses("gateway", "metadata-0", "metadata-1");
+    failReadAndStall();
+    history.assertViolations(Rule.NO_STALL);
+  }
+
+  private void failReadAndStall() {
     history.addChunk(1, 25);
     history.putFile("a", 1);
+    history.readFile(ClientCompleted.Outcome.FAILED, "");
+    history.advanceTime(31);
+  }
+
+  private void partitionProcesses(String fromRole, String... processNames) {
     history.addEvent(
         "runner",
         ScenarioProcessFault.newBuilder()
             .setAction("process_partition")
-            .addProcessNames("host-0")
-            .addFromRoles("gateway")
+            .addAllProcessNames(List.of(processNames))
+            .addFromRoles(fromRole)
             .setPhase(ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING));
-    history.readFile(ClientCompleted.Outcome.FAILED, "");
-    history.advanceTime(31);
-    assertEquals(
-        1, history.assertViolations(Rule.NO_STALL).series().health().getLast().histogram().get(25));
   }
 
   @Test
