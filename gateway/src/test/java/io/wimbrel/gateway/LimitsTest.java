@@ -60,6 +60,19 @@ class LimitsTest {
   }
 
   @Test
+  void sendsContinueOnlyForAcceptedRequest() throws IOException {
+    startGateway(GatewayLimits.DEFAULT);
+    Map<String, String> headers =
+        Map.of("Content-Length", Integer.toString(CHUNK_BYTES), "Expect", "100-continue");
+    try (var accepted = new RawRequest(gateway.endpoint, "PUT", BUCKET, "key", headers);
+        var refused = new RawRequest(gateway.endpoint, "PUT", BUCKET, "k".repeat(1025), headers)) {
+      assertThat(accepted.readHeaders()).startsWith("HTTP/1.1 100");
+      assertUploadSucceeds(accepted);
+      assertRefused("KeyTooLongError", refused);
+    }
+  }
+
+  @Test
   void reservesOneChunkForLargestUpload() throws IOException {
     startGateway(GatewayLimits.DEFAULT);
 

@@ -204,6 +204,45 @@ class ObjectApiTest {
   }
 
   @Test
+  void servesCurrentVersionOfFrequentlyReadKey() {
+    for (byte version = 0; version < 3; version++) {
+      byte[] content = {7, version, 9};
+      gateway.putObject("key", content);
+      for (int readIndex = 0; readIndex < 4; readIndex++) {
+        assertThat(gateway.getContent("key")).isEqualTo(content);
+      }
+      assertThat(gateway.getObject("key", request -> request.range("bytes=1-1")).asByteArray())
+          .containsExactly(version);
+    }
+    client.deleteObject(request -> request.bucket(BUCKET).key("key"));
+    assertS3Error("NoSuchKey", () -> gateway.getContent("key"));
+  }
+
+  @Test
+  void keepsLineBreakInResponseOverrideWithinOneHeader() {
+    gateway.putObject("key", createContent(1));
+    var response =
+        gateway
+            .getObject("key", request -> request.responseCacheControl("a\r\nx-amz-meta-added: 1"))
+            .response();
+    assertThat(response.metadata()).isEmpty();
+    assertThat(response.cacheControl()).endsWith("x-amz-meta-added: 1");
+  }
+
+  @Test
+  void returnsExactBytesFromReusedBuffers() {
+    try (var large = new GatewayFixture(1 << 20, 2 << 20, null)) {
+      List<Integer> lengths =
+          List.of(81_920, 70_000, 65_537, 65_536, 32_768, 500_000, 600_000, 1_200_000);
+      lengths.parallelStream()
+          .forEach(length -> large.putObject("key" + length, createContent(length)));
+      lengths.parallelStream()
+          .forEach(length ->
+              assertThat(large.getContent("key" + length)).isEqualTo(createContent(length)));
+    }
+  }
+
+  @Test
   void evaluatesReadPreconditions() {
     String etag = gateway.putObject("key", createContent(10)).eTag();
     Instant modifiedAt =

@@ -22,7 +22,9 @@ import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
 import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 
 /** Signs requests with the AWS SDK, and damages their bodies in transit. */
 class PayloadVerificationTest {
@@ -88,6 +90,23 @@ class PayloadVerificationTest {
   }
 
   @Test
+  void rejectsTrailerThatWouldNotBeVerified() throws IOException {
+    // The signer moves the header that x-amz-trailer names into the trailer.
+    var request =
+        createPutRequest()
+            .putHeader("x-amz-trailer", "crc32")
+            .putHeader("crc32", "AAAAAA==")
+            .build();
+    SignedRequest signed =
+        AwsV4HttpSigner.create()
+            .sign(signing ->
+                configureSigning(signing, PayloadMode.UNSIGNED_WITH_TRAILER)
+                    .request(request)
+                    .putProperty(AwsV4HttpSigner.CHECKSUM_ALGORITHM, null));
+    assertRejected("MalformedTrailerError", sendRequest(signed, message -> message));
+  }
+
+  @Test
   void rejectsUnsignedHeaderAndStaleSignature() throws IOException {
     assertRejected(
         "AccessDenied",
@@ -125,28 +144,34 @@ class PayloadVerificationTest {
   }
 
   private SignedRequest signPut(PayloadMode mode, Clock clock) {
-    // The scheme is not signed, and the signer leaves a payload unsigned only for https.
-    var request =
-        SdkHttpRequest.builder()
-            .method(SdkHttpMethod.PUT)
-            .uri(gateway.endpoint.resolve("/alice/key"))
-            .protocol("https")
-            .putHeader("Content-Length", Integer.toString(CONTENT.length()))
-            .build();
     return AwsV4HttpSigner.create()
         .sign(signing ->
-            signing
-                .identity(getCredentials(BUCKET))
-                .request(request)
-                .payload(ContentStreamProvider.fromUtf8String(CONTENT))
-                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
-                .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, clock)
-                .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, mode.signed)
-                .putProperty(AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, mode.chunked)
-                .putProperty(
-                    AwsV4HttpSigner.CHECKSUM_ALGORITHM,
-                    mode.checksummed ? DefaultChecksumAlgorithm.CRC32 : null));
+            configureSigning(signing, mode)
+                .request(createPutRequest().build())
+                .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, clock));
+  }
+
+  private SdkHttpRequest.Builder createPutRequest() {
+    // The scheme is not signed, and the signer leaves a payload unsigned only for https.
+    return SdkHttpRequest.builder()
+        .method(SdkHttpMethod.PUT)
+        .uri(gateway.endpoint.resolve("/alice/key"))
+        .protocol("https")
+        .putHeader("Content-Length", Integer.toString(CONTENT.length()));
+  }
+
+  private static SignRequest.Builder<AwsCredentialsIdentity> configureSigning(
+      SignRequest.Builder<AwsCredentialsIdentity> signing, PayloadMode mode) {
+    return signing
+        .identity(getCredentials(BUCKET))
+        .payload(ContentStreamProvider.fromUtf8String(CONTENT))
+        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+        .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
+        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, mode.signed)
+        .putProperty(AwsV4HttpSigner.CHUNK_ENCODING_ENABLED, mode.chunked)
+        .putProperty(
+            AwsV4HttpSigner.CHECKSUM_ALGORITHM,
+            mode.checksummed ? DefaultChecksumAlgorithm.CRC32 : null);
   }
 
   private String sendRequest(SignedRequest signed, UnaryOperator<String> transformation)

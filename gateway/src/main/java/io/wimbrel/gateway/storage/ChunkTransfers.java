@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.storage;
 
 import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.ChunkReader;
@@ -28,11 +29,17 @@ final class ChunkTransfers {
   private final ChunkReader reader;
   private final ChunkWriter writer;
   private final MemoryBudget workingMemory;
+  private final ChunkCache cache;
   private final int chunkBytes;
   private final Map<Integer, CachedEpoch> epochsByShard = new ConcurrentHashMap<>();
 
   ChunkTransfers(
-      ChunkReader reader, ChunkWriter writer, MemoryBudget workingMemory, int chunkBytes) {
+      ChunkReader reader,
+      ChunkWriter writer,
+      MemoryBudget workingMemory,
+      ChunkCache cache,
+      int chunkBytes) {
+    this.cache = cache;
     this.reader = reader;
     this.writer = writer;
     this.workingMemory = workingMemory;
@@ -71,6 +78,29 @@ final class ChunkTransfers {
   /** The range is relative to the file, and lies within chunk. */
   CompletableFuture<byte[]> startRead(
       Requester requester, FileChunk chunk, ByteRange range, byte[] output) {
+    ChunkRecord record = chunk.getRecord();
+    int offset = Math.toIntExact(range.offset() - chunk.getFileOffset());
+    if (cache.copyRange(record, offset, (int) range.length(), output)) {
+      return CompletableFuture.completedFuture(output);
+    }
+    CompletableFuture<byte[]> download =
+        startDownload(requester, chunk, new ByteRange(offset, range.length()), output);
+    if (range.length() < record.getLength()) {
+      return download;
+    }
+    // The caller may reuse output once the result completes, so the cache must copy it earlier.
+    CompletableFuture<byte[]> result =
+        download.thenApply(plaintext -> {
+          cache.recordDownload(record, plaintext);
+          return plaintext;
+        });
+    var _ = result.whenComplete((_, _) -> download.cancel(false));
+    return result;
+  }
+
+  /** The range is relative to chunk. */
+  private CompletableFuture<byte[]> startDownload(
+      Requester requester, FileChunk chunk, ByteRange range, byte[] output) {
     long memoryBytes = reader.estimateReadMemoryBytes(chunk.getRecord().getLength());
     Function<Supplier<CompletableFuture<?>>, CompletableFuture<byte[]>> starter =
         reconstructionMemory ->
@@ -78,7 +108,7 @@ final class ChunkTransfers {
                 requester.bucket().getShardId(),
                 chunk.getChunkIndex(),
                 chunk.getRecord(),
-                Math.toIntExact(range.offset() - chunk.getFileOffset()),
+                (int) range.offset(),
                 (int) range.length(),
                 output,
                 reconstructionMemory);

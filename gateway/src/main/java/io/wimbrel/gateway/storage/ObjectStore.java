@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.base.Ticker;
 import io.wimbrel.gateway.checksum.Payload;
 import io.wimbrel.gateway.http.ByteRange;
 import io.wimbrel.gateway.http.S3Error;
@@ -13,7 +14,7 @@ import java.time.Duration;
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
  * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
- * may hold a further eighth.
+ * may hold a further eighth, and so may cached chunks.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -39,7 +40,13 @@ public final class ObjectStore {
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
     workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
     listingMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
-    transfers = new ChunkTransfers(reader, writer, workingMemory, chunkBytes);
+    transfers =
+        new ChunkTransfers(
+            reader,
+            writer,
+            workingMemory,
+            new ChunkCache(memoryBytes / 8, Ticker.systemTicker()),
+            chunkBytes);
   }
 
   public long getReservedBytes() {
