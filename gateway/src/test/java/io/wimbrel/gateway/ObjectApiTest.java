@@ -15,7 +15,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -231,14 +234,19 @@ class ObjectApiTest {
 
   @Test
   void returnsExactBytesFromReusedBuffers() {
-    try (var large = new GatewayFixture(1 << 20, 2 << 20, null)) {
-      List<Integer> lengths =
-          List.of(81_920, 70_000, 65_537, 65_536, 32_768, 500_000, 600_000, 1_200_000);
-      lengths.parallelStream()
-          .forEach(length -> large.putObject("key" + length, createContent(length)));
-      lengths.parallelStream()
-          .forEach(length ->
-              assertThat(large.getContent("key" + length)).isEqualTo(createContent(length)));
+    try (var large = new GatewayFixture(1 << 20, 2 << 20, null);
+        var executor = Executors.newCachedThreadPool()) {
+      // Clients must not block the common pool, on which the gateway hashes payloads.
+      IntStream.of(81_920, 70_000, 65_537, 65_536, 32_768, 500_000, 600_000, 1_200_000)
+          .mapToObj(length ->
+              CompletableFuture.runAsync(
+                  () -> {
+                    large.putObject("key" + length, createContent(length));
+                    assertThat(large.getContent("key" + length)).isEqualTo(createContent(length));
+                  },
+                  executor))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 

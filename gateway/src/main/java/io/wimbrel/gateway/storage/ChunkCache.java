@@ -17,7 +17,7 @@ final class ChunkCache {
   /** Short, so that reads keep detecting lost and corrupt pieces. */
   static final Duration LIFETIME = Duration.ofSeconds(1);
 
-  private static final int MIN_ENTRY_COUNT = 16;
+  private static final int MIN_ENTRY_COUNT = 64;
   private static final int RECENT_ID_COUNT = 1 << 14;
 
   private record Key(long chunkId, ByteString salt) {}

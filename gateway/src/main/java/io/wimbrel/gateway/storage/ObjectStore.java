@@ -14,7 +14,7 @@ import java.time.Duration;
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
  * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
- * may hold a further eighth, and so may cached chunks.
+ * may hold a further eighth, and cached chunks a 32nd.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -45,7 +45,7 @@ public final class ObjectStore {
             reader,
             writer,
             workingMemory,
-            new ChunkCache(memoryBytes / 8, Ticker.systemTicker()),
+            new ChunkCache(memoryBytes / 32, Ticker.systemTicker()),
             chunkBytes);
   }
 

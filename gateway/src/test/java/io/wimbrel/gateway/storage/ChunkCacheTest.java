@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChunkCacheTest {
-  private static final int CAPACITY_BYTES = 1600;
+  private static final int CAPACITY_BYTES = 6400;
   private static final int MAX_CHUNK_BYTES = 100;
 
   private long timeNanos;
