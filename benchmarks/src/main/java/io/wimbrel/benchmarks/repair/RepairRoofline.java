@@ -47,12 +47,12 @@ public final class RepairRoofline {
   private static final int SYNC_BYTES = 16 << 20;
 
   /** As on a host, pieces up to this size are copied into a shared socket write. */
-private static final int MAX_BATCHED_PIECE_BYTES = 32 << 10;
+  private static final int MAX_BATCHED_PIECE_BYTES = 32 << 10;
 
-private static final int BATCH_BYTES = 256 << 10;
-private static final int MAX_BATCH_PIECES = 64;
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCH_PIECES = 64;
 
-private final RepairBenchmarkOptions options;
+  private final RepairBenchmarkOptions options;
   private final int trialPieces;
   private final Map<String, Double> stages = new LinkedHashMap<>();
 
@@ -77,9 +77,13 @@ private final RepairBenchmarkOptions options;
 
   private void measureNetwork(Path path) throws IOException, ChecksumMismatchException {
     int pieceBytes = options.pieceBytes();
-    int messagePieces = pieceBytes > MAX_BATCHED_PIECE_BYTES ? 1 : Math.min(MAX_BATCH_PIECES, BATCH_BYTES / pieceBytes);
-int messageBytes = messagePieces * pieceBytes;
-ByteBuffer message = ByteBuffer.allocateDirect(messageBytes).put(createRandomBytes(messageBytes));
+    int messagePieces =
+        pieceBytes > MAX_BATCHED_PIECE_BYTES
+            ? 1
+            : Math.min(MAX_BATCH_PIECES, BATCH_BYTES / pieceBytes);
+    int messageBytes = messagePieces * pieceBytes;
+    ByteBuffer message =
+        ByteBuffer.allocateDirect(messageBytes).put(createRandomBytes(messageBytes));
     try (FileChannel file =
             FileChannel.open(
                 path,
@@ -88,35 +92,49 @@ ByteBuffer message = ByteBuffer.allocateDirect(messageBytes).put(createRandomByt
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
         var connections = new LoopbackConnections()) {
-      for (int index = 0; index < trialPieces / messagePieces; index++) { file.write(message.clear());
+      for (int index = 0; index < trialPieces / messagePieces; index++) {
+        file.write(message.clear());
       }
       file.force(false);
       int connectionCount = LoopbackConnections.CONNECTION_COUNT;
       int stepPieces = connectionCount * messagePieces;
-int trialSteps = trialPieces / stepPieces;
-measureStage("download", (double) options.dataPieces() / stepPieces, trialSteps,
-step -> connections.transferMessages(messageBytes, (index, offset, socket) -> {
-long fileOffset = (long) (step * connectionCount + index) * messageBytes;
-if (messagePieces == 1) {
-return file.transferTo(fileOffset + offset, messageBytes - offset, socket);
-}
-// The connections share one buffer, so the rest of a partial write has other content.
-if (offset == 0) {
-readPieces(file, fileOffset, message);
-}
-return socket.write(message.position(offset));
-}));
-measureStage("upload", (double) options.lostPieces() / stepPieces, trialSteps,
-_ -> connections.transferMessages(messageBytes, (_, offset, socket) -> socket.write(message.position(offset))));
-}
-}
+      int trialSteps = trialPieces / stepPieces;
+      measureStage(
+          "download",
+          (double) options.dataPieces() / stepPieces,
+          trialSteps,
+          step ->
+              connections.transferMessages(
+                  messageBytes,
+                  (index, offset, socket) -> {
+                    long fileOffset = (long) (step * connectionCount + index) * messageBytes;
+                    if (messagePieces == 1) {
+                      return file.transferTo(fileOffset + offset, messageBytes - offset, socket);
+                    }
+                    // The connections share one buffer, so the rest of a partial write has other
+                    // content.
+                    if (offset == 0) {
+                      readPieces(file, fileOffset, message);
+                    }
+                    return socket.write(message.position(offset));
+                  }));
+      measureStage(
+          "upload",
+          (double) options.lostPieces() / stepPieces,
+          trialSteps,
+          _ ->
+              connections.transferMessages(
+                  messageBytes, (_, offset, socket) -> socket.write(message.position(offset))));
+    }
+  }
 
-/** Fills message with one read per piece, because requested pieces are not adjacent in a log. */
-private void readPieces(FileChannel file, long fileOffset, ByteBuffer message) throws IOException {
-for (int start = 0; start < message.capacity(); start += options.pieceBytes()) {
-file.read(message.slice(start, options.pieceBytes()), fileOffset + start);
-}
-}
+  /** Fills message with one read per piece, because requested pieces are not adjacent in a log. */
+  private void readPieces(FileChannel file, long fileOffset, ByteBuffer message)
+      throws IOException {
+    for (int start = 0; start < message.capacity(); start += options.pieceBytes()) {
+      file.read(message.slice(start, options.pieceBytes()), fileOffset + start);
+    }
+  }
 
   private void measureCoding() throws IOException, ChecksumMismatchException {
     CodecWarmup.awaitWarmup();

@@ -174,15 +174,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
   }
 
-  /** Sends a DATA response from the event loop. The exchange stays open if source fails. */
-  boolean finishRead(Exchange exchange, Frame response, FrameWriter.PayloadSource source)
+  /** Sends a DATA response from the event loop. The exchange stays open if source throws. */
+  void finishRead(Exchange exchange, Frame response, FrameWriter.PayloadSource source)
       throws IOException {
     scheduleFlush();
-    boolean written = writer.writeData(response, source);
-    if (written) {
-      releaseExchange(exchange);
-    }
-    return written;
+    writer.writeData(response, source);
+    releaseExchange(exchange);
   }
 
   /** Returns whether the client awaits a response. */

@@ -53,12 +53,13 @@ public final class Exchange {
     connection.finishExchange(this, createDataFrame(region.count()), Frame.NO_PAYLOAD, region);
   }
 
-  /**
-   * Copies range into a DATA response, or returns false if it is not cached. Call it on the
-   * connection's event loop.
-   */
-  boolean sendCachedRange(PieceRange range) throws IOException {
-    return connection.finishRead(this, createDataFrame(range.count()), range::readCachedBytes);
+  /** Copies range into a DATA response, and releases it. Call it on the connection's event loop. */
+  void sendCopy(PieceRange range) throws IOException {
+    try {
+      connection.finishRead(this, createDataFrame(range.count()), range::readBytes);
+    } finally {
+      range.release();
+    }
   }
 
   private Frame createDataFrame(long payloadLength) {

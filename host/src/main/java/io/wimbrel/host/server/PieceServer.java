@@ -15,7 +15,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -99,11 +98,6 @@ public final class PieceServer implements AutoCloseable {
         new ServerBootstrap()
             .group(hostLoops)
             .channel(EpollServerSocketChannel.class)
-            .option(
-                new io.netty.channel.unix.RawUnixChannelOption("cc", 6, 13, 4),
-                Boolean.getBoolean("k.reno")
-                    ? ByteBuffer.wrap(new byte[] {114, 101, 110, 111})
-                    : null)
 
             // These close the connections of clients that vanished without a FIN or RST segment.
             .childOption(ChannelOption.SO_KEEPALIVE, true)

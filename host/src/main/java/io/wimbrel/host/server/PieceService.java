@@ -1,7 +1,6 @@
 package io.wimbrel.host.server;
 
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceRange;
@@ -22,9 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Answers the requests of one host from the store. Each instance has a new boot id. */
 public final class PieceService implements RequestHandler {
   private static final Logger LOG = LoggerFactory.getLogger(PieceService.class);
-
-  /** Up to this size a copy on the event loop costs less than two thread switches and sendfile. */
-  private static final int MAX_INLINE_READ_BYTES = 32 << 10;
 
   private final PieceServer server;
   private final PieceStore store;
@@ -97,31 +93,20 @@ public final class PieceService implements RequestHandler {
 
   private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
-    PieceRange range = null;
     try {
-      range =
+      PieceRange range =
           store.openRange(host, request.key(), request.firstArgument(), request.secondArgument());
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
+      } else if (!range.isCached()) {
+        server.executeRead(request.background(), () -> loadAndSendRange(exchange, range));
+      } else if (range.isSmall()) {
+        exchange.sendCopy(range);
       } else {
-        sendRange(exchange, range);
+        exchange.sendRegion(range);
       }
     } catch (IOException e) {
-      ReferenceCountUtil.release(range);
       failRead(exchange, e);
-    }
-  }
-
-  /** Takes ownership of range, unless it throws IOException. */
-  private void sendRange(Exchange exchange, PieceRange range) throws IOException {
-    boolean small = range.count() <= MAX_INLINE_READ_BYTES;
-    if (small && exchange.sendCachedRange(range)) {
-      range.release();
-    } else if (!small && range.isCached()) {
-      exchange.sendRegion(range);
-    } else {
-      server.executeRead(
-          exchange.getRequest().background(), () -> loadAndSendRange(exchange, range));
     }
   }
 

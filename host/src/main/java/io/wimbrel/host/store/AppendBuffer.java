@@ -81,6 +81,8 @@ final class AppendBuffer implements AutoCloseable {
           openDirectChannel(target),
           buffer.slice(alignedStart, alignedEnd - alignedStart),
           originOffset + alignedStart);
+      target.unloadedRegions.markRange(
+          originOffset + alignedStart, originOffset + alignedEnd, true);
       start = alignedEnd;
     }
     target.writeFully(buffer.slice(start, end - start), originOffset + start);

@@ -2,11 +2,11 @@ package io.wimbrel.host.store;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One log file. It stays open until the log and every reader have released it. */
@@ -18,7 +18,7 @@ final class Segment {
   final int id;
   final Path path;
   final FileChannel channel;
-  final PageCache pageCache;
+  final UnloadedRegions unloadedRegions = new UnloadedRegions();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** The synced length. This field and the next two belong to the writer thread. */
@@ -29,18 +29,22 @@ final class Segment {
 
   boolean compactionFailed;
 
-  /** Set before the segment is shared. */
-  private boolean nonBlockingReads;
-
-  private Segment(int id, Path path, RandomAccessFile file) throws IOException {
+  private Segment(int id, Path path, FileChannel channel) {
     this.id = id;
     this.path = path;
-    channel = file.getChannel();
-    pageCache = new PageCache(file.getFD());
+    this.channel = channel;
   }
 
   static Segment open(int id, Path path) throws IOException {
-    var segment = new Segment(id, path, new RandomAccessFile(path.toFile(), "rw"));
+    var segment =
+        new Segment(
+            id,
+            path,
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
     try {
       if (segment.channel.size() <= HEADER_BYTES) {
         segment.writeFully(
@@ -54,10 +58,8 @@ final class Segment {
             "%s is not a piece log of format %d: its header is %016x"
                 .formatted(path, VERSION, header.getLong(0)));
       }
-      // The header was just read, so only a lack of support makes this fail.
-      segment.nonBlockingReads =
-          segment.pageCache.readRange(ByteBuffer.allocateDirect(HEADER_BYTES), 0);
       segment.length = Math.toIntExact(segment.channel.size());
+      segment.unloadedRegions.markRange(0, segment.length, segment.length > HEADER_BYTES);
       return segment;
     } catch (IOException | RuntimeException e) {
       segment.release();
@@ -79,19 +81,6 @@ final class Segment {
 
   int getGarbageBytes() {
     return length - HEADER_BYTES - liveBytes;
-  }
-
-  /**
-   * Fills target, a direct buffer, or returns false if that needs the disk. It blocks on a file
-   * system without non-blocking reads.
-   */
-  boolean readCached(ByteBuffer target, long offset) throws IOException {
-    // An interrupt closes the channel, and its descriptor may then belong to another file.
-    if (nonBlockingReads && channel.isOpen()) {
-      return pageCache.readRange(target, offset);
-    }
-    readFully(target, offset);
-    return true;
   }
 
   void readFully(ByteBuffer target, long offset) throws IOException {

@@ -9,7 +9,6 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,22 +85,37 @@ class PieceStoreTest {
   }
 
   @Test
-  void returnsNoCachedBytesBeyondTheEndOfATruncatedSegment() throws IOException {
-    fixture.writePiece(1, 1, new byte[20_000], false).join();
-    PieceRange range = fixture.store.openRange(fixture.host, new PieceKey(0, 1, 1), 0, 20_000);
-    ByteBuffer target = ByteBuffer.allocateDirect(20_000);
-    assertThat(range.readCachedBytes(target)).isTrue();
+  void expectsSmallRangesInTheCacheOnlyAfterACachedWriteOrALoad() throws IOException {
+    fixture.writePiece(1, 1, new byte[200_000], false).join();
+    fixture.writePiece(2, 1, new byte[200_000], true).join();
+    assertThat(loadSmallRange(1)).isTrue();
+    assertThat(loadSmallRange(2)).isFalse();
+    assertThat(loadSmallRange(2)).isTrue();
+    reopenStore();
+    assertThat(loadSmallRange(1)).isFalse();
+    assertThat(loadSmallRange(1)).isTrue();
+  }
+
+  @Test
+  void failsToLoadARangeBeyondTheEndOfATruncatedSegment() throws IOException {
+    fixture.writePiece(1, 1, new byte[200_000], false).join();
     try (var file = FileChannel.open(fixture.listSegments().getFirst(), StandardOpenOption.WRITE)) {
-      file.truncate(10_000);
+      file.truncate(101_000);
     }
-    assertThatThrownBy(
-            () -> {
-              if (!range.readCachedBytes(target.clear())) {
-                range.loadPages();
-              }
-            })
-        .hasMessageContaining("ends before offset");
-    range.release();
+    assertThatThrownBy(() -> loadSmallRange(1)).hasMessageContaining("ends before offset");
+  }
+
+  /** Returns whether the range was expected in the page cache before it was loaded. */
+  private boolean loadSmallRange(long chunkId) throws IOException {
+    PieceRange range =
+        fixture.store.openRange(fixture.host, new PieceKey(0, chunkId, 1), 100_000, 5000);
+    try {
+      boolean cached = range.isCached();
+      range.loadPages();
+      return cached;
+    } finally {
+      range.release();
+    }
   }
 
   @Test

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class FrameWriter {
   /** Supplies a payload without an intermediate array. */
   public interface PayloadSource {
-    /** Fills the remaining space of target, a direct buffer, or returns false. */
-    boolean readPayload(ByteBuffer target) throws IOException;
+    /** Fills the remaining space of target. */
+    void readPayload(ByteBuffer target) throws IOException;
   }
 
   private static final int MAX_SHARED_BYTES = 64 << 10;
@@ -49,18 +49,15 @@ public final class FrameWriter {
     return written;
   }
 
-  /** Writes a DATA frame and returns true, unless source fails. */
-  public boolean writeData(Frame frame, PayloadSource source) throws IOException {
+  /** Writes a DATA frame, or nothing if source throws. */
+  public void writeData(Frame frame, PayloadSource source) throws IOException {
     int payloadLength = frame.payloadLength();
     int frameBytes = FrameCodec.PREFIX_BYTES + payloadLength;
     ByteBuf target = reserveBytes(frameBytes);
     try {
       int payloadIndex = target.writerIndex() + FrameCodec.PREFIX_BYTES;
-      if (!source.readPayload(target.internalNioBuffer(payloadIndex, payloadLength))) {
-        return false;
-      }
+      source.readPayload(target.internalNioBuffer(payloadIndex, payloadLength));
       codec.encodeFrame(target, frame, Frame.NO_PAYLOAD).writerIndex(payloadIndex + payloadLength);
-      return true;
     } finally {
       writeFullBuffers(frameBytes);
     }

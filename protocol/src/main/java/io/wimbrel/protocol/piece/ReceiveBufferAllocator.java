@@ -19,7 +19,7 @@ public final class ReceiveBufferAllocator extends AdaptiveRecvByteBufAllocator {
   public ReceiveBufferAllocator(FrameCodec codec) {
     super(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES);
     this.codec = codec;
-    maxMessagesPerRead(Integer.getInteger("k.mm", 16));
+    maxMessagesPerRead(16);
   }
 
   @Override

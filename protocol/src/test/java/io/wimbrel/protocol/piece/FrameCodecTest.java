@@ -64,16 +64,16 @@ class FrameCodecTest {
       byte[] payload = new byte[300 * (sequence - 1)];
       Arrays.fill(payload, (byte) sequence);
       FrameSession.Received frame = createFrame(Frame.Type.DATA, sequence, payload);
-      boolean readable = sequence % 3 != 0;
-      boolean written =
-          writer.writeData(
-              frame.frame(),
-              target -> {
-                target.put(payload);
-                return readable;
-              });
-      assertThat(written).isEqualTo(readable);
-      if (readable) {
+      if (sequence % 3 == 0) {
+        FrameWriter.PayloadSource failingSource =
+            target -> {
+              target.put(payload);
+              throw new IOException("read error");
+            };
+        assertThatThrownBy(() -> writer.writeData(frame.frame(), failingSource))
+            .hasMessage("read error");
+      } else {
+        writer.writeData(frame.frame(), target -> target.put(payload));
         expected.add(frame);
       }
     }

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  */
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
-  private static final int PACING_TICK_MS = Integer.getInteger("k.tick", 4);
+  private static final int PACING_TICK_MS = 4;
 
   /** A larger request costs more than its flush. */
   private static final int MAX_PACED_BYTES = 32 << 10;
@@ -153,10 +153,6 @@ final class CallDispatcher {
       withdrawCall(call);
     }
     flushConnections(false);
-  }
-
-  boolean hasFewConnections() {
-    return connections.size() < 128;
   }
 
   void setLongBatching(boolean enabled) {

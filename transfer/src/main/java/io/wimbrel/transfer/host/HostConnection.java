@@ -24,7 +24,6 @@ import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -82,11 +81,6 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
         new Bootstrap()
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
-            .option(
-                new io.netty.channel.unix.RawUnixChannelOption("cc", 6, 13, 4),
-                Boolean.getBoolean("k.reno")
-                    ? ByteBuffer.wrap(new byte[] {114, 101, 110, 111})
-                    : null)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBufferAllocator(codec))
             .handler(
                 new ChannelInitializer<>() {

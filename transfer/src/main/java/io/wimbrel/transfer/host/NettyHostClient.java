@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The piece protocol over one connection per host. Open one per process. */
 public final class NettyHostClient implements InventoryClient {
-  static final boolean AFF = Boolean.getBoolean("k.aff");
   private final List<CallDispatcher> dispatchers = new ArrayList<>();
 
   /** Uses eventLoops, which must be epoll loops and stay open until this client is closed. */
@@ -89,7 +88,7 @@ public final class NettyHostClient implements InventoryClient {
       Duration timeout) {
     var request =
         new Frame(Frame.Type.READ, priority != Priority.CLIENT, 0, key, offset, length, 0);
-    CallDispatcher dispatcher = getDispatcher(host, request);
+    CallDispatcher dispatcher = getDispatcher(host);
     var call =
         new HostCall<>(
             dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
@@ -207,16 +206,7 @@ public final class NettyHostClient implements InventoryClient {
         host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
   }
 
-  private CallDispatcher getDispatcher(HostRecord host, Frame request) {
-    if (AFF
-        && request.background()
-        && (request.type() == Frame.Type.READ || request.type() == Frame.Type.WRITE)) {
-      CallDispatcher dispatcher =
-          dispatchers.get(Math.floorMod(request.key().chunkId(), dispatchers.size()));
-      if (dispatcher.hasFewConnections()) {
-        return dispatcher;
-      }
-    }
+  private CallDispatcher getDispatcher(HostRecord host) {
     return dispatchers.get(Math.floorMod(host.getIdentity().hashCode(), dispatchers.size()));
   }
 
@@ -226,7 +216,7 @@ public final class NettyHostClient implements InventoryClient {
       byte[] payload,
       Duration timeout,
       HostCall.ResponseDecoder<T> decoder) {
-    CallDispatcher dispatcher = getDispatcher(host, request);
+    CallDispatcher dispatcher = getDispatcher(host);
     var call = new HostCall<>(dispatcher, host, request, payload, timeout, decoder);
     dispatcher.submitCall(call);
     return call;
