@@ -1,7 +1,6 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
@@ -126,8 +125,9 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
     Rpcs.respond(
         observer,
         () -> {
-          ShardStateMachine state = getReplica(header).awaitCurrentState();
-          return CompletableFuture.completedFuture(state.queryRows(ReadPurpose.CLIENT, query));
+          ShardReplica replica = getReplica(header);
+          Rpcs.await(replica.awaitReadIndex());
+          return CompletableFuture.completedFuture(replica.queryLeaderRows(query));
         });
   }
 }
