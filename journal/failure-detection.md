@@ -49,6 +49,14 @@ Pieces moved are committed pieces plus 10 downloads per repair, divided by the 6
 
 The chosen option has the traffic of the long timeout. Its time to safety is that of the short one with reliable hosts, and 0.3 to 0.9 s longer with unreliable ones. In two of those runs the last host took 5.5 s to detect. We guessed that the last few suspects of an outage no longer outnumber the late answers, and compared a decaying peak of the suspect count instead. Seed 1 then took 5.7 s, so that was dropped.
 
+## An earlier sweep
+
+Of the 3.5 s, 2.6 s is the silence that protects slow hosts, and 0.7 s passed before the sweep sent most hosts their first unanswered probe. The sweep now also starts when 0.3% of the hosts have a probe that is 0.15 s late. Detection of 400 hosts fell from 3.5 to 3.7 s in five runs to 3.1 to 3.3 s in three, and the required silence is unchanged.
+
+A pause of one host process can now start a sweep, and sweeps were at least 2 s apart. So an early sweep does not count against the sweep that suspects start.
+
+One run with a profiler in every process marked the last 14 of 400 hosts only after 5.5 s. Either the rule for late answers or a failed confirmation would explain that; the logs do not tell which.
+
 ## An isolated leader
 
 Only the cluster group's leader probed. Cut off from the hosts but not from its peers, it stayed leader, and one outage went undetected for 37 s.
@@ -58,6 +66,8 @@ Only the cluster group's leader probed. Cut off from the hosts but not from its 
 | Transfer Raft leadership | Not built. Leader balancing would move it back, and it would rotate without end when the hosts really are gone. |
 | Every node probes all the time | Not built. Probe traffic grows with the node count, and observers overwrite each other's boot ids. |
 | The isolated leader delegates to one peer, for 3 s at a time (chosen) | No cost until it is needed. A delegate that is isolated too refuses, and the next peer is tried. |
+
+`contended-keys.json`, which had shown the 37 s, detected that outage in 3.6 s at commit b013186.
 
 `RepairIT` cuts each metadata node off from the hosts in turn, and requires that exactly the failed hosts are marked offline. It once saw returned hosts go offline again. Leader and delegate overlap for up to 3 s after a partition, and a delegate reused its old confirmation when the leader marked a host online. A unit test reproduced that; a confirmation now counts once.
 

@@ -50,9 +50,9 @@ That inversion remains unexplained, and its history was not kept. Eleven reruns 
 | --- | --- | --- | --- |
 | 1005 | 2 MiB | 5.3 | 3.2 after commit 6475f05 |
 | 1007 | 256 KiB | 5.2 | 2.8 after commit 6475f05 |
-| 1037 | 2 MiB | 4.3, from 129 reads and 30 commits | **Open**: it failed after that commit |
+| 1037 | 2 MiB | 4.3, from 129 reads and 30 commits | Failed after that commit; fixed by [retries without reads](repair-retries.md) |
 
-A rerun of [seed 1037](seed-1037.json) on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt reads the record again. Nothing bounds the attempts per chunk.
+A rerun of [seed 1037](seed-1037.json) on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt read the record again. Nothing bounded the attempts per chunk.
 
 ## Soaks
 
@@ -79,5 +79,4 @@ The generator assumes that a metadata node recovers within 15 s. A soak of seed 
 ## Observed and not changed
 
 - While half the hosts were paused in seed 511, one reconciliation pass adopted 9,844 pieces, each read and rewritten. That is safe, but wasted if the hosts return.
-- `contended-keys` reported a detection time of 37 s. It partitions the cluster group's leader from all hosts for 40 s, and an outage in that period was detected only afterwards.
 - A host process that was saturated on 2 cores had about 200 of its 500 hosts marked offline for up to 6 s; see [local-cluster.md](local-cluster.md).
