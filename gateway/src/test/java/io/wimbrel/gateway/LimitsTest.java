@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 
 /** Requests here withhold their bodies, so a response proves that a refusal waits for nothing. */
 class LimitsTest {
@@ -161,6 +162,15 @@ class LimitsTest {
 
     assertRefused("SlowDown", sendHeaders("GET", BUCKET, "", 0));
     assertRoundTrip(BUCKET, CHUNK_BYTES);
+    assertS3Error(
+        "SlowDown",
+        () ->
+            gateway.client.deleteObjects(request ->
+                request
+                    .bucket(BUCKET)
+                    .delete(
+                        delete -> delete.objects(ObjectIdentifier.builder().key("key").build()))));
+    assertThat(gateway.getContent("key")).hasSize(CHUNK_BYTES);
 
     unread.close();
     awaitReservedChunks(0);

@@ -27,7 +27,6 @@ import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.RelayService;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.io.IOException;
@@ -49,8 +48,7 @@ public final class MetadataNode implements Node {
           NamespaceServiceGrpc.getGetFileMethod().getFullMethodName(),
           NamespaceServiceGrpc.getGetWriteEpochMethod().getFullMethodName(),
           NamespaceServiceGrpc.getPutFilesMethod().getFullMethodName(),
-          NamespaceServiceGrpc.getDeleteFilesMethod().getFullMethodName(),
-          RaftServiceGrpc.getCheckTermsMethod().getFullMethodName());
+          NamespaceServiceGrpc.getDeleteFilesMethod().getFullMethodName());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration PLACEMENT_INTERVAL = Duration.ofMillis(250);

@@ -26,14 +26,13 @@ final class DeleteOperations {
     Batch batch =
         exchange.readDocument(
             "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
-    exchange.getBucket().deleteFiles(batch.keys());
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
     if (!batch.quiet()) {
       batch
           .keys()
           .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
     }
-    exchange.sendListing(document);
+    exchange.sendListing(document, () -> exchange.getBucket().deleteFiles(batch.keys()));
   }
 
   private static Batch parseBatch(XmlElement root) {

@@ -40,8 +40,14 @@ record Exchange(
 
   /** Sends a list of up to 1,000 entries, which a slow client may keep in memory for long. */
   void sendListing(XmlWriter document) throws IOException {
+    sendListing(document, () -> {});
+  }
+
+  /** Runs write once the memory is reserved, so that SlowDown means that nothing has changed. */
+  void sendListing(XmlWriter document, Runnable write) throws IOException {
     byte[] bytes = document.finishDocument();
     try (var _ = store.reserveListingMemory(requester, bytes.length)) {
+      write.run();
       response.writeXml(bytes, true);
     }
   }

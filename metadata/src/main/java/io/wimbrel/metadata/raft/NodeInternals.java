@@ -5,8 +5,6 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.concurrent.locks.Lock;
@@ -15,8 +13,6 @@ import java.util.concurrent.locks.Lock;
  * Accesses the state that {@link NodeImpl} does not expose, by reflection on the pinned version.
  */
 final class NodeInternals {
-  private static final VarHandle CURRENT_TERM = findTermField();
-
   private NodeInternals() {}
 
   static LogManager getLogManager(NodeImpl node) {
@@ -50,20 +46,6 @@ final class NodeInternals {
       return (Long) method.invoke(node);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call NodeImpl.getCurrentTerm", e);
-    }
-  }
-
-  /** Reads the term without the node's lock. A node raises it before it votes in a later term. */
-  static long peekTerm(NodeImpl node) {
-    return (long) CURRENT_TERM.getVolatile(node);
-  }
-
-  private static VarHandle findTermField() {
-    try {
-      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
-          .findVarHandle(NodeImpl.class, "currTerm", long.class);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot read NodeImpl.currTerm", e);
     }
   }
 

@@ -1,10 +1,13 @@
 package io.wimbrel.metadata.raft;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.wimbrel.protocol.v1.RaftMessage;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 
 /** One gRPC stream of Raft requests, whose responses arrive in any order. Thread-safe. */
 final class PeerStream extends ClientCall.Listener<RaftMessage> {
@@ -25,16 +27,13 @@ final class PeerStream extends ClientCall.Listener<RaftMessage> {
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile boolean closed;
 
-  PeerStream(
-      Supplier<ClientCall<RaftMessage, RaftMessage>> callFactory,
-      Duration silenceTimeout,
-      Executor executor) {
+  PeerStream(Channel channel, Duration silenceTimeout, Executor executor) {
     this.silenceTimeout = silenceTimeout;
     this.executor = executor;
     // The stream must outlive any server call on the current thread.
     Context previous = Context.ROOT.attach();
     try {
-      call = callFactory.get();
+      call = channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT);
       call.start(this, new Metadata());
       call.request(1);
     } finally {

@@ -1,17 +1,13 @@
 package io.wimbrel.metadata.raft;
 
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
-import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftMessage;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.v1.TermCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +21,9 @@ final class PeerStreams {
 
   private record AcceptedAppend(long previousLogIndex, long timeNanos) {}
 
-  private record StreamKey(String address, boolean checksTerms) {}
-
   private final RaftGroup group;
   private final Map<String, AcceptedAppend> lastAppendsByAddress = new ConcurrentHashMap<>();
-  private final Map<StreamKey, PeerStream> streams = new ConcurrentHashMap<>();
+  private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
   private volatile boolean enabled;
@@ -49,7 +43,7 @@ final class PeerStreams {
 
   void finishStreams() {
     enabled = false;
-    streams.values().forEach(PeerStream::finishStream);
+    streamsByAddress.values().forEach(PeerStream::finishStream);
   }
 
   List<String> takeStalledPeers() {
@@ -93,43 +87,17 @@ final class PeerStreams {
               }
               callback.complete(message, error);
             });
-    getStream(new StreamKey(address, false))
+    streamsByAddress
+        .compute(
+            address,
+            (_, stream) -> stream == null || stream.isClosed() ? openStream(address) : stream)
         .sendRequest(
             RaftMessages.wrapMessage(request).setGroupIndex(group.index()), timeoutMs, response);
   }
 
-  /** Returns whether the replica confirmed term. Callbacks run on the I/O thread. */
-  CompletableFuture<Boolean> checkTerm(PeerId replica, long term) {
-    var check = TermCheck.newBuilder().setReplicaId(replica.toString()).setTerm(term).build();
-    var response = new CompletableFuture<RaftMessage>();
-    getStream(new StreamKey(replica.getEndpoint().toString(), true))
-        .sendRequest(
-            RaftMessage.newBuilder()
-                .setGroupIndex(group.index())
-                .setType(RaftMessage.Type.TERM_CHECK)
-                .setPayload(check.toByteString()),
-            group.settings().electionTimeout().toMillis() / 2,
-            response);
-    return response.handle(
-        (message, error) -> error == null && message.getType() == RaftMessage.Type.TERM_CHECK);
-  }
-
-  private PeerStream getStream(StreamKey key) {
-    return streams.compute(
-        key, (_, stream) -> stream == null || stream.isClosed() ? openStream(key) : stream);
-  }
-
-  private PeerStream openStream(StreamKey key) {
+  private PeerStream openStream(String address) {
     Channel channel =
-        group.context().transport().getChannel(Endpoint.parse(key.address()), Role.METADATA);
-    return new PeerStream(
-        () ->
-            key.checksTerms()
-                ? channel.newCall(
-                    RaftServiceGrpc.getCheckTermsMethod(),
-                    CallOptions.DEFAULT.withExecutor(Runnable::run))
-                : channel.newCall(RaftServiceGrpc.getExchangeMessagesMethod(), CallOptions.DEFAULT),
-        group.settings().electionTimeout(),
-        group.executor());
+        group.context().transport().getChannel(Endpoint.parse(address), Role.METADATA);
+    return new PeerStream(channel, group.settings().electionTimeout(), group.executor());
   }
 }

@@ -44,7 +44,7 @@ final class RaftMessages {
           case INSTALL_SNAPSHOT -> InstallSnapshotRequest.getDefaultInstance();
           case TIMEOUT_NOW -> TimeoutNowRequest.getDefaultInstance();
           case GET_FILE -> RpcRequests.GetFileRequest.getDefaultInstance();
-          case ERROR, TERM_CHECK, UNRECOGNIZED -> ErrorResponse.getDefaultInstance();
+          case ERROR, UNRECOGNIZED -> ErrorResponse.getDefaultInstance();
         });
   }
 
@@ -57,7 +57,7 @@ final class RaftMessages {
           case INSTALL_SNAPSHOT -> InstallSnapshotResponse.getDefaultInstance();
           case TIMEOUT_NOW -> TimeoutNowResponse.getDefaultInstance();
           case GET_FILE -> RpcRequests.GetFileResponse.getDefaultInstance();
-          case ERROR, TERM_CHECK, UNRECOGNIZED -> ErrorResponse.getDefaultInstance();
+          case ERROR, UNRECOGNIZED -> ErrorResponse.getDefaultInstance();
         });
   }
 

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.raft;
 
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -17,12 +18,10 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
-import io.wimbrel.protocol.v1.TermCheck;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -105,43 +104,25 @@ final class RaftNode<R> {
     node.apply(new Task(ByteBuffer.allocate(0), null));
   }
 
-  /**
-   * Completes if a majority is still in the leading term, so that no later leader existed at the
-   * call. The read index is the applied index: leading starts after all earlier terms are applied,
-   * and a write is acknowledged after it is applied. Never blocks.
-   */
+  /** Runs one ReadIndex round. */
   CompletableFuture<Void> confirmLeadership() {
+    var result = new CompletableFuture<Void>();
     long term = driver.getLeadingTerm();
-    ConfigurationEntry configuration = getConfiguration();
-    List<CompletableFuture<Boolean>> answers = new ArrayList<>();
-    for (PeerId voter : configuration.getConf()) {
-      answers.add(
-          voter.equals(node.getServerId())
-              ? CompletableFuture.completedFuture(isInTerm(term))
-              : streams.checkTerm(voter, term));
-    }
-    return Quorums.awaitMajority(answers)
-        .thenAccept(confirmed -> {
-          // During a change, a majority of the new voters does not exclude another leader.
-          if (!confirmed
-              || term == 0
-              || driver.getLeadingTerm() != term
-              || !configuration.isStable()) {
-            throw group.createUnavailableError(
-                "no majority of a stable membership confirmed term " + term);
+    // The library's own timeout would start a timer thread that wakes every millisecond.
+    node.readIndex(
+        new byte[0],
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(com.alipay.sofa.jraft.Status status, long index, byte[] context) {
+            createClosure(result).run(status);
           }
         });
-  }
-
-  /** Never blocks. A replica does not answer under the id of the disk that it replaces. */
-  boolean confirmsTerm(TermCheck check) {
-    return check.getReplicaId().equals(replicaFile.getRecord().getReplicaId())
-        && isInTerm(check.getTerm());
-  }
-
-  private boolean isInTerm(long term) {
-    return term >= replicaFile.getRecord().getFence().getTerm()
-        && term == NodeInternals.peekTerm(node);
+    return result.thenRun(() -> {
+      // The library counts a failed batch as applied, and asks only the new voters during a change.
+      if (term == 0 || driver.getLeadingTerm() != term || !getConfiguration().isStable()) {
+        throw group.createUnavailableError("leadership or membership is changing");
+      }
+    });
   }
 
   List<String> listVoterIds() {

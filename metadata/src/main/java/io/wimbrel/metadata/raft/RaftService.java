@@ -1,6 +1,6 @@
 package io.wimbrel.metadata.raft;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -19,7 +19,6 @@ import io.wimbrel.protocol.v1.RaiseFenceRequest;
 import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.SnapshotBlock;
-import io.wimbrel.protocol.v1.TermCheck;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -111,11 +110,8 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
 
   @Override
   public StreamObserver<RaftMessage> exchangeMessages(StreamObserver<RaftMessage> responses) {
-    return new RequestStream(responses);
-  }
-
-  @Override
-  public StreamObserver<RaftMessage> checkTerms(StreamObserver<RaftMessage> responses) {
+    // With a handler, gRPC discards responses to a cancelled stream instead of throwing.
+    ((ServerCallStreamObserver<RaftMessage>) responses).setOnCancelHandler(() -> {});
     return new RequestStream(responses);
   }
 
@@ -125,14 +121,11 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
 
     RequestStream(StreamObserver<RaftMessage> responses) {
       this.responses = responses;
-      // With a handler, gRPC discards responses to a cancelled stream instead of throwing.
-      ((ServerCallStreamObserver<RaftMessage>) responses).setOnCancelHandler(() -> {});
     }
 
     @Override
     public void onNext(RaftMessage request) {
-      if (request.getType() == RaftMessage.Type.APPEND_ENTRIES
-          || request.getType() == RaftMessage.Type.TERM_CHECK) {
+      if (request.getType() == RaftMessage.Type.APPEND_ENTRIES) {
         handleRequest(request);
       } else {
         executor.execute(() -> handleRequest(request));
@@ -153,26 +146,19 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
     private void handleRequest(RaftMessage request) {
       long requestId = request.getRequestId();
       try {
-        RaftNode<?> node = runtime.getReplica(request.getGroupIndex()).getActiveNode();
-        if (request.getType() == RaftMessage.Type.TERM_CHECK) {
-          boolean confirmed = node.confirmsTerm(TermCheck.parseFrom(request.getPayload()));
-          sendResponse(
-              requestId,
-              RaftMessage.newBuilder()
-                  .setType(confirmed ? RaftMessage.Type.TERM_CHECK : RaftMessage.Type.ERROR));
-        } else {
-          node.handleRequest(
-              RaftMessages.parseRequest(request),
-              response -> sendResponse(requestId, RaftMessages.wrapMessage(response)));
-        }
-      } catch (InvalidProtocolBufferException | RuntimeException e) {
-        sendResponse(requestId, RaftMessages.wrapMessage(RaftMessages.createError(e.toString())));
+        runtime
+            .getReplica(request.getGroupIndex())
+            .getActiveNode()
+            .handleRequest(
+                RaftMessages.parseRequest(request), response -> sendResponse(requestId, response));
+      } catch (RuntimeException e) {
+        sendResponse(requestId, RaftMessages.createError(e.toString()));
       }
     }
 
-    private synchronized void sendResponse(long requestId, RaftMessage.Builder response) {
+    private synchronized void sendResponse(long requestId, Message response) {
       if (!closed) {
-        responses.onNext(response.setRequestId(requestId).build());
+        responses.onNext(RaftMessages.wrapMessage(response).setRequestId(requestId).build());
       }
     }
   }

@@ -11,7 +11,6 @@ import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
-import io.wimbrel.protocol.v1.TermCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,33 +69,6 @@ class RaftRuntimeTest {
     group.reconnectNode(0);
     waitUntilAsserted(() -> Rpcs.await(oldLeader.awaitReadIndex()));
     assertThat(group.getMember(0).state().listValues()).containsOnly("first", "marker", "second");
-  }
-
-  @Test
-  void confirmsOnlyCurrentTermUnderOwnIdAndNeedsOneFollowerForReads() {
-    startGroup();
-    ReplicatedLog<Long> leader = group.getMember(0).log();
-    RaftReplica<?> follower = group.getMember(1).runtime().getReplica(0);
-    group.isolateNode(2);
-    waitUntilAsserted(() -> Rpcs.await(leader.awaitReadIndex()));
-
-    var status = follower.getStatus(false);
-    var check =
-        TermCheck.newBuilder()
-            .setReplicaId(status.getReplicaId())
-            .setTerm(status.getTerm())
-            .build();
-    RaftNode<?> node = follower.getActiveNode();
-    assertThat(node.confirmsTerm(check)).isTrue();
-    assertThat(node.confirmsTerm(check.toBuilder().setTerm(check.getTerm() - 1).build())).isFalse();
-    assertThat(node.confirmsTerm(check.toBuilder().setReplicaId("other").build())).isFalse();
-
-    follower
-        .getFile()
-        .raiseFence(status.getFence().toBuilder().setTerm(check.getTerm() + 1).build());
-    assertThat(node.confirmsTerm(check)).isFalse();
-    group.isolateNode(1);
-    assertUnavailable(leader.awaitReadIndex());
   }
 
   @Test
