@@ -89,11 +89,26 @@ class FailureHandlingTest {
   }
 
   @Test
+  void finishesOverwrittenVersionAfterTransientFailure() {
+    gateway.putObject("key", createContent(5000));
+    var readCount = new AtomicInteger();
+    gateway.chunks.readInterceptor =
+        () -> {
+          if (readCount.incrementAndGet() == 3) {
+            gateway.putObject("key", createContent(200));
+            throw new TransferException(TransferException.Code.TOO_FEW_SOURCES, "hosts timed out");
+          }
+        };
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(5000));
+  }
+
+  @Test
   void servesNewVersionWhenOldOneDisappearsBeforeFirstByte() {
     gateway.putObject("key", createContent(100));
     gateway.chunks.readInterceptor =
         () -> {
-          gateway.chunks.readInterceptor = () -> {};
+          // Both retries of the old version fail too.
+          failReads(0, 1);
           gateway.putObject("key", createContent(200));
           throw new TransferException(
               TransferException.Code.TOO_FEW_SOURCES, "pieces were collected");

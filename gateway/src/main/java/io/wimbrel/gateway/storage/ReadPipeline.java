@@ -101,7 +101,10 @@ public final class ReadPipeline implements AutoCloseable {
     }
   }
 
-  /** Retries once, and again if a repair has moved pieces since the previous attempt. */
+  /**
+   * Retries once, and again if a repair has moved pieces since the previous attempt. After an
+   * overwrite it retries with the record that it has, because pieces outlast their version.
+   */
   private byte[] awaitRead(PendingRead read) {
     CompletableFuture<byte[]> bytes = read.bytes();
     FileChunk chunk = read.chunk();
@@ -109,12 +112,18 @@ public final class ReadPipeline implements AutoCloseable {
       try {
         return Rpcs.await(bytes);
       } catch (TransferException e) {
-        FileChunk current = fetchChunks(read.range().offset(), 1).getFirst();
-        if (attempt == MAX_READ_ATTEMPTS
-            || (attempt > 1 && current.getRecord().equals(chunk.getRecord()))) {
-          throw e;
+        try {
+          FileChunk current = fetchChunks(read.range().offset(), 1).getFirst();
+          if (attempt == MAX_READ_ATTEMPTS
+              || (attempt > 1 && current.getRecord().equals(chunk.getRecord()))) {
+            throw e;
+          }
+          chunk = current;
+        } catch (VersionChangedException changed) {
+          if (attempt == MAX_READ_ATTEMPTS) {
+            throw changed;
+          }
         }
-        chunk = current;
         bytes = transfers.startRead(requester, chunk, read.range(), read.buffer().bytes);
       }
     }
