@@ -99,11 +99,15 @@ final class HostFixture implements AutoCloseable {
         directory.resolve("data"), directory.resolve("control"), event -> events.add(event.get()));
   }
 
+  void closeClient() {
+    client.close();
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
   @Override
   public void close() {
-    client.close();
+    closeClient();
     control.close();
     process.close();
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 }

@@ -143,6 +143,13 @@ class PieceProtocolTest {
   }
 
   @Test
+  void completesEveryBatchedCallWhenTheClientCloses() {
+    var reads = IntStream.range(0, 20_000).mapToObj(id -> fixture.readPiece(host, id)).toList();
+    fixture.closeClient();
+    assertThat(reads.stream().filter(read -> !read.isDone()).count()).isZero();
+  }
+
+  @Test
   void keepsIdentityAndPiecesButChangesBootIdOnRestart() {
     long bootId = fixture.writePiece(host, 1, 1, createPiece(1, 100)).join();
     assertThat(fixture.client.probeHost(host, TIMEOUT).join().bootId()).isEqualTo(bootId);

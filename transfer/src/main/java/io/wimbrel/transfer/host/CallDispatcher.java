@@ -59,6 +59,8 @@ final class CallDispatcher {
   /** Fails all calls and closes all connections. Thread-safe. */
   void close() {
     closed = true;
+    // An event loop that shuts down drops the pacing tick that these calls may await.
+    failSubmittedCalls();
     closeConnections(_ -> true, "the client is closed");
   }
 

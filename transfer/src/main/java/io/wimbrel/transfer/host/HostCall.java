@@ -56,6 +56,12 @@ final class HostCall<T> extends CompletableFuture<T> {
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
+  /** Passes this call to its event loop, and returns it. */
+  HostCall<T> submitCall() {
+    dispatcher.submitCall(this);
+    return this;
+  }
+
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
     if (!isDone() && completeExceptionally(new CallCancelledException())) {

@@ -88,14 +88,12 @@ public final class NettyHostClient implements InventoryClient {
       Duration timeout) {
     var request =
         new Frame(Frame.Type.READ, priority != Priority.CLIENT, 0, key, offset, length, 0);
-    CallDispatcher dispatcher = getDispatcher(host);
     var call =
         new HostCall<>(
-            dispatcher, host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
+            getDispatcher(host), host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
     call.opener = opener;
     call.deferrable = priority == Priority.BACKGROUND;
-    dispatcher.submitCall(call);
-    return call;
+    return call.submitCall();
   }
 
   @Override
@@ -216,9 +214,7 @@ public final class NettyHostClient implements InventoryClient {
       byte[] payload,
       Duration timeout,
       HostCall.ResponseDecoder<T> decoder) {
-    CallDispatcher dispatcher = getDispatcher(host);
-    var call = new HostCall<>(dispatcher, host, request, payload, timeout, decoder);
-    dispatcher.submitCall(call);
-    return call;
+    return new HostCall<>(getDispatcher(host), host, request, payload, timeout, decoder)
+        .submitCall();
   }
 }
