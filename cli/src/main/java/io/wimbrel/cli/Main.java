@@ -2,10 +2,10 @@ package io.wimbrel.cli;
 
 import io.grpc.Status;
 import io.wimbrel.cli.bench.BenchCommand;
-import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.FatalErrors;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.worker.WorkerPreloader;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -52,7 +52,7 @@ public final class Main {
     if (arguments.length == 0 || !arguments[0].equals("server")) {
       System.setProperty("wimbrel.log.level", "WARN");
     } else if (arguments.length > 1 && arguments[1].equals("worker")) {
-      CodecWarmup.startWarmup();
+      WorkerPreloader.startPreloading();
     }
     System.exit(createCommandLine().execute(arguments));
   }

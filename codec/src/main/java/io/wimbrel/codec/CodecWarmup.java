@@ -22,10 +22,7 @@ public final class CodecWarmup {
 
   private CodecWarmup() {}
 
-  /**
-   * Starts the warm-up in the background, once per process. Called first in main, it runs on cores
-   * that are idle while the main thread loads classes.
-   */
+  /** Starts the warm-up in the background, once per process. */
   public static synchronized void startWarmup() {
     if (completion == null) {
       completion =

@@ -87,44 +87,36 @@ final class HornerKernel implements CodingKernel {
     return entryOffsets;
   }
 
-  /** Stores the subset sums of each group, which consists of every third input. */
+  /**
+   * Stores the subset sums of each group, which consists of every third input. Entry 0 stays zero.
+   * The last input substitutes for an absent one, whose entries are never read.
+   */
   private static void fillTables(long tablesAddress, byte[][] inputs, int blockStart) {
-    // config/jvm.options inlines these calls. Each input then has its own load instructions, whose
-    // constant stride the processor detects.
-    addThreeInputs(tablesAddress, inputs, 0, blockStart);
-    addThreeInputs(tablesAddress, inputs, 1, blockStart);
-    addThreeInputs(tablesAddress, inputs, 2, blockStart);
-    for (int column = 3 * GROUP_COUNT; column < inputs.length; column++) {
+    int lastColumn = inputs.length - 1;
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      byte[] row0 = inputs[Math.min(group, lastColumn)];
+      byte[] row1 = inputs[Math.min(group + GROUP_COUNT, lastColumn)];
+      byte[] row2 = inputs[Math.min(group + 2 * GROUP_COUNT, lastColumn)];
+      for (int position = 0; position < BLOCK_BYTES; position += LANE_COUNT) {
+        long table = (tablesAddress + (long) group * TABLE_BYTES + position) & ADDRESS_MASK;
+        ByteVector input0 = ByteVector.fromArray(SPECIES, row0, blockStart + position);
+        ByteVector input1 = ByteVector.fromArray(SPECIES, row1, blockStart + position);
+        ByteVector input2 = ByteVector.fromArray(SPECIES, row2, blockStart + position);
+        ByteVector sum01 = input0.lanewise(XOR, input1);
+        input0.intoMemorySegment(MEMORY, table + 0b001L * BLOCK_BYTES, ORDER);
+        input1.intoMemorySegment(MEMORY, table + 0b010L * BLOCK_BYTES, ORDER);
+        sum01.intoMemorySegment(MEMORY, table + 0b011L * BLOCK_BYTES, ORDER);
+        input2.intoMemorySegment(MEMORY, table + 0b100L * BLOCK_BYTES, ORDER);
+        input2.lanewise(XOR, input0).intoMemorySegment(MEMORY, table + 0b101L * BLOCK_BYTES, ORDER);
+        input2.lanewise(XOR, input1).intoMemorySegment(MEMORY, table + 0b110L * BLOCK_BYTES, ORDER);
+        input2.lanewise(XOR, sum01).intoMemorySegment(MEMORY, table + 0b111L * BLOCK_BYTES, ORDER);
+      }
+    }
+    for (int column = 3 * GROUP_COUNT; column <= lastColumn; column++) {
       addFourthInput(
           tablesAddress + (long) (column - 3 * GROUP_COUNT) * TABLE_BYTES,
           inputs[column],
           blockStart);
-    }
-  }
-
-  /**
-   * Fills the first half of a table. Entry 0 stays zero. The last input substitutes for an absent
-   * one, whose entries are never read.
-   */
-  private static void addThreeInputs(
-      long tablesAddress, byte[][] inputs, int group, int blockStart) {
-    int lastColumn = inputs.length - 1;
-    byte[] row0 = inputs[Math.min(group, lastColumn)];
-    byte[] row1 = inputs[Math.min(group + GROUP_COUNT, lastColumn)];
-    byte[] row2 = inputs[Math.min(group + 2 * GROUP_COUNT, lastColumn)];
-    for (int position = 0; position < BLOCK_BYTES; position += LANE_COUNT) {
-      long table = (tablesAddress + (long) group * TABLE_BYTES + position) & ADDRESS_MASK;
-      ByteVector input0 = ByteVector.fromArray(SPECIES, row0, blockStart + position);
-      ByteVector input1 = ByteVector.fromArray(SPECIES, row1, blockStart + position);
-      ByteVector input2 = ByteVector.fromArray(SPECIES, row2, blockStart + position);
-      ByteVector sum01 = input0.lanewise(XOR, input1);
-      input0.intoMemorySegment(MEMORY, table + 0b001L * BLOCK_BYTES, ORDER);
-      input1.intoMemorySegment(MEMORY, table + 0b010L * BLOCK_BYTES, ORDER);
-      sum01.intoMemorySegment(MEMORY, table + 0b011L * BLOCK_BYTES, ORDER);
-      input2.intoMemorySegment(MEMORY, table + 0b100L * BLOCK_BYTES, ORDER);
-      input2.lanewise(XOR, input0).intoMemorySegment(MEMORY, table + 0b101L * BLOCK_BYTES, ORDER);
-      input2.lanewise(XOR, input1).intoMemorySegment(MEMORY, table + 0b110L * BLOCK_BYTES, ORDER);
-      input2.lanewise(XOR, sum01).intoMemorySegment(MEMORY, table + 0b111L * BLOCK_BYTES, ORDER);
     }
   }
 

@@ -60,7 +60,11 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
           record.setHostIds(piece.getPieceIndex(), piece.getHostId());
           liveMask |= 1L << piece.getPieceIndex();
         }
-        transfers.getReader().readChunk(0, 0, record.build(), 0, plaintext.length).join();
+        // Every second read must decode, as reads do during an outage.
+        boolean lacksDataPiece = iteration % 2 == 0 && chunk.getPiecesCount() > config.dataPieces();
+        ChunkRecord readRecord =
+            (lacksDataPiece ? record.clone().setHostIds(0, 0) : record).build();
+        transfers.getReader().readChunk(0, 0, readRecord, 0, plaintext.length).join();
         transfers
             .getRepairer()
             .repairChunk(new RepairRequest(0, 0, record.build(), 0, liveMask, 0), () -> {})

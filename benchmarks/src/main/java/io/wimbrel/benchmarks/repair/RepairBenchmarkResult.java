@@ -27,7 +27,7 @@ public record RepairBenchmarkResult(
       double chunksPerS,
       double cpuMsPerChunk,
       Map<String, Double> cpuMsPerChunkByRole,
-      List<Double> chunksPerSByPass,
+      @JsonProperty("chunks_per_s_by_pass") List<Double> chunksPerSByPass,
       List<Long> lastPassChunksBySecond) {}
 
   static RepairBenchmarkResult summarizeRounds(

@@ -10,6 +10,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.MetadataUtils;
@@ -17,9 +18,11 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.PeriodicTask;
@@ -37,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channels and servers of one process. Both sides must present a cluster certificate. */
@@ -79,6 +83,16 @@ public final class RpcTransport implements AutoCloseable {
     headers.put(CALLER_ROLE, role.toString());
     reconnectTask =
         PeriodicTask.start("rpc-reconnect", Duration.ofMillis(500), this::reconnectChannels);
+  }
+
+  /** Loads the native and TLS libraries, which the first channel would otherwise wait for. */
+  public static void loadLibraries() {
+    Epoll.ensureAvailability();
+    try {
+      ReferenceCountUtil.release(GrpcSslContexts.forClient().build());
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot create a TLS client context", e);
+    }
   }
 
   /** Returns the shared channel to endpoint. */

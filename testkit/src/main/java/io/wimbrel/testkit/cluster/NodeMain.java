@@ -2,7 +2,6 @@ package io.wimbrel.testkit.cluster;
 
 import io.wimbrel.admin.AdminServer;
 import io.wimbrel.admin.RoleLauncher;
-import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
@@ -13,6 +12,7 @@ import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.history.EventRecorder;
 import io.wimbrel.testkit.hosts.LocalHostProcess;
+import io.wimbrel.worker.WorkerPreloader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -24,7 +24,7 @@ public final class NodeMain {
 
   public static void main(String[] arguments) {
     if (arguments[1].startsWith(Role.WORKER.toString())) {
-      CodecWarmup.startWarmup();
+      WorkerPreloader.startPreloading();
     }
     runNode(arguments, RoleLauncher::startNode);
   }
