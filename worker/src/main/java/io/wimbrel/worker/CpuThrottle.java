@@ -10,10 +10,11 @@ import java.time.Duration;
 final class CpuThrottle {
   private static final double INITIAL_REPAIRS_PER_S = 50;
 
-  /** The rate grows to this value at any load, by at most MAX_GROWTH_FACTOR per sample. */
+  /** The rate grows to this value at any load, by MAX_GROWTH_FACTOR per sample. */
   private static final double MIN_REPAIRS_PER_S = 1000;
 
   private static final double MAX_GROWTH_FACTOR = 1.5;
+  private static final double IDLE_DECAY_FACTOR = 0.9;
   private static final double TARGET_LOAD = 0.7;
 
   /** Below this load, a throttle that does not limit the rate is released. */
@@ -31,6 +32,7 @@ final class CpuThrottle {
   private boolean smallRepairs;
   private boolean cpuContended;
   private double repairsPerS = INITIAL_REPAIRS_PER_S;
+  private double floorPerS = INITIAL_REPAIRS_PER_S;
   private double tokenCount;
   private int startedCount;
 
@@ -77,11 +79,13 @@ final class CpuThrottle {
         startedCount == 0
             || (load.machine() - load.process() >= MIN_OTHER_LOAD
                 && (cpuContended ? stillNeeded : load.machine() > TARGET_LOAD));
-    double grownPerS = MAX_GROWTH_FACTOR * startedPerS;
-    repairsPerS =
-        Math.max(
-            Math.clamp(grownPerS, INITIAL_REPAIRS_PER_S, MIN_REPAIRS_PER_S),
-            Math.min(repairsPerS, grownPerS) * (1 + TARGET_LOAD - load.machine()));
+    floorPerS =
+        Math.clamp(
+            floorPerS * (startedCount == 0 ? IDLE_DECAY_FACTOR : MAX_GROWTH_FACTOR),
+            INITIAL_REPAIRS_PER_S,
+            MIN_REPAIRS_PER_S);
+    double usedPerS = Math.min(repairsPerS, MAX_GROWTH_FACTOR * startedPerS);
+    repairsPerS = Math.max(floorPerS, usedPerS * (1 + TARGET_LOAD - load.machine()));
     sampleNanos = nowNanos;
     startedCount = 0;
   }

@@ -201,10 +201,10 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
-    window.recordEnd(
-        repair.reservedBytes,
-        result != null && result.commit().getReplacementsCount() > 0,
-        nowNanos);
+    window.recordEnd(repair.reservedBytes);
+    if (result != null && result.commit().getReplacementsCount() > 0) {
+      window.recordSuccess(repair.reservedBytes, nowNanos - repair.grantedNanos, nowNanos);
+    }
     repair.recordTransferEnd(result, nowNanos);
     slots.recordTransfer(repair, nowNanos);
     if (result == null) {

@@ -14,6 +14,7 @@ final class TransferWindow {
   private static final int INITIAL_SAFE_COUNT = 16;
   private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double SATURATED_LOAD = 0.85;
+  private static final double MAX_SUCCESS_WEIGHT = 16;
   private static final double SIZE_WEIGHT = 0.25;
 
   private double meanRepairBytes;
@@ -69,13 +70,18 @@ final class TransferWindow {
     meanRepairBytes += SIZE_WEIGHT * (Math.max(1, byteCount) - meanRepairBytes);
   }
 
-  void recordEnd(long byteCount, boolean succeeded, long nowNanos) {
+  void recordEnd(long byteCount) {
     activeBytes -= byteCount;
     sustainedBytes = Math.min(sustainedBytes, activeBytes);
-    if (succeeded) {
-      finishedBytes = getFinishedBytes(nowNanos) + byteCount;
-      finishedNanos = nowNanos;
-    }
+  }
+
+  /**
+   * A transfer that took a fraction of a second counts several times, which shortens the ramp-up.
+   */
+  void recordSuccess(long byteCount, long durationNanos, long nowNanos) {
+    double weight = Math.clamp(DECAY_NANOS / 2 / Math.max(1, durationNanos), 1, MAX_SUCCESS_WEIGHT);
+    finishedBytes = getFinishedBytes(nowNanos) + weight * byteCount;
+    finishedNanos = nowNanos;
   }
 
   /** Records the busy fraction of the machine's CPU time since the previous call. */

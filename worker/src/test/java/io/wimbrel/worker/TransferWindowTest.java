@@ -17,9 +17,7 @@ class TransferWindowTest {
     window.recordLoad(1);
     assertThat(window.getLimit(0)).isEqualTo(6);
 
-    window.recordEnd(REPAIR_BYTES, false, 0);
-    assertThat(window.getLimit(0)).isEqualTo(6);
-    window.recordEnd(REPAIR_BYTES, true, 0);
+    finishRepair(Duration.ofSeconds(5));
     assertThat(window.getLimit(0)).isEqualTo(7);
   }
 
@@ -36,7 +34,7 @@ class TransferWindowTest {
   void throughputOfAnEarlierBacklogExpires() {
     startRepairs(100);
     for (int i = 0; i < 100; i++) {
-      window.recordEnd(REPAIR_BYTES, true, 0);
+      finishRepair(Duration.ofSeconds(2));
     }
 
     assertThat(window.getLimit(0)).isEqualTo(106);
@@ -55,6 +53,21 @@ class TransferWindowTest {
     window.recordLoad(1);
     window.recordLoad(1);
     assertThat(window.getSafeLimit(0)).isGreaterThan(60);
+  }
+
+  @Test
+  void fastRepairsEnlargeTheWindowInOneRound() {
+    startRepairs(6);
+    for (int i = 0; i < 6; i++) {
+      finishRepair(Duration.ofMillis(100));
+    }
+
+    assertThat(window.getLimit(0)).isEqualTo(66);
+  }
+
+  private void finishRepair(Duration duration) {
+    window.recordEnd(REPAIR_BYTES);
+    window.recordSuccess(REPAIR_BYTES, duration.toNanos(), 0);
   }
 
   private void startRepairs(int count) {
