@@ -2,7 +2,6 @@ package io.wimbrel.health;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.List;
  */
 final class IndexDelta {
   private static final int PAGE_SIZE = 2048;
-  private static final int FILTER_MASK = (1 << 14) - 1;
+  private static final int FILTER_MASK = (1 << 16) - 1;
 
   private final List<long[]> pages = new ArrayList<>();
   private long[] lastPage = new long[0];
@@ -45,10 +44,11 @@ final class IndexDelta {
     recordCount = 0;
   }
 
+  /**
+   * Returns the entries of listKeys, and of the few other lists that pass the same filter. An exact
+   * look-up has rarely taken branches, which would deoptimize this loop during a host event.
+   */
   SortedDelta selectLists(LongList listKeys) {
-    var selectedKeys = new LongOpenHashSet(Math.max(256, listKeys.size()), 0.25f);
-    selectedKeys.addAll(listKeys);
-    // The first outage runs this loop unoptimized, so a filter without calls skips most records.
     boolean[] filter = new boolean[FILTER_MASK + 1];
     listKeys.forEach((long listKey) -> filter[(int) listKey & FILTER_MASK] = true);
     var records = new LongArrayList();
@@ -57,7 +57,7 @@ final class IndexDelta {
       int count = countRecords(pageIndex);
       for (int i = 0; i < count; i++) {
         long listKey = page[i] >>> SortedDelta.ENTRY_BITS;
-        if (filter[(int) listKey & FILTER_MASK] && selectedKeys.contains(listKey)) {
+        if (filter[(int) listKey & FILTER_MASK]) {
           records.add(page[i]);
         }
       }
