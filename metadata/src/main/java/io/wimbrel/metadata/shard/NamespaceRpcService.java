@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
@@ -125,9 +126,8 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
     Rpcs.respond(
         observer,
         () -> {
-          ShardReplica replica = getReplica(header);
-          Rpcs.await(replica.awaitReadIndex());
-          return CompletableFuture.completedFuture(replica.queryLeaderRows(query));
+          ShardStateMachine state = getReplica(header).awaitCurrentState();
+          return CompletableFuture.completedFuture(state.queryRows(ReadPurpose.CLIENT, query));
         });
   }
 }

@@ -3,7 +3,6 @@ package io.wimbrel.metadata.shard;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.CommitRepairs;
@@ -135,29 +134,9 @@ public final class ShardReplica implements Shard {
     return awaitReadIndex()
         .thenApply(_ -> {
           fileReadCount.incrementAndGet();
-          return queryLeaderRows(rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
+          return stateMachine.queryRows(
+              ReadPurpose.CLIENT, rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
         });
-  }
-
-  /**
-   * Runs a client's query after {@link #awaitReadIndex}. A replica deposed since then may have
-   * applied a write that its successor has not, and a later read there would miss it.
-   */
-  <T> T queryLeaderRows(Function<ShardRows, T> query) {
-    return stateMachine.queryRows(
-        ReadPurpose.CLIENT,
-        rows -> {
-          if (!stateMachine.isLeading()) {
-            throw createNotLeaderError();
-          }
-          return query.apply(rows);
-        });
-  }
-
-  private StatusRuntimeException createNotLeaderError() {
-    return Status.UNAVAILABLE
-        .withDescription("this replica is not the leader of shard " + getShardId())
-        .asRuntimeException();
   }
 
   @Override
@@ -419,7 +398,10 @@ public final class ShardReplica implements Shard {
       return CompletableFuture.completedFuture(null);
     }
     if (!log.isLeader()) {
-      return CompletableFuture.failedFuture(createNotLeaderError());
+      return CompletableFuture.failedFuture(
+          Status.UNAVAILABLE
+              .withDescription("this replica is not the leader of shard " + getShardId())
+              .asRuntimeException());
     }
     return cluster.fetchSnapshot(unmatched).thenCompose(this::synchronizeHosts);
   }

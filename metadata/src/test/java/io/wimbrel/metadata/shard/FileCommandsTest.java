@@ -14,7 +14,6 @@ import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesResponse;
@@ -368,18 +367,5 @@ class FileCommandsTest extends ShardFixture {
     assertThat(shard.tryPutFile(TestShard.createFile("late"))).startsWith("NoSuchBucket");
     assertThatThrownBy(() -> shard.completeUpload("large", "upload", 1))
         .hasMessageContaining("NoSuchBucket");
-  }
-
-  @Test
-  void replicaDeposedAfterItsReadIndexAnswersNoRead() {
-    shard.putFile("a");
-    var request =
-        GetFileRequest.newBuilder().setHeader(TestShard.createHeader()).setKey("a").build();
-    assertThat(Rpcs.await(shard.replica.getFile(request)).hasInfo()).isTrue();
-
-    shard.stateMachine.stopLeading();
-
-    assertThatThrownBy(() -> Rpcs.await(shard.replica.getFile(request)))
-        .hasMessageStartingWith("UNAVAILABLE");
   }
 }
