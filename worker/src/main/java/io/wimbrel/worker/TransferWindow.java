@@ -28,6 +28,12 @@ final class TransferWindow {
 
   private boolean cpuSaturated;
 
+  /** A transfer has run since the last load sample. */
+  private boolean busy;
+
+  /** Doubles with each load sample while busy, and falls by an eighth while idle. */
+  private int safeCount = INITIAL_SAFE_COUNT;
+
   /** An exponentially decaying sum of the finished transfers' bytes, as of finishedNanos. */
   private double finishedBytes;
 
@@ -53,7 +59,7 @@ final class TransferWindow {
   int getSafeLimit(long nowNanos) {
     return meanRepairBytes > RepairSlots.SMALL_REPAIR_BYTES
         ? getLimit(nowNanos)
-        : countRepairs(INITIAL_SAFE_COUNT * meanRepairBytes + 2.0 * sampledBytes, nowNanos);
+        : countRepairs(safeCount * meanRepairBytes, nowNanos);
   }
 
   private int countRepairs(double baseBytes, long nowNanos) {
@@ -66,6 +72,7 @@ final class TransferWindow {
   }
 
   void recordStart(long byteCount) {
+    busy = true;
     activeBytes += byteCount;
     meanRepairBytes += SIZE_WEIGHT * (Math.max(1, byteCount) - meanRepairBytes);
   }
@@ -89,6 +96,12 @@ final class TransferWindow {
     cpuSaturated = machineLoad >= SATURATED_LOAD;
     sampledBytes = sustainedBytes;
     sustainedBytes = activeBytes;
+    safeCount =
+        Math.clamp(
+            busy ? 2L * safeCount : safeCount - safeCount / 8,
+            INITIAL_SAFE_COUNT,
+            ConcurrencyLimit.MAXIMUM);
+    busy = activeBytes > 0;
   }
 
   private double getFinishedBytes(long nowNanos) {

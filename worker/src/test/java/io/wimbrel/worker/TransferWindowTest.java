@@ -51,8 +51,11 @@ class TransferWindowTest {
     assertThat(window.getSafeLimit(0)).isEqualTo(16);
 
     window.recordLoad(1);
+    window.recordEnd(30 * 10_000);
     window.recordLoad(1);
-    assertThat(window.getSafeLimit(0)).isGreaterThan(60);
+    assertThat(window.getSafeLimit(0)).isEqualTo(64);
+    window.recordLoad(1);
+    assertThat(window.getSafeLimit(0)).isEqualTo(56);
   }
 
   @Test
