@@ -30,14 +30,66 @@ chunks in the fifth and sixth second after launch. Each row differs from its ref
 - We expected `TransferWarmup` to help, but beside real repairs it delayed full throughput by 2 s. A worker now
   omits it when a repair arrives within 2 s of start-up. An idle worker still runs it.
 - The AOT cache gains little. With an incubator module, JDK 25 stores neither linked classes nor method
-  profiles (`-Xlog:aot` counts 0). Roles without the Vector API could use both; that was not tried.
-
-**The target is missed by about a second** in two of the three final runs ([peers](../docs/peers.md)).
+  profiles (`-Xlog:aot` counts 0).
 
 With 1 MiB pieces, a round that starts 5 s after the workers' launch ran at 67%, 74% and 65% of the warm
 rate (Zen 5, `--chunks 400 --passes 2 --worker-age-s 5`, before the last change). Such a pass lasts 2 s.
 Each worker spent about 1.3 CPU seconds of it compiling, and 0.6 in page faults inside collections as its
 heap grew. Allocating the buffer pool in advance was not tried.
+
+## Parallel start-up and a fixed young generation
+
+A class-loading log showed 2.6 s of serial start-up: 0.45 s for Logback, 0.4 for Jackson and 1.1 for Netty,
+gRPC and TLS. Only then did the codec warm up, beside the first repairs. Throughput also stalled in the fifth
+or sixth second, while ParallelGC doubled the heap and each new page faulted.
+
+Thousands of 4 KiB chunks in the fifth second, on an 8-core Zen 5 VM. The variants of a series alternated on
+one warm cluster, with a `bench repair` patched to restart only the workers and to omit its read-back.
+
+| Variant | Fifth second | Sixth |
+| --- | --- | --- |
+| Reference; warm workers made 20 to 24 | 11.6, 10.1, 2.0 | 12.9, 10.3, 9.1 |
+| Young generation fixed at 256 MiB | 16.3, 14.7, 9.5 | 21.5, 21.2, 16.5 |
+| Also: codec warm-up from the start of `main` | 21.7, 16.3, 14.0 | 21.8, 20.3, 17.0 |
+| Also: libraries loaded in parallel | 22.5, 20.1, 16.4 | 21.2, 19.7, 18.4 |
+| Third row, without huge pages | 18.8, 17.0, 19.8 | 20.4, 20.5, 24.3 |
+| Early codec warm-up and G1 with a growing heap | 18.8, 16.4, 16.7 | 16.7, 13.5, 17.6 |
+| Second series: both parallel steps, growing heap; warm 21 to 29 | 19.1, 10.7 | 22.3, 16.4 |
+| **Chosen:** the same, fixed at 384 MiB | 24.0, 18.6 | finished, 21.9 |
+| The same, fixed at 512 MiB | 27.5, 16.1 | finished, 20.7 |
+
+- 256 MiB is too small for the thousands of open repairs of `critical-backlog`: neither of two runs reached
+  safety within 50 s, against 46.0 and 48.0 s with 384 MiB, and 45.5 s and over 45 s with a growing heap
+  (Zen 3, four runs at once).
+- With 1 MiB pieces the young generation's size made no measurable difference.
+- `WorkerPreloader` loads Jackson, Netty and TLS. The experiment also loaded protobuf descriptors and all
+  security providers; those were left out for fear of class initialization deadlocks.
+- The fixed size applies to local clusters. `wimbrel server worker` uses G1 with the JDK's sizing.
+- Eight compiler threads gained nothing: 9.4, 11.1 and 8.7 against 11.0, 12.0 and 9.5.
+
+[Peers](../docs/peers.md#repair) has the final runs.
+
+## Compiler options and method profiles
+
+`bench repair` with 70,000 chunks of 4 KiB pieces on Zen 5, with each option set on all nodes. The first
+round is cold in every role, as after an outage.
+
+| Variant | First round, CPU µs per chunk | Thousands of chunks in the fifth second of new workers |
+| --- | --- | --- |
+| Reference, commit b88b559 | 708, 727 | 8.4, 5.5 |
+| C2 thresholds four times higher | 673 | 2.3 |
+| No uncommon traps | 711 | 4.3 |
+| Less C1 inlining, and no delay of profiling | 765 | 3.9 |
+| Fewer C2 loop optimizations | 624 | 7.0 |
+| AOT cache with linked classes and method profiles | 607, 575 | 10.9, 11.6 |
+| Later reference, commit 3b4fcdf with a 256 MiB young generation | 539, 548, 505 | 12.9, 13.4, 12.3 |
+| The same, fewer C2 loop optimizations | 556, 507, 563 | 13.6, 20.2, 11.6 |
+
+The gain of fewer loop optimizations was noise. The AOT cache's 18% held in both runs, and repairs began
+1.5 s sooner. But JDK 25 stores profiles only without an incubator module, so the experiment copied the
+Vector API's classes out of the JDK onto the boot class path, with `--add-exports` and three experimental
+flags. It also needs a training cluster after every build, and 50 to 90 MB per role. We rejected it as a
+default. It is worth another look once the Vector API is final.
 
 ## Options by role
 

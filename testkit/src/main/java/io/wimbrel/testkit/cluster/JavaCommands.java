@@ -51,25 +51,27 @@ public final class JavaCommands {
           case GATEWAY, ADMIN -> 768 + config.gatewayMemoryMib() * 3L / 2;
           case METADATA, HOST -> 3072;
         };
-    long youngMib = node.role() == Role.SCHEDULER ? 48 : 256;
+    // A growing young generation causes page faults just when load rises; see journal/start-up.md.
+    long youngMib =
+        switch (node.role()) {
+          case SCHEDULER -> 48;
+          case WORKER -> 384;
+          case GATEWAY, ADMIN, METADATA, HOST -> 256;
+        };
     int collectorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     var options =
         new ArrayList<>(
             List.of(
                 "-Xmx" + maxHeapMib + "m",
                 "-Xms" + 2 * youngMib + "m",
-                "-XX:NewSize=" + youngMib + "m",
+                "-Xmn" + youngMib + "m",
                 "-XX:MetaspaceSize=128m",
                 "-XX:+UseParallelGC",
                 "-XX:ParallelGCThreads=" + collectorThreadCount,
                 "-XX:-UsePerfData"));
     if (node.role() != Role.WORKER) {
       // Client requests wait for these pauses; see journal/restore-latency.md.
-      options.addAll(
-          List.of(
-              "-XX:MaxNewSize=" + youngMib + "m",
-              "-XX:InitialTenuringThreshold=1",
-              "-XX:MaxTenuringThreshold=1"));
+      options.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
     }
     // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
     if (node.role() != Role.WORKER) {
