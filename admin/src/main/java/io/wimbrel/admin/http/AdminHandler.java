@@ -24,7 +24,10 @@ import java.util.Objects;
 public final class AdminHandler implements HttpHandler {
   private static final String TEXT = "text/plain";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4";
-  private static final String CHART_LIBRARY = "META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  /** The class path directory of uPlot, which the report pages also embed. */
+  public static final String CHART_LIBRARY = "META-INF/resources/webjars/uplot/1.6.30/dist/";
+
   private static final Map<String, String> ASSETS =
       Map.of(
           "/", "dashboard/index.html",

@@ -1,10 +1,11 @@
 package io.wimbrel.testkit.util;
 
+import io.wimbrel.admin.http.AdminHandler;
 import tools.jackson.databind.JsonNode;
 
 /** Renders HTML pages that embed the chart library and their data, and so need no network. */
 public final class ChartPage {
-  private static final String CHART_LIBRARY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final String CHART_LIBRARY = "/" + AdminHandler.CHART_LIBRARY;
 
   private ChartPage() {}
 
