@@ -51,7 +51,7 @@ The chosen option has the traffic of the long timeout. Its time to safety is tha
 
 ## An earlier sweep
 
-Of the 3.5 s, 2.6 s is the silence that protects slow hosts, and 0.7 s passed before the sweep sent most hosts their first unanswered probe. The sweep now also starts when 0.3% of the hosts have a probe that is 0.15 s late. Detection of 400 hosts fell from 3.5 to 3.7 s in five runs to 3.1 to 3.3 s in three, and the required silence is unchanged.
+Of the 3.5 s, 2.6 s is the silence that protects slow hosts, and 0.7 s passed before the sweep sent most hosts their first unanswered probe. The sweep now also starts when 0.3% of the hosts have a probe that is 0.15 s late. Detection of 400 hosts fell from 3.5 to 3.7 s in five runs to 3.1 to 3.3 s in three, and the required silence is unchanged. Two runs of `unreliable-hosts.json` had 5 and 6 false positives, against 0 to 5 in the table above.
 
 A pause of one host process can now start a sweep, and sweeps were at least 2 s apart. So an early sweep does not count against the sweep that suspects start.
 

@@ -37,4 +37,12 @@ Four workers repaired 200 chunks of 768 KiB pieces on 300 hosts, 8 of them at he
 | Without the window | 12.1 to 12.4 | 236 | 16.3 |
 | With it | 4.5 to 5.6 | 81 | 14.1 |
 
-The 200-machine run that first showed the problem, with first repairs of 26 s, was not repeated.
+## Costs, and three corrections
+
+| Defect of the first version | Measured | Correction |
+| --- | --- | --- |
+| The windows only doubled per round of repairs | `bench repair`, 10-of-14, second round: 14,336 instead of 16,759 chunks/s with 4 KiB pieces, and 313 instead of 337 with 1 MiB | Short repairs count up to 16 times (`b28678d`). With other changes to the data path, 22,697 and 290 chunks/s. All three 1 MiB rounds used 6.9 to 7.0 cores, so their differences are CPU time per chunk, not idle time. |
+| The throttle's floor followed the last sample's rate, so one stall reset it | `unreliable-hosts.json` drained in 32.6 s on four shared cores | The floor grows by time (`b28678d`): 20.8 s on eight cores, against 18.7 s at b88b559. Time to safety was 7.1 s against 8.9 s. |
+| The window of safe repairs grew only with transfers that spanned a whole sample | Suspected from [churn on two cores](sustained-operation.md) | It doubles by time (`982a7db`) |
+
+The table for large repairs predates these corrections. The 200-machine run that first showed the problem, with first repairs of 26 s, was not repeated.

@@ -22,13 +22,13 @@ Both earlier patches are removed. The source check uses the worker's record, and
 
 ## Results
 
-On an 8-core AMD EPYC VM. Every run that finished passed all checks, with inversions of at most 0.2 s.
+On an 8-core AMD EPYC VM. Every run in this table passed all checks, with inversions of at most 0.2 s.
 
 | Scenario | Reads per repair |
 | --- | --- |
 | Seed 1037 at commit b88b559, alone on the VM | 3.14 |
-| Seed 1037 | 2.80, 2.54 |
-| Generated seeds 1005 and 1007, 120 s | 2.52, 2.27 |
+| Seed 1037 | 2.80, 2.54, 2.35 |
+| Generated seeds 1005 and 1007, 120 s, with their own pieces of 1,024 and 64 bytes | 2.52, 2.27 |
 | `variants/25-writable-hosts` | No read |
 | `FailingTransfersTest`: 20 chunks whose transfers fail for five simulated minutes | At most 3.5 |
 
@@ -37,4 +37,5 @@ The first run of seed 1037 and the generated seeds shared the VM with two more c
 ## What remains
 
 - The first read precedes the commit. If the hosts return, the chunk becomes unavailable or the worker crashes in between, that read has no commit. In the second run of seed 1037, 21 grants failed and 39 committed.
+- **That still violates the guarantee in [one scenario](seed-1007-slow-hosts.json):** seed 1007 with 256 KiB pieces on hosts of 1.1 Mbit/s. At commit 982a7db, beside three other clusters, it made 442 reads for 90 commits, or 4.9. One worker began 207 repairs while a third of the hosts were paused for 13 s. The hosts returned, and the worker was killed before it had finished a tenth of those repairs. Starting fewer repairs when the hosts' bandwidth is saturated would reduce such reads; it was not tried.
 - A chunk whose move is spent stays on its worker until a host event or two commits in its shard. If that worker alone cannot reach the hosts, the chunk waits, and `worker_failing` is raised.

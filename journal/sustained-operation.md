@@ -49,6 +49,15 @@ The same scenario, cut to 70 s, under `taskset`; one run each. With 3 cores the 
 
 The changes within a row were not measured apart. With 3 cores the last build had no unavailable chunk, and none at risk after 50 s (55 s before). **Two cores are still too few for this churn:** compilation and fixed costs take most of them for the first 40 s.
 
+A later series pinned clusters to two cores each of one busy VM, with 5 reads per second. Those cores completed only 350 to 1,000 repairs per second, against the 4,400 that this churn needs.
+
+| Side by side | Unavailable chunks at 65 s | At commit b88b559 |
+| --- | --- | --- |
+| Commit da84183, with the [slower start of safe repairs](repair-ramp-up.md) | 735; 4,192 were lost by the end | 324 |
+| Commit b28678d, whose throttle keeps its floor | 248 | 91 |
+
+Both pairs were worse than before, so commit 982a7db grows the window of safe repairs by time alone. Its one run, beside three other clusters, had 132 unavailable chunks at 55 s. It had no paired run, so a remaining regression under this overload is not excluded.
+
 ## Resources
 
 Ranges of samples taken every 10 s in the first run. Files are those of one replica; memory is the largest process's.
