@@ -4,6 +4,7 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
@@ -38,8 +39,8 @@ import java.util.stream.IntStream;
 public final class TurnoverBenchmark {
   private static final int HOST_COUNT = 120;
 
-  /** A chunk with 26 live pieces loses more than 16 in a step with a probability of about 1e-10. */
-  private static final int HOSTS_PER_STEP = 20;
+  /** A chunk has at least 26 live pieces before a step, and so stays recoverable. */
+  private static final int HOSTS_PER_STEP = 15;
 
   private static final int PIECE_BYTES = 128;
   private static final int SUBSCRIBER_COUNT = 12;
@@ -131,7 +132,7 @@ public final class TurnoverBenchmark {
       replaceHosts(hosts.stream().map(LocalHost::hostId).toList());
       long resumedNanos = System.nanoTime();
       client.setRepairPaused(false);
-      Waits.waitUntil("no chunk needs repair", STEP_TIMEOUT, () -> countWaitingChunks() == 0);
+      Waits.waitUntil("no chunk needs repair", STEP_TIMEOUT, this::isRepaired);
       repairNanos += System.nanoTime() - resumedNanos;
     }
     long repairCount = countRepairs() - initialRepairCount;
@@ -163,8 +164,13 @@ public final class TurnoverBenchmark {
         && hash.finishHash().equals(file.contentHash());
   }
 
-  private long countWaitingChunks() {
-    return client.getHealthHistogram().countChunks(0, client.getConfig().repairThreshold());
+  private boolean isRepaired() {
+    HealthHistogram histogram = client.getHealthHistogram();
+    long unavailableCount = histogram.countChunks(0, client.getConfig().dataPieces() - 1);
+    if (unavailableCount > 0) {
+      throw new IllegalStateException(unavailableCount + " chunks became unavailable");
+    }
+    return histogram.countChunks(0, client.getConfig().repairThreshold()) == 0;
   }
 
   private long countRepairs() {
