@@ -77,7 +77,7 @@ final class Compaction {
   }
 
   private void mergeList(long listKey, ListMerger merger, RunWriter writer) throws IOException {
-    var cursors = new ArrayList<PostingCursor>();
+    var cursors = new ArrayList<RunCursor>();
     for (IndexRun run : inputs.reversed()) {
       cursors.add(new RunCursor(run, listKey, 0, _ -> {}));
     }
@@ -90,6 +90,7 @@ final class Compaction {
       }
       writer.appendEntries(listKey, merged.entries, merged.count);
     }
+    cursors.forEach(RunCursor::releaseBuffer);
   }
 
   private long findNextListKey(long minimumKey) {

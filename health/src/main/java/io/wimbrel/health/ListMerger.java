@@ -14,7 +14,7 @@ final class ListMerger {
   private EntryBuffer spare = new EntryBuffer();
 
   /** Returns the first page in which any cursor has an entry, or {@link #END_PAGE}. */
-  static int findNextPage(List<PostingCursor> cursors) {
+  static int findNextPage(List<? extends PostingCursor> cursors) {
     int chunkIndex = PostingCursor.END;
     for (PostingCursor cursor : cursors) {
       chunkIndex = Math.min(chunkIndex, cursor.peekChunkIndex());
@@ -39,7 +39,7 @@ final class ListMerger {
    *
    * @param cursors newest first
    */
-  EntryBuffer mergePage(List<PostingCursor> cursors, int pageIndex) {
+  EntryBuffer mergePage(List<? extends PostingCursor> cursors, int pageIndex) {
     int lastEntry = PostingCursor.getLastEntry(pageIndex);
     merged.count = 0;
     for (PostingCursor cursor : cursors) {

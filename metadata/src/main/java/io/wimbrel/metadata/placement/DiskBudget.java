@@ -23,10 +23,14 @@ record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
     return computeFreeBytes(node) >= getReplicaBytes(groupIndex);
   }
 
+  /** An outgoing replica counts here, because it grows while its transfer retains a snapshot. */
   boolean fitsReplicaWithReserve(Endpoint node, int groupIndex) {
     long replicaBytes = getReplicaBytes(groupIndex);
-    return computeFreeBytes(node) - replicaBytes
-        >= TARGET_RESERVE_COUNT * Math.max(replicaBytes, computeReserveBytes(node));
+    long reserveBytes =
+        getUsage(node).getReplicaBytesMap().keySet().stream()
+            .mapToLong(this::getReplicaBytes)
+            .reduce(Math.max(replicaBytes, computeReserveBytes(node)), Math::max);
+    return computeFreeBytes(node) - replicaBytes >= TARGET_RESERVE_COUNT * reserveBytes;
   }
 
   /** Returns whether node lacks its reserve even after it has deleted its outgoing replicas. */
