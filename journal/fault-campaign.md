@@ -72,9 +72,11 @@ The generator assumes that a metadata node recovers within 15 s. A soak of seed 
 
 | Violations | When | Cause |
 | --- | --- | --- |
-| 143 of `durable_upload` | Three bursts in the first 481 s | Reads got 503 because no metadata leader answered for 20 s, each time around a fault of one metadata node. CPU starvation is likely, but no rerun on an idle machine confirmed it. |
+| 143 of `durable_upload` | Three bursts in the first 481 s | Reads got 503 because no metadata leader answered for 20 s. The first of them began at 17 s, before any metadata fault, and calls between running metadata nodes failed too. |
 | 1 of `no_stall` | 273 s | It coincides with the second burst. The longest stall was 36.8 s. |
-| 1 of `consistent_history` | 2,836 s | Probably a checker defect, which is not fixed. The shard committed one piece of the chunk 88 ms before the worker reported success. That piece had also been proposed for adoption, so the checker did not count the commit as a repair. |
+| 1 of `consistent_history` | 2,836 s | A [checker defect](history-checker.md#mistakes), since fixed. |
+
+**Rerun on an idle VM.** The same file ran with commit b88b559, which differs in four source files, on an 8-core VM that was 63% idle. It had no `durable_upload` violation, and its longest stall was 12.0 s, which confirms overload as the cause. It made 267,778 repairs at 2.30 reads each, and all 15,248 files read back. That commit's checker failed it with two false `consistent_history` violations; the corrected checker passes the same history.
 
 ## Observed and not changed
 

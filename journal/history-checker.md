@@ -35,6 +35,16 @@ The rejected options were rejected by reasoning; none was built or timed.
   the fix, the same history passed with 153 s.
 - `host-scarcity` reported `stale_health` as `missed`, although too few hosts accepted pieces for the
   chunk to reach 20. That case is now `inconclusive`.
+- Any one-piece commit that had ever been proposed for adoption counted as an adoption, so a worker's
+  success appeared to have no commit. In one soak, reconciliation proposed the worker's own uncommitted
+  piece 11 ms before the worker's commit; that log entry named many hosts, so it was a worker's batch. In
+  another, the proposal was 728 s old. Accepting any commit during the grant would have let an adoption
+  hide a false success. The checker now requires a write of that copy after the grant, other than
+  reconciliation's own. Tracking those writes took the check of `critical-backlog` from 19 to 24 s, in
+  one run each.
+- The checker excused failed reads and stalls while a leader reached its peers but not its clients,
+  because the system could not survive that. The excuse hid a
+  [defect](power-loss.md#a-leader-that-its-clients-cannot-reach), and is removed.
 
 ## Observations
 
