@@ -54,9 +54,9 @@ one warm cluster, with a `bench repair` patched to restart only the workers and 
 | Also: libraries loaded in parallel | 22.5, 20.1, 16.4 | 21.2, 19.7, 18.4 |
 | Third row, without huge pages | 18.8, 17.0, 19.8 | 20.4, 20.5, 24.3 |
 | Early codec warm-up and G1 with a growing heap | 18.8, 16.4, 16.7 | 16.7, 13.5, 17.6 |
-| Second series: both parallel steps, growing heap; warm 21 to 29 | 19.1, 10.7 | 22.3, 16.4 |
-| **Chosen:** the same, fixed at 384 MiB | 24.0, 18.6 | finished, 21.9 |
-| The same, fixed at 512 MiB | 27.5, 16.1 | finished, 20.7 |
+| Second series: both parallel steps, growing heap; warm 21 to 29 | 19.1, 10.7, 19.6 | 22.3, 16.4, 19.3 |
+| **Chosen:** the same, fixed at 384 MiB | 24.0, 18.6, 21.0 | finished, 21.9, 20.3 |
+| The same, fixed at 512 MiB | 27.5, 16.1, 16.6 | finished, 20.7, 20.7 |
 
 - 256 MiB is too small for the thousands of open repairs of `critical-backlog`: neither of two runs reached
   safety within 50 s, against 46.0 and 48.0 s with 384 MiB, and 45.5 s and over 45 s with a growing heap
