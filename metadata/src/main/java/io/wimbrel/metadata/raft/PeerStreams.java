@@ -1,14 +1,11 @@
 package io.wimbrel.metadata.raft;
 
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.google.protobuf.Message;
 import io.grpc.Channel;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftMessage;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends one replica's Raft requests, over one ordered stream per peer. Thread-safe. */
 final class PeerStreams {
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
-
-  private record AcceptedAppend(long previousLogIndex, long timeNanos) {}
-
   private final RaftGroup group;
-  private final Map<String, AcceptedAppend> lastAppendsByAddress = new ConcurrentHashMap<>();
+  private final PeerProgress progress = new PeerProgress();
   private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
@@ -52,11 +45,7 @@ final class PeerStreams {
 
   /** Returns whether a peer is receiving a snapshot, or entries before logIndex. */
   boolean isPeerCatchingUp(long logIndex) {
-    return snapshotTransferCount.get() > 0
-        || lastAppendsByAddress.values().stream()
-            .anyMatch(append ->
-                append.previousLogIndex() < logIndex
-                    && System.nanoTime() - append.timeNanos() < CATCH_UP_TIMEOUT.toNanos());
+    return snapshotTransferCount.get() > 0 || progress.isPeerBehind(logIndex, System.nanoTime());
   }
 
   /** Runs callback exactly once, on another thread. */
@@ -78,13 +67,7 @@ final class PeerStreams {
             .thenApply(RaftMessages::parseResponse)
             .whenComplete((message, error) -> {
               snapshotTransferCount.addAndGet(-transferCount);
-              if (request instanceof AppendEntriesRequest append
-                  && append.getEntriesCount() > 0
-                  && message instanceof AppendEntriesResponse result
-                  && result.getSuccess()) {
-                lastAppendsByAddress.put(
-                    address, new AcceptedAppend(append.getPrevLogIndex(), System.nanoTime()));
-              }
+              progress.recordResponse(request, message, System.nanoTime());
               callback.complete(message, error);
             });
     streamsByAddress
