@@ -2,7 +2,7 @@
 
 All figures are from `bench repair` on 8-core AMD EPYC VMs. CPU time covers all processes, kernel time
 included. *10-of-14* is `--total-pieces 14 --lost-pieces 2 --hosts 20 --piece-bytes 1048576`; *10-of-30*
-is the default. Source pieces are in the page cache.
+is the default. Source pieces are in the page cache. [A later entry](piece-path-cost.md) has further attempts.
 
 ## Result
 
