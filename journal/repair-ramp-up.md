@@ -36,6 +36,7 @@ Four workers repaired 200 chunks of 768 KiB pieces on 300 hosts, 8 of them at he
 | --- | --- | --- | --- |
 | Without the window | 12.1 to 12.4 | 236 | 16.3 |
 | With it | 4.5 to 5.6 | 81 | 14.1 |
+| With the corrections below | 4.3 to 8.1 | 70 | 15.1 |
 
 ## Costs, and three corrections
 
@@ -45,4 +46,4 @@ Four workers repaired 200 chunks of 768 KiB pieces on 300 hosts, 8 of them at he
 | The throttle's floor followed the last sample's rate, so one stall reset it | `unreliable-hosts.json` drained in 32.6 s on four shared cores | The floor grows by time (`b28678d`): 20.8 s on eight cores, against 18.7 s at b88b559. Time to safety was 7.1 s against 8.9 s. |
 | The window of safe repairs grew only with transfers that spanned a whole sample | Suspected from [churn on two cores](sustained-operation.md) | It doubles by time (`982a7db`) |
 
-The table for large repairs predates these corrections. The 200-machine run that first showed the problem, with first repairs of 26 s, was not repeated.
+`bandwidth-bound.json`, cut to 55 s, is unchanged at 40.8 s. The 200-machine run that first showed the problem, with first repairs of 26 s, was not repeated.

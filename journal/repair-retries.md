@@ -29,6 +29,7 @@ On an 8-core AMD EPYC VM. Every run in this table passed all checks, with invers
 | Seed 1037 at commit b88b559, alone on the VM | 3.14 |
 | Seed 1037 | 2.80, 2.54, 2.35 |
 | Generated seeds 1005 and 1007, 120 s, with their own pieces of 1,024 and 64 bytes | 2.52, 2.27 |
+| The same with pieces of 2 MiB and 256 KiB on hosts of 200 Mbit/s, at 982a7db | 2.25, 2.43 |
 | `variants/25-writable-hosts` | No read |
 | `FailingTransfersTest`: 20 chunks whose transfers fail for five simulated minutes | At most 3.5 |
 
@@ -37,5 +38,5 @@ The first run of seed 1037 and the generated seeds shared the VM with two more c
 ## What remains
 
 - The first read precedes the commit. If the hosts return, the chunk becomes unavailable or the worker crashes in between, that read has no commit. In the second run of seed 1037, 21 grants failed and 39 committed.
-- **That still violates the guarantee in [one scenario](seed-1007-slow-hosts.json):** seed 1007 with 256 KiB pieces on hosts of 1.1 Mbit/s. At commit 982a7db, beside three other clusters, it made 442 reads for 90 commits, or 4.9. One worker began 207 repairs while a third of the hosts were paused for 13 s. The hosts returned, and the worker was killed before it had finished a tenth of those repairs. Starting fewer repairs when the hosts' bandwidth is saturated would reduce such reads; it was not tried.
+- **That still violates the guarantee in [one scenario](seed-1007-slow-hosts.json):** seed 1007 with 256 KiB pieces on hosts of 1.1 Mbit/s. At commit 982a7db, beside three other clusters, it made 442 reads for 90 commits, or 4.9. One worker began 207 repairs while a third of the hosts were paused for 13 s. The hosts returned, and the worker was killed before it had finished a tenth of those repairs. Starting fewer repairs when the hosts' bandwidth is saturated would reduce such reads; it was not tried. Seed 1005 with 2 MiB pieces on hosts of 1.7 Mbit/s was stopped after 215 s, without a report.
 - A chunk whose move is spent stays on its worker until a host event or two commits in its shard. If that worker alone cannot reach the hosts, the chunk waits, and `worker_failing` is raised.

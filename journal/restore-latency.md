@@ -37,8 +37,32 @@ The last row's later p99 is one 250 ms stall that we did not explain; in the 12 
 | Just before 9f9f954 | A | 229 | | 5.8 | 63 |
 | **9f9f954:** also at least 512 slots while throttled | B | 147 | | 6.0 | 67 |
 
-**The target is missed:** the ratio is 2.2, 2.7 and 2.2 in the three pairs, and the two last runs are worse. The largest remaining term is the second after detection: the chunks at risk are repaired unthrottled, by cold code, while every JVM compiles. Its 40 reads take 100 to 400 ms, and 72 reads decide the p99. Two attempts did not shorten it: fewer slots for safe chunks at that time (kept), and C2 threads under `SCHED_IDLE`. A 60% target only doubled the drain. Exercising the real repair path before an outage was not tried.
+**These builds missed the target:** the ratio is 2.2, 2.7 and 2.2 in the three pairs, and the two last runs are worse. The largest remaining term is the second after detection: the chunks at risk are repaired unthrottled, by cold code, while every JVM compiles. Its 40 reads take 100 to 400 ms, and 72 reads decide the p99. Two attempts did not shorten it: fewer slots for safe chunks at that time (kept), and C2 threads under `SCHED_IDLE`. A 60% target only doubled the drain. Exercising the real repair path before an outage was not tried.
 
 The higher floors are a trade. With 250 repairs/s, `docs/examples/unreliable-hosts.json` drained in 27 s instead of 14.4 s without a throttle. With 1,000 it took 20.5 s, and with 512 slots as well, 15.3 s. We kept the faster repair, and accept that it may raise the p99 above.
 
 The throttle also lets a backlog of safe chunks grow. In 70 s of `docs/examples/sustained-churn.json` on 8 cores it peaked at 29,500 chunks, against 8,800 at commit 2571f7b; the worst sampled health was 21 in both. With the 60% target and the low floor, health fell to 14.
+
+## Where the slow reads waited
+
+Temporary timers in the gateway and the shards, and the collectors' logs, located the slow reads of both scenarios, cut to 150,000 chunks.
+
+| Period | Wait |
+| --- | --- |
+| `mass-outage`: the second after detection | ReadIndex took up to 239 ms, while batches took up to 147 ms to apply. Piece reads took up to 227 ms. In another run the CPU was 97% busy, a third of it compiling. |
+| `critical-backlog`: the first 2 s | Piece reads took up to 1.2 s. The outage coincides with the gateway's first requests, and with a backlog of safe chunks at health 20. These reads decided the p99. |
+| `critical-backlog`: later | Young collections of up to 130 ms in hosts and metadata nodes, and ReadIndex waits of up to 134 ms |
+
+The p99 of `critical-backlog` had risen from 201–334 ms at ce8a880 to 356–2,449 ms at 02765df. Those commits were not bisected. [Starting safe repairs gradually](repair-ramp-up.md) shortens the first two periods. Not built: letting ReadIndex skip entries that change no file.
+
+Full-length runs on one VM, with a read-back of 100 chunks except in the first row. No request failed.
+
+| Scenario | Commit | Read p99 (ms) | Safety (s) | Drain (s) |
+| --- | --- | --- | --- | --- |
+| `mass-outage` | b88b559 | 86 | 5.2 | 49 |
+| | da84183 | 56 | 3.9 | 49 |
+| | b28678d | 54 | 3.7 | 52 |
+| The same without the outage | 982a7db | 34 | | |
+| `critical-backlog` | 982a7db | 158 | 31.2 | 45 |
+
+The ratio is now 1.6 to 1.7, from one run without the outage.
