@@ -46,7 +46,7 @@ public final class GatewayNode implements Node {
             transfers.getWriter(),
             config.dataPieces() * config.pieceBytes(),
             (long) config.gatewayMemoryMib() << 20,
-            GatewayLimits.DEFAULT.memoryTimeout());
+            GatewayLimits.DEFAULT.admissionTimeout());
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),

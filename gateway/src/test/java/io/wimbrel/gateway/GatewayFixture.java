@@ -78,7 +78,7 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(int chunkBytes, long memoryBytes, SSLContext sslContext, GatewayLimits limits) {
-    store = new ObjectStore(chunks, chunks, chunkBytes, memoryBytes, limits.memoryTimeout());
+    store = new ObjectStore(chunks, chunks, chunkBytes, memoryBytes, limits.admissionTimeout());
     server =
         new GatewayServer(
             new InetSocketAddress("127.0.0.1", 0),

@@ -84,7 +84,7 @@ class LimitsTest {
 
   @Test
   void refusesRequestsAboveConcurrencyLimits() throws IOException {
-    startGateway(new GatewayLimits(3, 2, LONG_TIMEOUT, LONG_TIMEOUT));
+    startGateway(new GatewayLimits(3, 2, SHORT_TIMEOUT, LONG_TIMEOUT));
     RawRequest first = stallUploads(BUCKET, 2).getFirst();
     awaitReservedChunks(2);
     assertRefused("SlowDown", sendHeaders("PUT", BUCKET, "key", 1));

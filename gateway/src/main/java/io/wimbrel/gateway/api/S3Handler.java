@@ -17,11 +17,9 @@ import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -43,8 +41,7 @@ public final class S3Handler extends Handler.Abstract {
   private final GatewayMetrics metrics;
   private final ReadOperations reads;
   private final WriteOperations writes;
-  private final AtomicInteger activeRequestCount = new AtomicInteger();
-  private final Map<String, Integer> requestCountsByBucket = new ConcurrentHashMap<>();
+  private final RequestSlots slots;
 
   public S3Handler(
       SubscriberDirectory subscribers,
@@ -57,7 +54,8 @@ public final class S3Handler extends Handler.Abstract {
     this.store = store;
     authenticator = new Authenticator(subscribers);
     authorizer = new BucketAuthorizer(subscribers);
-    metrics = new GatewayMetrics(registry, activeRequestCount::get, store::getReservedBytes);
+    slots = new RequestSlots(limits);
+    metrics = new GatewayMetrics(registry, slots::getActiveCount, store::getReservedBytes);
     reads = new ReadOperations(metrics);
     writes = new WriteOperations(authorizer, metrics);
   }
@@ -75,10 +73,7 @@ public final class S3Handler extends Handler.Abstract {
     String operationName = "unknown";
     GatewayException failure = null;
     try {
-      if (activeRequestCount.incrementAndGet() > limits.maxRequests()) {
-        throw S3Error.SLOW_DOWN.createException(
-            "gateway is at its limit of " + limits.maxRequests() + " concurrent requests");
-      }
+      slots.acquireGatewaySlot();
       S3Request request = S3Request.parseRequest(httpRequest);
       Authenticator.Result caller =
           authenticator.authenticateRequest(request, connection.openRequestBody());
@@ -93,7 +88,7 @@ public final class S3Handler extends Handler.Abstract {
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
     } finally {
-      activeRequestCount.decrementAndGet();
+      slots.releaseGatewaySlot();
     }
     metrics.recordRequest(
         operationName,
@@ -108,18 +103,11 @@ public final class S3Handler extends Handler.Abstract {
   }
 
   private void admitRequest(Operation operation, Exchange exchange) throws IOException {
-    String bucketName = exchange.getBucket().getName();
+    Semaphore bucketSlots = slots.acquireBucketSlot(exchange.getBucket().getName());
     try {
-      if (requestCountsByBucket.merge(bucketName, 1, Integer::sum)
-          > limits.maxRequestsPerBucket()) {
-        throw S3Error.SLOW_DOWN.createException(
-            "bucket %s is at its limit of %d concurrent requests on this gateway"
-                .formatted(bucketName, limits.maxRequestsPerBucket()));
-      }
       executeOperation(operation, exchange);
     } finally {
-      requestCountsByBucket.computeIfPresent(
-          bucketName, (_, count) -> count == 1 ? null : count - 1);
+      bucketSlots.release();
     }
   }
 
