@@ -157,5 +157,61 @@ In profiles with 500,000 chunks, the metadata nodes' RPC handler threads used 0.
 applying threads with 0.1.0, and 0.77 times with `7651c0d`. That fits smaller batches, but is weak
 evidence: the load average was over 40, and the second run was stopped halfway, so it has more warm-up.
 
-Both candidates are settings of local clusters, which `wimbrel server` does not use. The next step is to
-revert each by itself in `testkit.cluster`, and to alternate the builds on an idle machine.
+Both candidates are settings of local clusters, which `wimbrel server` does not use.
+
+**The shortfall did not reproduce.** On an otherwise idle 8-core VM, the unchanged `b88b559` gave 49,300,
+59,400, 52,800, 53,500, 47,400 and 56,100 chunks/s within 80 minutes. That spread exceeds the suspected
+regression. Release 0.1.0 was not rerun, so a smaller regression is not excluded.
+
+## Second round
+
+Two workloads: `bench scheduler`, and the second round of `bench repair --total-pieces 14 --lost-pieces 2
+--hosts 20 --passes 1 --piece-bytes 4096 --chunks 60000`, where all processes should use 180 µs per chunk.
+CPU times are summed over the three metadata nodes.
+
+**Roofline.** Applying a repair of 30 pieces costs 15 µs per replica in `ApplyBenchmark`, so 45 µs on
+three, and 8 cores would allow 178,000 chunks/s if nothing else ran. With 14 pieces it is about 22 µs on
+three replicas. `bench repair` used 141 µs: its rounds last 4 s, so the code that runs once per request
+is still cold, and RPC and Raft threads took half of the time. Workers sent about 100 commits per second,
+of 150 chunks each.
+
+Single runs unless a row lists several:
+
+| Change, by itself | Before | After | Decision |
+| --- | --- | --- | --- |
+| Flat host table (`0527d09`), cache of the last four log entries and restart interval 4 (`890eae4`); not measured apart | Scheduler benchmark 108 µs; repair 141 µs | 99 µs; 160 µs | Kept: host look-ups fell from about 5% to 2.3% of the profile. The totals are within the noise. |
+| Commit size and delay tripled, poll size doubled | Repair 160 µs; scheduler benchmark 99 µs | 123 µs; 77 µs | Kept as a rule that also suits many shards (`2a220ff`), which gave 97 µs, and 85 to 96 µs |
+| Unsent commits may hold 7/8 of the slots instead of half | 54,100 chunks/s | 55,000 | No gain |
+| Only the C1 compiler in metadata nodes and schedulers | Repair 97 µs; 52,000 chunks/s | 83 µs; 49,000 | Rejected: it helps only the first seconds |
+| `multiGet` in groups of 32 keys, against `malloc` | Apply 17.3 µs | 17.0 µs | No gain |
+| Block restart interval 4 instead of 16 | Apply 17.0 µs | 15.5 µs | Kept |
+| Completion of 100,000 chunks from cached health (`0527d09`) | 262, 243, 252 ms | 45, 41, 51 ms | Kept |
+| Flush and compact runs of deleted keys (`e66b495`); a scan across 1 million, on a shared machine | 250 to 550 ms, every time | 690 ms, 59 ms, then under 1 ms | Kept |
+| Shard polls every 300 ms while nothing needs repair (`23c5f89`); percent of a core per idle node, whole builds side by side, 30 to 75 s after their start | 12.4, 11.4, 11.5 | 11.5, 10.7, 9.9 | Kept: unlike the earlier attempt, a host event ends the slow polls at once |
+| Refills in proportion to each shard's backlog (`e5e0272`) | | | Kept for the dips at full size; not measured alone |
+
+The rejected rows were constants or JVM options. Whole builds, alternating; the newer ones include the
+same day's changes to hosts, workers and the index:
+
+| Measure | `b88b559` | Newer build |
+| --- | --- | --- |
+| `bench scheduler`, chunks/s; `70d8fdd` | 52,800; 53,500 | 50,200; 49,800 |
+| The same; `601aaa3` | 47,400; 56,100 | 55,900; 57,200 |
+| Metadata CPU in those four pairs, µs | 98.5, 100.3, 106.9, 95.3 | 95.6, 96.4, 89.0, 88.4 |
+| `bench repair`, metadata and scheduler CPU, µs; `e6d8058` | 136, 155, 172 | 122, 107, 143 |
+| The same, all processes | 427, 460, 501 | 378, 345, 427 |
+
+CPU per repair fell in every pair. **The rate of `bench scheduler` did not measurably change.** It uses
+about 6.5 of the 8 cores, and over 90% of its 2,000 worker slots, so latency limits it too.
+
+### What remains
+
+- **`bench repair` misses 180 µs.** A metadata node's time there: RPC and network threads 33%, compilation
+  24%, apply 23%, one flush of the index delta in cold code 14%, Raft log 4%.
+- An idle node still uses a tenth of a core in its first minutes, over half of it in gRPC threads and a
+  fifth in the compiler.
+- Peak resident memory of a metadata node in `bench scheduler` rose from 1.9 to 2.6 GiB, between `e66b495`
+  and `70d8fdd`. The suspect is the more frequent merge of the oldest index run. Returning the merge's
+  buffers to their pool did not help.
+- With 1,000 workers, one run used 191 µs of worker CPU per repair, against 93 µs earlier. Every worker now
+  samples the CPU load twice a second, which 500 workers in one JVM repeat needlessly. Not profiled.

@@ -87,3 +87,21 @@ The scenario now runs ten turnovers at 60% of that churn, and a heap histogram w
 Expiry by age alone was rejected, because an unavailable chunk needs its old hosts however late they return. A timer on the leader was rejected because each failover would restart it; the last pass is a replicated record instead.
 
 Wrong guess: the gateway's steady 0.5 MiB per minute looked like the same connection leak, but continued after the fix. The histograms attribute it to `FillerElement` arrays, which are dead space that the collector leaves in place.
+
+## Capacity instead of demand
+
+The scenario repairs only as fast as hosts fail, so it cannot show decay, and its failed hosts keep their disks. `wimbrel bench turnover` wipes hosts in steps and times each backlog. The runs below used a 6-core VM; [docs/capacity.md](../docs/capacity.md#sustained-operation) has the last one.
+
+**Resident memory looked like a leak.** In the scenario, at `b88b559`, the shard leader grew from 480 to 1,017 MiB in 18 minutes. In the benchmark it grew by 70 MiB per minute, and the host process by 160.
+
+| Suspect | Finding |
+| --- | --- |
+| RocksDB's cache keeps blocks of deleted files | Wrong guess, or a small part: the growth continued with `uncache_aggressiveness` (`890eae4`) |
+| `malloc` fragmentation | Trimming the native heap freed 43 of 1,004 MiB |
+| Garbage in the old generation | The cause. The parallel collector of local clusters ran no full collection below its 3 GiB limit. A forced one left 122 MiB of the leader's 422, and 100 MiB of the host's 1,047. |
+
+With G1 and the same limit, the leader stayed at 857 to 907 MiB from turnover 4 to 14, and reached 1,217 MiB when G1 enlarged its heap; 84 MiB were live at turnover 20. So the documented command fixes the heap size: a leak then ends the process.
+
+**The Raft log** reached 208 MiB at `b88b559`, because truncation deletes no level-0 file. Moving each file down at once (`890eae4`) gave at most 169 MiB in 8 turnovers; also halving the write-ahead limit (`e66b495`), 164 MiB in 21.
+
+**The benchmark lost a chunk, by its own fault.** It first wiped 20 of 120 hosts per step, on a calculation that assumed uniform placement. But the oldest hosts have received pieces for longest: 8 per chunk on the oldest 20, not 5. In turnover 22, after 5.7 million repairs, one chunk with 26 live pieces had 17 on the wiped hosts, as its record showed. No repair was due at that health. A step now wipes 15 hosts, which every chunk above the threshold survives, and an unavailable chunk fails the run at once.
