@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * a backup, and the saved files under expected/. Never regenerate one; add one per format change.
  */
 @ParameterizedClass
-@ValueSource(strings = {"cluster-0.1.0.zip"})
+@ValueSource(strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip"})
 class StoredDataIT {
   // The stored Raft configuration and host records contain these addresses.
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
