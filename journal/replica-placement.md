@@ -33,4 +33,21 @@ Each node keeps a copy of the record and answers for it without a leader, becaus
 
 Deferring costs replay time: a leader killed during a long transfer took 23 s to replay that shard, while all others led within 12 s of the start.
 
-No fsck finished after these moves, and the run [was not repeated](control-plane-throughput.md#full-size-with-one-namespace).
+## A disk filled again
+
+Before [the next full-size run](full-size-verification.md), nodes began to report free space and replica sizes, and the planner to keep a disk reserve (`18df9f8`). Estimating bytes from chunk counts was rejected, because file attributes and compactions change the ratio. A disk of 23 GiB filled nevertheless.
+
+| Time after `metadata add` | Event | Free on the source |
+| --- | --- | --- |
+| 3 s | The shard of 45 million chunks starts to move from its leader to the new node. The source now looks underloaded, and is assigned four small replicas within 40 s. | 12.2 GiB |
+| 197 s | The snapshot has arrived. The new replica answers `EBUSY` while it applies the log. | 4.2 GiB |
+| 221 s | The new replica is saving its own snapshot. The leader has truncated its log, and starts a second transfer. | 3.2 GiB |
+| 396 s | The source's replicas begin to stop. Another voter leads, and starts a third transfer. | 0 |
+| 538 s | The new node leads the shard. | 0 |
+
+| Defect | Change |
+| --- | --- |
+| The reserve covered only the replicas planned for a node. An outgoing replica also grows, because the transfer retains a snapshot while repairs rewrite the tables. | Outgoing replicas count until they are deleted (`cce995d`). By calculation, the source would have received none of the four. |
+| A peer counted as catching up for only 10 s after an accepted append. That this allowed the truncation is inferred from the logs. | An `EBUSY` answer counts too (`c27f252`). |
+
+Both have unit tests, and neither was run at full size. Moving replicas off the full node did not help: the first such move began 60 s before the disk was full, because the space of the outgoing shard counted as about to be freed. Groups with a failed replica are not balanced, so the node had to be retired. Both remain. fsck found no mismatch afterwards.
