@@ -168,5 +168,29 @@ Deltas in 16 KiB pages (91dfe1d) gave 1.82 to 1.86 GB, at two costs. The single-
 the likely cause, not confirmed, is that dead pages had scattered the tree over the heap. Loading
 takes 94 to 101 s instead of 78, and reuse did not change that.
 
-[Health tracking](../docs/health.md#results) has the final figures. With every chunk repaired once,
+The round ended at 736 to 820 ms. With every chunk repaired once,
 a84f725 took 921 ms and the final code 1,317 ms, in one run each; the difference is unexplained.
+
+## Fourth round
+
+The goals were the slowest host, the cold cache, the repaired index and peak memory. This VM was slower:
+the unchanged code took 826, 1,017 and 1,090 ms. Runs alternated the `health` module of b88b559 and of
+55381ca under the same benchmark code; [Health tracking](../docs/health.md#results) has the latter's figures.
+
+| Change | Evidence | Before | After |
+| --- | --- | --- | --- |
+| Sort the delta once per flush, not twice (2a30c94) | Reading the code | Load: 96, 111, 117 s | 85 s |
+| Four shards request their lists at a time (5d7063d) | All 32 waited for the disk together, and computed afterwards | Cold: 1,672-2,802 ms | 1,406-1,668 ms |
+| Merge the oldest run at a tenth instead of half (5d7063d) | A newer entry takes three passes, an old one a single pass | All repaired: 1.57 GB, 1,272 ms | 1.2 GB; 967, 1,146, 1,212 ms |
+| Warm up with every host singly (5d7063d) | The first event ran `propagateBatch` and `updateEntry` in profiled code | First host: 106-145 ms | 77-84 ms |
+| No hash set in the delta's filter (55381ca) | The deoptimization log showed its first collision during the third event | Slowest host: 121-209 ms | 88-99 ms |
+
+The cold figures are eight events each on reopened checkpoints. One permit gave 1,528 to 2,149 ms, and two
+1,403 to 1,744. Two permits changed nothing with a warm cache.
+
+- Earlier merging has a cost: compaction rose from 2.5% to 4% of a metadata node's CPU in `bench scheduler`.
+  With every chunk repaired, the benchmark ends with 370 runs instead of 196, because its repairs outpace the merges.
+- **Wrong guess: reusing the sort buffers lowers peak memory.** It stayed at 7 to 9 GiB. The collector's log shows
+  the heap growing after long young pauses during the load, with under 2 GiB live. `-Xmx` remains the only bound.
+- Single samples of 184 and 218 ms remain in the repaired and cold runs. They were not traced.
+- The warm outage is unchanged: 28% update loop, 39% tree sweep and 17% reading. Vector decoding was still not tried.
