@@ -76,7 +76,7 @@ The index and the metadata and scheduler memory levelled off. The run is too sho
 
 ## Twenty minutes
 
-The scenario now runs ten turnovers at 60% of that churn, and a heap histogram was taken every minute. Both runs passed; [docs/capacity.md](../docs/capacity.md#sustained-operation) has the second one's series. Values are at minute 20, in the largest process.
+The scenario now runs ten turnovers at 60% of that churn, and a heap histogram was taken every minute. Both runs passed. Values are at minute 20, in the largest process.
 
 | What grew | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
