@@ -44,7 +44,7 @@ The rejected options were rejected by reasoning; none was built or timed.
   one run each.
 - The checker excused failed reads and stalls while a leader reached its peers but not its clients,
   because the system could not survive that. The excuse hid a
-  [defect](power-loss.md#a-leader-that-its-clients-cannot-reach), and is removed.
+  [defect](metadata-failover.md#a-leader-that-only-its-peers-reach), and is removed.
 
 ## Observations
 
