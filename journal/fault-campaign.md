@@ -54,6 +54,15 @@ That inversion remains unexplained, and its history was not kept. Eleven reruns 
 
 A rerun of [seed 1037](seed-1037.json) on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt read the record again. Nothing bounded the attempts per chunk.
 
+### After retries without reads
+
+| Commit | Scenarios | Result |
+| --- | --- | --- |
+| 6547da7, 70d8fdd, 8b639a8 | Generated seeds 2001 to 2014, 120 to 200 s, with pieces of 64 bytes to 768 KiB | All 14 passed, with at most 2.37 reads per repair and an inversion of 0.53 s. |
+| 9757647 | One metadata node partitioned for 45 s from gateways, schedulers, workers, and then from those and the hosts | Passed; the longest stall was 1.75 s. |
+| 9757647, 8b639a8, f89f84e | `contended-keys` with seed 3001 | **Failed on 8b639a8**, on a shared VM: 31 `durable_upload` violations. A gateway resumed after 130 s, and refused 52 of the accumulated requests with `SlowDown`. Since f89f84e such requests wait. The other two runs passed, so the last one alone does not prove the fix. |
+| f89f84e | Seed 1037 | Passed, with 2.69 reads per repair. |
+
 ## Soaks
 
 A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario generate --seed N --duration-s 3600`. These two ran on a 4-core AMD EPYC VM, and both passed.
