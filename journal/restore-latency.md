@@ -65,4 +65,13 @@ Full-length runs on one VM, with a read-back of 100 chunks except in the first r
 | The same without the outage | 982a7db | 34 | | |
 | `critical-backlog` | 982a7db | 158 | 31.2 | 45 |
 
-The ratio is now 1.6 to 1.7, from one run without the outage.
+Those runs suggested a ratio of 1.6 to 1.7. Four pairs of commit f89f84e, alternating the unchanged scenario with a copy that has no events, met the target only twice. All passed the checker without a failed request.
+
+| VM | With the outage (ms) | Without (ms) | Ratio | Safety (s) |
+| --- | --- | --- | --- | --- |
+| A | 53 | 24 | 2.3 | 3.8 |
+| A | 45 | 28 | 1.6 | 3.7 |
+| B | 55 | 31 | 1.8 | 3.7 |
+| B | 243 | 39 | 6.3 | 4.4 |
+
+In the last run every role used 1.5 to 1.7 times the CPU time of the run before it, and the drain took 111 s instead of 45. That suggests a slowed VM; steal time was not recorded.

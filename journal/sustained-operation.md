@@ -56,7 +56,9 @@ A later series pinned clusters to two cores each of one busy VM, with 5 reads pe
 | Commit da84183, with the [slower start of safe repairs](repair-ramp-up.md) | 735; 4,192 were lost by the end | 324 |
 | Commit b28678d, whose throttle keeps its floor | 248 | 91 |
 
-Both pairs were worse than before, so commit 982a7db grows the window of safe repairs by time alone. Its one run, beside three other clusters, had 132 unavailable chunks at 55 s. It had no paired run, so a remaining regression under this overload is not excluded.
+Both pairs were worse than before, so commit 982a7db grows the window of safe repairs by time alone. Its one run, beside three other clusters, had 132 unavailable chunks at 55 s.
+
+Three alternating runs on two cores of an otherwise idle VM left 177, 2,018 and 486 chunks unavailable at 65 s with b88b559, and 148, 1 and 3,915 with f89f84e. The variation exceeds any difference. **All six lost chunks**, because these hosts never return. Only the run with one lost chunk finished its checks within 200 s; it failed `no_loss`.
 
 ## Resources
 
