@@ -51,3 +51,9 @@ Before [the next full-size run](full-size-verification.md), nodes began to repor
 | A peer counted as catching up for only 10 s after an accepted append. That this allowed the truncation is inferred from the logs. | An `EBUSY` answer counts too (`c27f252`). |
 
 Both have unit tests, and neither was run at full size. Moving replicas off the full node did not help: the first such move began 60 s before the disk was full, because the space of the outgoing shard counted as about to be freed. Groups with a failed replica are not balanced, so the node had to be retired. Both remain. fsck found no mismatch afterwards.
+
+With both changes, [four moves of shards with about 30 million chunks](../docs/control-plane-benchmark.md#moving-large-shards-under-load) completed under load. That cluster had no small replicas, so it did not exercise the first change.
+
+## Received snapshots were retained
+
+In that run, the disk use of a node that had received two shards grew from 13 to 21 GiB in six minutes, and fell to 10 GiB at a restart. SOFAJRaft 1.4.1 never closes the reader of a snapshot that it installs successfully, so its reference count keeps the directory. The hard links then retain every file that compactions replace. This probably helped to fill the disk above, whose node had received four replicas.
