@@ -211,3 +211,5 @@ about 6.5 of the 8 cores, and over 90% of its 2,000 worker slots, so latency lim
   buffers to their pool did not help.
 - With 1,000 workers, one run used 191 µs of worker CPU per repair, against 93 µs earlier. Every worker now
   samples the CPU load twice a second, which 500 workers in one JVM repeat needlessly. Not profiled.
+
+**1,000 workers became slower.** Alternating runs of `bench scheduler --workers 1000` on an 8-core VM gave 25,444 and 25,619 chunks/s at b88b559, and 20,615 at f89f84e, all verified. A second run of f89f84e was stopped near its end, at about 19,000. Worker CPU time per repair rose from 106 to 135 µs. The commits in between were not bisected; the [ramp-up of safe repairs](repair-ramp-up.md), which makes batches smaller, is the suspect.
