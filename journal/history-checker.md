@@ -74,3 +74,9 @@ The two builds ran alternately and wrote identical reports.
 In single profiled runs, parsing lines on other threads took it from 50.6 s to 27.2 s, and an index of
 chunks by host to 20.8 s. The factor of 1.9 misses the goal of several times faster. The rest is the
 replay, which runs on one thread.
+
+## An unrecorded end of silence
+
+At f89f84e, simulation seed 38809 reported a grant at health 4 while a silent shard held dispatch at 3. A scheduler whose lease resumes withdraws its verdict that a shard is silent. My first guess was that a recent report then lifted the hold; marking that report stale changed nothing.
+
+`ShardPoller` records an unchanged report only if the shard counts as silent. So the shard's next answer, which correctly ended the hold, left no event. Recording the first report after any failed poll changes no decision, and seeds 36,000 to 39,999 then passed.

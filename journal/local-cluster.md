@@ -55,3 +55,15 @@ CPU seconds of the nine nodes until 2 s after `cluster start --hosts 40` returne
 | A static class data archive of 10,000 classes | 66 |
 
 I expected class loading to be most of a start; it is a fifth. The archive takes 19 s to write after every build and needs a class list from a training run, which would cost the demo more than it saves. Most integration tests use `withShortLifetime` instead.
+
+## Duration of the tests
+
+One run per cell. The 8-core times are Maven's, with lint, on a machine that other builds may have shared; the second includes downloads into an empty repository. The 2-core runs omit lint and the browser test.
+
+| | 8 cores | 2 cores |
+| --- | --- | --- |
+| One class at a time | 22:03 | 41:03 |
+| Short-lived clusters in six more classes | | 36:33; 38:08 on a later commit |
+| Also four modules and three classes at a time | 12:46 | Not enabled |
+
+The first 2-core run found a defect. Piece reads of a cold, overloaded gateway timed out, and its retry aborted every GET whose key had been overwritten meanwhile. The retry now uses the record that it holds. The cause of the timeouts is unknown; the scenario passed in the three later test runs.
