@@ -56,4 +56,4 @@ With both changes, [four moves of shards with about 30 million chunks](../docs/c
 
 ## Received snapshots were retained
 
-In that run, the disk use of a node that had received two shards grew from 13 to 21 GiB in six minutes, and fell to 10 GiB at a restart. SOFAJRaft 1.4.1 never closes the reader of a snapshot that it installs successfully, so its reference count keeps the directory. The hard links then retain every file that compactions replace. This probably helped to fill the disk above, whose node had received four replicas.
+In that run, the disk use of a node that had received two shards grew from 13 to 21 GiB in six minutes, and fell to 10 GiB at a restart. SOFAJRaft 1.4.1 never closes the reader of a snapshot that it installs successfully, so its reference count keeps the directory. The hard links then retain every file that compactions replace. This probably helped to fill the disk above, whose node had received four replicas. The driver now closes that reader. `RaftRuntimeTest` waits for the directory's deletion, and fails without the change.

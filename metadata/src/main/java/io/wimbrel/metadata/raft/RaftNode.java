@@ -59,10 +59,12 @@ final class RaftNode<R> {
     PeerId peerId = PeerId.parsePeer(replicaFile.getRecord().getReplicaId());
     NodeManager.getInstance().addAddress(peerId.getEndpoint());
     node = new NodeImpl(group.name(), peerId);
+    driver.setNodeInitialized(false);
     if (!node.init(options)) {
       throw new IOException(
           "cannot open the Raft log in " + paths.root() + "; the process log has the cause");
     }
+    driver.setNodeInitialized(true);
     logManager = NodeInternals.getLogManager(node);
   }
 

@@ -48,6 +48,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private long electedTerm;
   private boolean leadingAllowed;
+  private boolean nodeInitialized;
   private volatile long leadingTerm;
   private volatile long snapshotIndex;
   private volatile @Nullable Failure failure;
@@ -73,6 +74,10 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
 
   @Nullable Failure getFailure() {
     return failure;
+  }
+
+  synchronized void setNodeInitialized(boolean initialized) {
+    nodeInitialized = initialized;
   }
 
   /** A sole voter elects itself at once, but must not lead before its startup check. */
@@ -181,6 +186,11 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
         SnapshotFiles.loadSnapshot(stateMachine, reader);
       }
       recordSnapshot();
+      // The library closes only the reader of its initialization. An open reader retains the files,
+      // and a second close would delete them.
+      if (nodeInitialized) {
+        reader.close();
+      }
       return true;
     } catch (IOException | RuntimeException e) {
       recordFailure("loading " + reader.getPath(), e, true);

@@ -92,6 +92,11 @@ class RaftRuntimeTest {
     assertThat(group.awaitConvergence()).containsExactly("first", "large");
     assertThat(group.getMember(2).state().loadedSnapshotCount).hasPositiveValue();
     assertThat(group.getMember(2).getStatus().getReplicaId()).isNotEqualTo(oldId);
+    Path received = ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).snapshots();
+    String[] receivedNames = received.toFile().list((_, name) -> name.startsWith("snapshot_"));
+    writeLargeValue();
+    waitUntilAsserted(
+        () -> assertThat(received.toFile().list()).isNotEmpty().doesNotContain(receivedNames));
     group.stopNodes(0, 1, 2);
     group.startNodes(0, 1, 2);
     assertThat(group.awaitConvergence()).containsExactly("first", "large");
