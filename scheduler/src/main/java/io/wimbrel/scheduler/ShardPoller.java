@@ -142,7 +142,7 @@ final class ShardPoller {
     discardChangedChunks(shard, response.getChanged());
     if (request.getRefillCount() > 0
         || request.getAcceptedSequence() == 0
-        || shard.isSilent()
+        || shard.hasFailedPoll()
         || !response.getReport().equals(shard.getReport())) {
       trace.recordShardReported(shardId, response);
     }

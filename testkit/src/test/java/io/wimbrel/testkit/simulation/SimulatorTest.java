@@ -19,6 +19,11 @@ class SimulatorTest {
   }
 
   @Test
+  void recordsUnchangedReportOfSilentShardAfterLeaseExpiry() {
+    assertThat(runSeeds(38_809, 1).failures()).isEmpty();
+  }
+
+  @Test
   void seedsReproduceTheirRuns() {
     assertThat(runSeeds(101, 5)).isEqualTo(runSeeds(101, 5));
   }
