@@ -61,7 +61,7 @@ Timeouts of 251 to 293 s ended the baseline's first two `mass-outage` runs and a
 
 ## The baseline against `02765df`
 
-Again three alternating runs on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `02765df`. The baseline had a 250 s timeout, and a `duration_s` of 125 for `critical-backlog`. A dash is a run without a result.
+Again three alternating runs on one 32-core VM. `git show b88b559:docs/benchmarks.md` has the method and every run of `02765df`. The baseline had a 250 s timeout, and a `duration_s` of 125 for `critical-backlog`. A dash is a run without a result.
 
 | Measure | Baseline, each run | `02765df`, median | Ratio |
 | --- | --- | --- | --- |
@@ -97,3 +97,46 @@ No measure in the table regressed against the baseline. `ce8a880` ran on another
 - Three medians are worse, with overlapping ranges: `mass-outage` time to safety (4.3 to 4.8 s), its read p99 (211 to 244 ms), and first-round repair (109 to 75 chunks/s).
 - The baseline's own `critical-backlog` was about 20 s faster this time, so part of the gain from 55–58 s to 37 s is not due to the code.
 - The regression of 4 KiB GETs is gone.
+
+## The baseline against `30aa3a3`
+
+Three alternating runs on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `30aa3a3`. The baseline's `critical-backlog` had a `duration_s` of 130. With a network namespace for each group and a 520 s timeout, every run completed, and passed or was verified. `bench repair` has the same workload on both commits again.
+
+| Measure | Baseline, each run | `30aa3a3`, median | Ratio | Ranges overlap |
+| --- | --- | --- | --- | --- |
+| `mass-outage`: time to safety, s | 17.0; 8.4; 16.8 | 3.9 | 0.23 | no |
+| Read p99, ms | 1,669; 852; 1,199 | 192 | 0.16 | no |
+| CPU, s | 241; 243; 244 | 191 | 0.79 | no |
+| Chunks repaired | 69,431; 103,621; 86,798 | 149,671 | 1.72 | no |
+| `critical-backlog`: time to safety, s | 103.0; 85.9; 96.9 | 31.4 | 0.32 | no |
+| Drain, s | 119.0; 98.1; 110.3 | 37.6 | 0.34 | no |
+| Read p99, ms | 3,940; 4,956; 6,279 | 440 | 0.09 | no |
+| CPU, s | 869; 745; 798 | 311 | 0.39 | no |
+| `bandwidth-bound`: time to safety, s | 44.0; 44.3; 45.1 | 41.5 | 0.94 | no |
+| Drain, s | 51.8; 51.7; 53.7 | 49.3 | 0.95 | no |
+| Read p99, ms | 2,212; 3,379; 3,013 | 2,232 | 0.74 | yes |
+| CPU, s | 287; 252; 251 | 175 | 0.69 | no |
+| `bench scheduler`: chunks/s | 55,634; 64,682; 61,822 | 68,659 | 1.11 | no |
+| `bench health`, 30 million chunks: outage, ms | 505; 576; 657 | 128 | 0.22 | no |
+| One host, ms | 23.6; 20.3; 22.6 | 19.7 | 0.87 | yes |
+| Memory, MiB | 581; 576; 599 | 379 | 0.65 | no |
+| `bench repair`: chunks/s, first round | 25; 63; 54 | 55 | 1.02 | yes |
+| Chunks/s, third round | 110; 101; 39 | 45 | 0.45 | yes |
+| CPU s per rebuilt GiB | 10.2; 11.8; 15.5 | 8.7 | 0.74 | no |
+| `bench codec`, out of cache, GB/s: 10 to 2 | 7.88; 7.57; 5.72 | 8.05 | 1.06 | yes |
+| 10 to 8 | 1.14; 1.74; 1.78 | 2.54 | 1.46 | no |
+| 10 to 20 | 0.34; 0.65; 0.67 | 1.13 | 1.74 | no |
+| `bench client`: 4 KiB PUT/s | 767; 807; 717 | 894 | 1.17 | yes |
+| 4 KiB GET/s | 2,048; 2,263; 1,797 | 3,538 | 1.73 | no |
+| 1 MiB PUT/s | 262; 263; 235 | 263 | 1.01 | yes |
+| 1 MiB GET/s | 736; 651; 585 | 915 | 1.40 | no |
+| 16 MiB PUT/s | 13.4; 12.8; 13.4 | 15.6 | 1.17 | no |
+| 16 MiB GET/s | 37.0; 43.2; 39.4 | 94.3 | 2.39 | no |
+
+**The median rate of `bench repair` is below the baseline's.** Each commit's runs differ by a factor of three to five. The two slow rounds of `30aa3a3` used only about 2 of their 8 cores, so they probably waited for the disk, which three scenarios shared. These runs cannot exclude a regression.
+
+`02765df` ran on another VM, so these comparisons with it are weaker:
+
+- `mass-outage` repaired fewer chunks in its 30 s: 150,000 instead of 179,000 to 221,000. Its time to safety fell from 4.8 to 3.9 s.
+- The PUT medians fell by 21 to 28%, and those of large and range GETs by 14 to 28%. CPU per rebuilt GiB rose from 6.1 to 8.7 s, with much shorter rounds. The causes were not investigated.
+- The regression of read p99 in `critical-backlog` shrank: its median fell from 1,633 to 440 ms.
