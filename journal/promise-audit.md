@@ -1,6 +1,6 @@
 # Promise audit
 
-A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. `bounded_reads` can still be [exceeded](repair-retries.md#what-remains).
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write, and commit f89f84e passed a [one-hour soak](fault-campaign.md#soaks). `bounded_reads` can still be [exceeded](repair-retries.md#what-remains).
 
 ## Method
 
