@@ -74,6 +74,7 @@ A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario g
 | 9201 | f89f84e | 3,600 s | 512 B | 140,042 | 0.31 s | 2.20 |
 
 - Seed 9201 ran once, as generated, on a VM that was 68% idle. It had 832 events and 79,236 client requests, of which 15,477 failed; the events include faults of every gateway, host process or metadata node at once. No read failed while its pieces, gateway and metadata were reachable. No chunk was lost, all 14,996 files read back, `fsck` found no mismatch, and the longest stall was 4.25 s.
+- The [snapshot fix](replica-placement.md) of 46cc8ca came after that soak. It passed seed 9301 with `--duration-s 900`: 38,564 repairs at 2.63 reads each, and all 6,919 files read back. `scripts/audit --seed 9302` ran beside it and found no violation in 58,519 operations.
 - Seed 9001 had 820 events and 61,422 client requests, of which 14,056 failed during faults. No chunk was lost, all 22,618 files read back, and `fsck` found no mismatch. The history took 891 MB, the nodes 2.0 GB, and the check about 2 minutes with a 1.5 GiB heap.
 - Seed 9003 searched for leaks, so it paused processes instead of killing them, except schedulers. Netty's leak detector reported nothing and thread counts were stable. Peak RSS was 1,747 MiB for a gateway and 1,357 MiB for a worker.
 
