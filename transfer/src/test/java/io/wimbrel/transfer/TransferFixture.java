@@ -26,9 +26,7 @@ import java.util.function.Consumer;
 final class TransferFixture implements EvidenceReporter, AutoCloseable {
   static final int SHARD_ID = 1;
   static final byte[] MASTER_KEY = new byte[32];
-  static final ClusterConfig CONFIG =
-      ConfigFiles.createConfig(
-          Map.of("metadata_nodes", List.of("127.0.0.1:1"), "credentials_directory", "unused"));
+  static final ClusterConfig CONFIG = ConfigFiles.createStandaloneConfig(Map.of());
 
   final InMemoryHosts hosts = new InMemoryHosts();
   final Set<Integer> suspectHostIds = ConcurrentHashMap.newKeySet();

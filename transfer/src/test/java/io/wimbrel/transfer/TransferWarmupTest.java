@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,10 +14,8 @@ class TransferWarmupTest {
   @ValueSource(ints = {2, 3})
   void completesWithAndWithoutSparePieces(int repairThreshold) {
     ClusterConfig config =
-        ConfigFiles.createConfig(
+        ConfigFiles.createStandaloneConfig(
             Map.of(
-                "metadata_nodes",
-                List.of("127.0.0.1:1"),
                 "data_pieces",
                 2,
                 "total_pieces",

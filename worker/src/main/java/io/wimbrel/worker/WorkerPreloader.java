@@ -2,9 +2,7 @@ package io.wimbrel.worker;
 
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.RpcTransport;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -20,10 +18,7 @@ public final class WorkerPreloader {
   /** Call it first in main. A failure recurs, and is reported, when the node uses the library. */
   public static void startPreloading() {
     CodecWarmup.startWarmup();
-    var json =
-        CompletableFuture.runAsync(() ->
-            ConfigFiles.createConfig(
-                Map.of("metadata_nodes", List.of(NodeContext.UNUSED_ADDRESS.toString()))));
+    var json = CompletableFuture.runAsync(() -> ConfigFiles.createStandaloneConfig(Map.of()));
     // Netty must not request its loggers while SLF4J initializes.
     Logger logger = LoggerFactory.getLogger(WorkerPreloader.class);
     var _ =

@@ -258,8 +258,7 @@ class WorkerTest {
 
   private Worker createWorker(int memoryMib) {
     ClusterConfig config =
-        ConfigFiles.createConfig(
-            Map.of("metadata_nodes", List.of("127.0.0.1:1"), "worker_memory_mib", memoryMib));
+        ConfigFiles.createStandaloneConfig(Map.of("worker_memory_mib", memoryMib));
     return new Worker(
         new WorkerEnvironment(config, () -> timeNanos, operations, EventSink.DISABLED),
         1,

@@ -80,8 +80,7 @@ public final class ApplyBenchmark {
   public static void main(String[] arguments) throws IOException {
     int requestCount = Integer.parseInt(arguments[0]) / (CHUNKS_PER_FILE * FILES_PER_REQUEST);
     int chunkCount = requestCount * CHUNKS_PER_FILE * FILES_PER_REQUEST;
-    ClusterConfig config =
-        ConfigFiles.createConfig(Map.of("metadata_nodes", List.of("127.0.0.1:1")));
+    ClusterConfig config = ConfigFiles.createStandaloneConfig(Map.of());
     Path directory = Files.createTempDirectory("wimbrel-bench-apply");
     try (var stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED)) {
       var benchmark = new ApplyBenchmark(stateMachine);

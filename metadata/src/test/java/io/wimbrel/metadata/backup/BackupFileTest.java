@@ -128,7 +128,6 @@ class BackupFileTest {
   }
 
   private static ClusterConfig createConfig(int shardCount) {
-    return ConfigFiles.createConfig(
-        Map.of("metadata_nodes", List.of("127.0.0.1:1"), "shard_count", shardCount));
+    return ConfigFiles.createStandaloneConfig(Map.of("shard_count", shardCount));
   }
 }

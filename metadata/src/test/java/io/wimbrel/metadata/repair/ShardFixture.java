@@ -32,10 +32,8 @@ final class ShardFixture implements AutoCloseable {
 
   ShardFixture(Path directory) {
     ClusterConfig config =
-        ConfigFiles.createConfig(
+        ConfigFiles.createStandaloneConfig(
             Map.of(
-                "metadata_nodes",
-                List.of("127.0.0.1:1"),
                 "data_pieces",
                 2,
                 "total_pieces",

@@ -91,10 +91,8 @@ final class TestShard implements AutoCloseable {
   }
 
   static ClusterConfig createConfig(int totalPieces) {
-    return ConfigFiles.createConfig(
+    return ConfigFiles.createStandaloneConfig(
         Map.of(
-            "metadata_nodes",
-            List.of("127.0.0.1:1"),
             "data_pieces",
             2,
             "total_pieces",

@@ -2,6 +2,7 @@ package io.wimbrel.protocol.config;
 
 import io.wimbrel.protocol.security.SecretFiles;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
@@ -52,6 +53,13 @@ public final class ConfigFiles {
   /** Returns the defaults with overrides, whose keys are those of the file. */
   public static ClusterConfig createConfig(Map<String, ?> overrides) {
     return convertValues(mergeDefaults(Json.MAPPER.valueToTree(overrides)), "");
+  }
+
+  /** As {@link #createConfig}, for code that connects to no metadata node. */
+  public static ClusterConfig createStandaloneConfig(Map<String, ?> overrides) {
+    var values = new HashMap<String, Object>(overrides);
+    values.put("metadata_nodes", List.of("127.0.0.1:1"));
+    return createConfig(values);
   }
 
   public static void writeConfig(Path file, ClusterConfig config) {

@@ -20,7 +20,6 @@ import io.wimbrel.testkit.history.EventRecorder;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -48,7 +47,7 @@ public final class ScenarioRunner {
     for (Role role : Role.values()) {
       checkRange("cluster." + role, scenario.getProcessCount(role), 0, MAX_LOCAL_PROCESS_COUNT);
     }
-    ClusterConfig config = createConfig(scenario);
+    ClusterConfig config = ConfigFiles.createStandaloneConfig(scenario.getConfigOverrides());
     ClusterOptions options = createOptions(scenario);
     customizer.accept(options);
     var output = new ScenarioOutput(outputDirectory);
@@ -155,12 +154,6 @@ public final class ScenarioRunner {
                     .formatted(key, value, actualValues.get(key)));
           }
         });
-  }
-
-  private static ClusterConfig createConfig(Scenario scenario) {
-    Map<String, Object> values = scenario.getConfigOverrides();
-    values.put("metadata_nodes", List.of("unassigned:1"));
-    return ConfigFiles.createConfig(values);
   }
 
   static ClusterOptions createOptions(Scenario scenario) {

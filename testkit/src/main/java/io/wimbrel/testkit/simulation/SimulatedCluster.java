@@ -18,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,9 +46,7 @@ final class SimulatedCluster implements AutoCloseable {
   SimulatedCluster(
       VirtualTime time, Map<String, Integer> overrides, Duration inversionLimit, Path directory) {
     this.time = time;
-    var values = new HashMap<String, Object>(overrides);
-    values.put("metadata_nodes", List.of("simulated:1"));
-    config = ConfigFiles.createConfig(values);
+    config = ConfigFiles.createStandaloneConfig(overrides);
     network = new SimulatedNetwork(time);
     hosts = new SimulatedHosts(time);
     model = new HealthModel(time, config, hosts);

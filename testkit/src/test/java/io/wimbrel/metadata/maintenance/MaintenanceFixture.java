@@ -67,12 +67,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   final ClusterConfig config =
-      ConfigFiles.createConfig(
+      ConfigFiles.createStandaloneConfig(
           Map.of(
-              "metadata_nodes",
-              List.of("127.0.0.1:1"),
-              "credentials_directory",
-              "unused",
               "shard_count",
               1,
               "data_pieces",
