@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.auth;
 
 import io.wimbrel.gateway.checksum.Digests;
+import io.wimbrel.gateway.http.BulkInputStream;
 import io.wimbrel.gateway.http.S3Error;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes aws-chunked framing without buffering a chunk. A chunk's bytes are returned before its
  * signature is checked, so callers commit nothing until the stream has ended.
  */
-final class AwsChunkedStream extends InputStream {
+final class AwsChunkedStream extends BulkInputStream {
   private static final Pattern CHUNK_HEADER =
       Pattern.compile("(\\p{XDigit}{1,15})(?:;chunk-signature=(\\p{XDigit}{64}))?");
   private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature";
@@ -42,12 +43,6 @@ final class AwsChunkedStream extends InputStream {
   /** Returns the verified trailers, once the stream has ended. */
   Map<String, String> getTrailers() {
     return trailers;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] buffer = new byte[1];
-    return read(buffer, 0, 1) < 0 ? -1 : buffer[0] & 0xFF;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.wimbrel.gateway.http;
 
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -36,19 +35,14 @@ public final class ClientConnection {
   }
 
   public InputStream openRequestBody() {
-    return new FilterInputStream(Content.Source.asInputStream(request)) {
-      @Override
-      public int read() throws IOException {
-        byte[] buffer = new byte[1];
-        return read(buffer, 0, 1) < 0 ? -1 : buffer[0] & 0xFF;
-      }
-
+    InputStream body = Content.Source.asInputStream(request);
+    return new BulkInputStream() {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = 0;
         beginWait();
         try {
-          count = in.read(buffer, offset, length);
+          count = body.read(buffer, offset, length);
           return count;
         } finally {
           endWait(Math.max(0, count));

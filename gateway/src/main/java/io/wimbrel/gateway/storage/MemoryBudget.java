@@ -87,7 +87,7 @@ public final class MemoryBudget {
   /** Never waits. Without memory, it aborts a stalled holder, if any, and throws SlowDown. */
   Reservation reserveBytesOrFail(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes);
-    if (tryGrantMemory(reservation)) {
+    if (tryGrantMemory(reservation, capacityBytes)) {
       return reservation;
     }
     abortStalledTransfer(reservation);
@@ -97,13 +97,8 @@ public final class MemoryBudget {
 
   /** Reserves memory for optional work, if nothing waits and half of the budget then stays free. */
   synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
-    if (!waiters.isEmpty() || reservedBytes + bytes > capacityBytes / 2) {
-      return null;
-    }
     var reservation = new Reservation(requester, bytes);
-    grantMemory(reservation);
-    reservation.granted.complete(null);
-    return reservation;
+    return waiters.isEmpty() && tryGrantMemory(reservation, capacityBytes / 2) ? reservation : null;
   }
 
   synchronized long getReservedBytes() {
@@ -118,7 +113,8 @@ public final class MemoryBudget {
     var reservation = new Reservation(requester, bytes);
     synchronized (this) {
       if ((waiters.isEmpty() || bytes <= capacityBytes / SMALL_RESERVATION_DIVISOR)
-          && tryGrantMemory(reservation)) {
+          && tryGrantMemory(reservation, capacityBytes)) {
+        reservation.granted.complete(null);
         return reservation;
       }
       waiters.add(reservation);
@@ -128,12 +124,14 @@ public final class MemoryBudget {
     return reservation;
   }
 
-  private synchronized boolean tryGrantMemory(Reservation reservation) {
-    if (!fitsBudget(reservation) || !fitsShare(reservation)) {
+  /** Grants reservation if it fits its subscriber's share and keeps the total within limitBytes. */
+  private synchronized boolean tryGrantMemory(Reservation reservation, long limitBytes) {
+    if (reservedBytes + reservation.bytes > limitBytes || !fitsShare(reservation)) {
       return false;
     }
-    grantMemory(reservation);
-    reservation.granted.complete(null);
+    waiters.remove(reservation);
+    reservations.add(reservation);
+    addReservedBytes(reservation, reservation.bytes);
     return true;
   }
 
@@ -189,16 +187,7 @@ public final class MemoryBudget {
         next = waiter;
       }
     }
-    if (next == null || !fitsBudget(next)) {
-      return null;
-    }
-    waiters.remove(next);
-    grantMemory(next);
-    return next;
-  }
-
-  private boolean fitsBudget(Reservation reservation) {
-    return reservedBytes + reservation.bytes <= capacityBytes;
+    return next != null && tryGrantMemory(next, capacityBytes) ? next : null;
   }
 
   private boolean fitsShare(Reservation reservation) {
@@ -211,11 +200,6 @@ public final class MemoryBudget {
 
   private long getSubscriberBytes(Reservation reservation) {
     return reservedBytesByBucket.getOrDefault(reservation.requester.bucket().getName(), 0L);
-  }
-
-  private void grantMemory(Reservation reservation) {
-    reservations.add(reservation);
-    addReservedBytes(reservation, reservation.bytes);
   }
 
   private synchronized void releaseMemory(Reservation reservation) {
