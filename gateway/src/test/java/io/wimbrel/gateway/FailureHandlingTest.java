@@ -88,9 +88,10 @@ class FailureHandlingTest {
     assertDownloadAbortsWithPrefixOf(content);
   }
 
-  @Test
-  void finishesOverwrittenVersionAfterTransientFailure() {
-    gateway.putObject("key", createContent(5000));
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 1024 * 640})
+  void finishesOverwrittenVersionAfterTransientFailure(int length) {
+    gateway.putObject("key", createContent(length));
     var readCount = new AtomicInteger();
     gateway.chunks.readInterceptor =
         () -> {
@@ -99,7 +100,7 @@ class FailureHandlingTest {
             throw new TransferException(TransferException.Code.TOO_FEW_SOURCES, "hosts timed out");
           }
         };
-    assertThat(gateway.getContent("key")).isEqualTo(createContent(5000));
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(length));
   }
 
   @Test

@@ -57,6 +57,11 @@ final class InMemoryNamespace implements ShardCaller {
   private final Map<String, Upload> uploads = new TreeMap<>();
   private final List<String> calledMethods = new ArrayList<>();
   private long lastVersion;
+  private int returnedChunkCount;
+
+  synchronized int getReturnedChunkCount() {
+    return returnedChunkCount;
+  }
 
   synchronized List<String> getCalledMethods() {
     return List.copyOf(calledMethods);
@@ -169,6 +174,7 @@ final class InMemoryNamespace implements ShardCaller {
       }
       offset += chunk.getLength();
     }
+    returnedChunkCount += response.getChunksCount();
     return response.build();
   }
 

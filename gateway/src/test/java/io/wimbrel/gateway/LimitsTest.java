@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +176,28 @@ class LimitsTest {
     unread.close();
     awaitReservedChunks(0);
     assertThat(sendHeaders("GET", BUCKET, "", 0).readResponse()).endsWith("</ListBucketResult>");
+  }
+
+  @Test
+  void boundsChunkRecordsOfConcurrentDownloads() throws IOException {
+    int downloadCount = 20;
+    // An eighth of the memory is for metadata, and its spare half holds two pages of 1,024 records.
+    gateway = resources.addResource(new GatewayFixture(16, MEMORY_BYTES, null));
+    String content = HexFormat.of().formatHex(createContent(20_000));
+    gateway.putObject("key", content.getBytes(StandardCharsets.UTF_8));
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+    List<RawRequest> downloads = new ArrayList<>();
+    for (int index = 0; index < downloadCount; index++) {
+      downloads.add(sendHeaders("GET", BUCKET, "key", 0));
+    }
+    await().until(() -> gateway.chunks.startedReadCount.get() == downloadCount * 32);
+    int recordCount = gateway.namespace.getReturnedChunkCount();
+    gateway.chunks.readBarrier.complete(null);
+
+    assertThat(recordCount).isLessThanOrEqualTo(2 * 1024 + downloadCount * 2 * 32);
+    for (RawRequest download : downloads) {
+      assertThat(download.readResponse()).endsWith("\r\n" + content);
+    }
   }
 
   private void assertConcurrentRangeReads(int expectedCount) throws IOException {

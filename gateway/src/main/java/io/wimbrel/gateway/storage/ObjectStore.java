@@ -14,7 +14,7 @@ import java.time.Duration;
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
  * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
- * may hold a further eighth, and cached chunks a 32nd.
+ * and the chunk records of reads may hold a further eighth, and cached chunks a 32nd.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -26,7 +26,7 @@ public final class ObjectStore {
   private final PlaintextBuffers buffers;
   private final Duration memoryTimeout;
   private final MemoryBudget workingMemory;
-  private final MemoryBudget listingMemory;
+  private final MemoryBudget metadataMemory;
   private final ChunkTransfers transfers;
 
   public ObjectStore(
@@ -39,7 +39,7 @@ public final class ObjectStore {
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
     workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
-    listingMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
     transfers =
         new ChunkTransfers(
             reader,
@@ -52,7 +52,7 @@ public final class ObjectStore {
   public long getReservedBytes() {
     return clientMemory.getReservedBytes()
         + workingMemory.getReservedBytes()
-        + listingMemory.getReservedBytes();
+        + metadataMemory.getReservedBytes();
   }
 
   /** Reserves memory for a request that transfers no chunks. */
@@ -62,7 +62,7 @@ public final class ObjectStore {
 
   /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */
   public MemoryBudget.Reservation reserveListingMemory(Requester requester, int bytes) {
-    return listingMemory.reserveBytesOrFail(requester, bytes);
+    return metadataMemory.reserveBytesOrFail(requester, bytes);
   }
 
   /** Returns the current version of key with its first chunk records in expectedRange. */
@@ -70,11 +70,11 @@ public final class ObjectStore {
     return bucket.getFile(
         key,
         expectedRange.offset(),
-        ReadPipeline.estimatePageChunks(expectedRange.length(), transfers.getChunkBytes()));
+        ChunkLocator.estimateFirstPageChunks(expectedRange.length(), transfers.getChunkBytes()));
   }
 
   public ReadPipeline openRange(Requester requester, GetFileResponse file, ByteRange range) {
-    return new ReadPipeline(transfers, buffers, requester, file, range);
+    return openPipeline(requester, file, range, buffers);
   }
 
   /** Returns once payload is verified, stored and committed to target. */
@@ -93,18 +93,21 @@ public final class ObjectStore {
         Math.min(source.range().length(), COPY_BUFFER_CHUNKS * transfers.getChunkBytes());
     try (var _ = buffers.reserveBytes(requester, 2 * bytesPerDirection);
         var pipeline =
-            new ReadPipeline(
-                transfers,
-                createCopyBuffers(bytesPerDirection),
-                requester,
-                source.file(),
-                source.range())) {
+            openPipeline(
+                requester, source.file(), source.range(), createCopyBuffers(bytesPerDirection))) {
       return storePayload(
           requester,
           new CopyPayload(source, pipeline, response),
           target,
           createCopyBuffers(bytesPerDirection));
     }
+  }
+
+  private ReadPipeline openPipeline(
+      Requester requester, GetFileResponse file, ByteRange range, PlaintextBuffers readBuffers) {
+    var locator =
+        new ChunkLocator(metadataMemory, transfers.getChunkBytes(), requester, file, range);
+    return new ReadPipeline(transfers, readBuffers, requester, locator, range);
   }
 
   private PlaintextBuffers createCopyBuffers(long bytes) {

@@ -3,18 +3,14 @@ package io.wimbrel.gateway.storage;
 import io.wimbrel.gateway.http.ByteRange;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.FileChunk;
-import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.transfer.TransferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Returns a range of one version of an object, in order, and prefetches the following chunks. */
 public final class ReadPipeline implements AutoCloseable {
-  private static final int MAX_PAGE_CHUNKS = 1024;
   private static final int MAX_READ_ATTEMPTS = 3;
 
   private record PendingRead(
@@ -26,9 +22,8 @@ public final class ReadPipeline implements AutoCloseable {
   private final ChunkTransfers transfers;
   private final PlaintextBuffers buffers;
   private final Requester requester;
-  private final FileInfo file;
+  private final ChunkLocator locator;
   private final long endOffset;
-  private final Deque<FileChunk> page;
   private final Deque<PendingRead> reads = new ArrayDeque<>();
   private long nextOffset;
   private boolean headReturned;
@@ -37,20 +32,14 @@ public final class ReadPipeline implements AutoCloseable {
       ChunkTransfers transfers,
       PlaintextBuffers buffers,
       Requester requester,
-      GetFileResponse firstPage,
+      ChunkLocator locator,
       ByteRange range) {
     this.transfers = transfers;
     this.buffers = buffers;
     this.requester = requester;
-    file = firstPage.getInfo();
-    page = new ArrayDeque<>(firstPage.getChunksList());
+    this.locator = locator;
     nextOffset = range.offset();
     endOffset = range.getEnd();
-  }
-
-  /** Returns how many records to request; each part of an object may end in a short chunk. */
-  static int estimatePageChunks(long length, int chunkBytes) {
-    return (int) Math.min(MAX_PAGE_CHUNKS, 2 * (length / chunkBytes) + 3);
   }
 
   public boolean hasNextBlock() {
@@ -78,8 +67,10 @@ public final class ReadPipeline implements AutoCloseable {
   /** Waits for memory only while holding none; a prefetch takes only spare memory. */
   private void startReads() {
     while (nextOffset < endOffset && reads.size() < transfers.getPipelineDepth()) {
-      FileChunk chunk = findNextChunk();
-      var range = new ByteRange(nextOffset, Math.min(endOffset, getChunkEnd(chunk)) - nextOffset);
+      FileChunk chunk = locator.locateChunk(nextOffset);
+      var range =
+          new ByteRange(
+              nextOffset, Math.min(endOffset, ChunkLocator.getChunkEnd(chunk)) - nextOffset);
       int length = (int) range.length();
       long frameBytes = ChunkTransfers.estimateFrameBytes(chunk, range);
       PlaintextBuffers.Buffer buffer =
@@ -113,7 +104,7 @@ public final class ReadPipeline implements AutoCloseable {
         return Rpcs.await(bytes);
       } catch (TransferException e) {
         try {
-          FileChunk current = fetchChunks(read.range().offset(), 1).getFirst();
+          FileChunk current = locator.refreshChunk(read.range().offset());
           if (attempt == MAX_READ_ATTEMPTS
               || (attempt > 1 && current.getRecord().equals(chunk.getRecord()))) {
             throw e;
@@ -129,39 +120,6 @@ public final class ReadPipeline implements AutoCloseable {
     }
   }
 
-  private FileChunk findNextChunk() {
-    while (!page.isEmpty() && !containsOffset(page.getFirst(), nextOffset)) {
-      page.removeFirst();
-    }
-    if (page.isEmpty()) {
-      page.addAll(
-          fetchChunks(
-              nextOffset, estimatePageChunks(endOffset - nextOffset, transfers.getChunkBytes())));
-    }
-    return page.getFirst();
-  }
-
-  private List<FileChunk> fetchChunks(long offset, int maxChunks) {
-    GetFileResponse response = requester.bucket().findFile(file.getKey(), offset, maxChunks);
-    if (!response.hasInfo() || response.getInfo().getVersion() != file.getVersion()) {
-      throw new VersionChangedException(file.getVersion());
-    }
-    if (response.getChunksCount() == 0 || !containsOffset(response.getChunks(0), offset)) {
-      throw new IllegalStateException(
-          "shard %d returned no chunk for offset %d of file version %d"
-              .formatted(requester.bucket().getShardId(), offset, file.getVersion()));
-    }
-    return response.getChunksList();
-  }
-
-  private static boolean containsOffset(FileChunk chunk, long offset) {
-    return chunk.getFileOffset() <= offset && offset < getChunkEnd(chunk);
-  }
-
-  private static long getChunkEnd(FileChunk chunk) {
-    return chunk.getFileOffset() + chunk.getRecord().getLength();
-  }
-
   @Override
   public void close() {
     for (PendingRead read : reads) {
@@ -169,5 +127,6 @@ public final class ReadPipeline implements AutoCloseable {
       read.buffer().close();
     }
     reads.clear();
+    locator.close();
   }
 }
