@@ -53,13 +53,11 @@ public final class Exchange {
     connection.finishExchange(this, createDataFrame(region.count()), Frame.NO_PAYLOAD, region);
   }
 
-  /** Copies range into a DATA response, and releases it. Call it on the connection's event loop. */
+  /**
+   * Copies range from the page cache into a DATA response. Call it on the connection's event loop.
+   */
   void sendCopy(PieceRange range) throws IOException {
-    try {
-      connection.finishRead(this, createDataFrame(range.count()), range::readBytes);
-    } finally {
-      range.release();
-    }
+    connection.finishRead(this, createDataFrame(range.count()), range::readCachedBytes);
   }
 
   private Frame createDataFrame(long payloadLength) {

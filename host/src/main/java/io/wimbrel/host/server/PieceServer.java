@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The event loops, read threads and request memory that the hosts of one process share. */
 public final class PieceServer implements AutoCloseable {
-  private static final int READ_THREAD_COUNT = 4;
+  static final int READ_THREAD_COUNT = 4;
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
   private static final int KEEPALIVE_SECONDS = 60;
 

@@ -3,6 +3,7 @@ package io.wimbrel.host.server;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.host.store.HostIndex;
+import io.wimbrel.host.store.PageCacheMissException;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.PieceWrite;
@@ -99,15 +100,30 @@ public final class PieceService implements RequestHandler {
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
       } else if (!range.isCached()) {
-        server.executeRead(request.background(), () -> loadAndSendRange(exchange, range));
+        scheduleLoad(exchange, range);
       } else if (range.isSmall()) {
-        exchange.sendCopy(range);
+        sendSmallRange(exchange, range);
       } else {
         exchange.sendRegion(range);
       }
     } catch (IOException e) {
       failRead(exchange, e);
     }
+  }
+
+  private void sendSmallRange(Exchange exchange, PieceRange range) throws IOException {
+    try {
+      exchange.sendCopy(range);
+    } catch (PageCacheMissException e) {
+      range.retain();
+      scheduleLoad(exchange, range);
+    } finally {
+      range.release();
+    }
+  }
+
+  private void scheduleLoad(Exchange exchange, PieceRange range) {
+    server.executeRead(exchange.getRequest().background(), () -> loadAndSendRange(exchange, range));
   }
 
   private static void loadAndSendRange(Exchange exchange, PieceRange range) {

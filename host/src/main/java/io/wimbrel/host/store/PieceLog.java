@@ -2,9 +2,9 @@ package io.wimbrel.host.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -42,8 +42,8 @@ final class PieceLog implements AutoCloseable {
         }
       }
       active = segments.isEmpty() ? createSegment(1) : listSegments().getLast();
-      syncDirectory(directory);
-      syncDirectory(requireNonNull(directory.toAbsolutePath().getParent()));
+      DurableFiles.syncPath(directory);
+      DurableFiles.syncPath(requireNonNull(directory.toAbsolutePath().getParent()));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -135,7 +135,7 @@ final class PieceLog implements AutoCloseable {
     segments.remove(segment.id);
     unsyncedSegments.remove(segment);
     segment.release();
-    syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   @Override
@@ -158,7 +158,7 @@ final class PieceLog implements AutoCloseable {
     Segment segment = null;
     try {
       segment = Segment.open(id, path);
-      syncDirectory(directory);
+      DurableFiles.syncPath(directory);
     } catch (IOException e) {
       // Recovery treats the file with the highest id as the only one that can be torn.
       if (segment != null) {
@@ -169,11 +169,5 @@ final class PieceLog implements AutoCloseable {
     }
     segments.put(id, segment);
     return segment;
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 }

@@ -33,6 +33,15 @@ public final class PieceRange extends DefaultFileRegion {
     segment.readFully(target, position());
   }
 
+  /**
+   * As {@link #readBytes}, into a direct buffer.
+   *
+   * @throws PageCacheMissException instead of waiting for the disk
+   */
+  public void readCachedBytes(ByteBuffer target) throws IOException {
+    segment.readCachedBytes(target, position());
+  }
+
   /** Returns whether the whole range is expected to be in the page cache. It does not block. */
   public boolean isCached() {
     if (isSmall()) {

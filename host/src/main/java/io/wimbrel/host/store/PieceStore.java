@@ -1,6 +1,7 @@
 package io.wimbrel.host.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -82,7 +83,7 @@ public final class PieceStore implements AutoCloseable {
   public static PieceStore open(
       Path directory, int segmentBytes, InstantSource clock, EventSink events) {
     try {
-      Files.createDirectories(directory);
+      DurableFiles.createDirectories(directory);
       var lockFile =
           FileChannel.open(
               directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -2,12 +2,13 @@ package io.wimbrel.host.store;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One log file. It stays open until the log and every reader have released it. */
 final class Segment {
@@ -20,6 +21,7 @@ final class Segment {
   final FileChannel channel;
   final UnloadedRegions unloadedRegions = new UnloadedRegions();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private @Nullable PageCacheReader cacheReader;
 
   /** The synced length. This field and the next two belong to the writer thread. */
   int length;
@@ -36,15 +38,8 @@ final class Segment {
   }
 
   static Segment open(int id, Path path) throws IOException {
-    var segment =
-        new Segment(
-            id,
-            path,
-            FileChannel.open(
-                path,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE));
+    var file = new RandomAccessFile(path.toFile(), "rw");
+    var segment = new Segment(id, path, file.getChannel());
     try {
       if (segment.channel.size() <= HEADER_BYTES) {
         segment.writeFully(
@@ -60,6 +55,7 @@ final class Segment {
       }
       segment.length = Math.toIntExact(segment.channel.size());
       segment.unloadedRegions.markRange(0, segment.length, segment.length > HEADER_BYTES);
+      segment.cacheReader = PageCacheReader.tryCreate(file.getFD());
       return segment;
     } catch (IOException | RuntimeException e) {
       segment.release();
@@ -89,6 +85,15 @@ final class Segment {
       if (channel.read(target, origin + target.position()) < 0) {
         throw new EOFException(path + " ends before offset " + (origin + target.limit()));
       }
+    }
+  }
+
+  /** Waits for the disk only if the file system has no non-blocking reads. */
+  void readCachedBytes(ByteBuffer target, long offset) throws IOException {
+    if (cacheReader == null) {
+      readFully(target, offset);
+    } else if (!cacheReader.tryReadFully(target, offset)) {
+      throw new PageCacheMissException();
     }
   }
 

@@ -4,8 +4,8 @@ import java.util.BitSet;
 
 /**
  * The regions of a segment that this process has neither written through the page cache nor loaded
- * into it. It is a hint for small reads, for which asking the kernel costs more than the read.
- * Thread-safe.
+ * into it. It is a hint for small reads: a failed non-blocking read would start disk I/O on the
+ * event loop, and some file systems have no such reads. Thread-safe.
  */
 final class UnloadedRegions {
   static final int REGION_BYTES = 64 << 10;

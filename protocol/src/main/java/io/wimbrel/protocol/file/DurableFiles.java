@@ -74,13 +74,14 @@ public final class DurableFiles {
     }
   }
 
-  private static Path getParent(Path path) {
-    return Objects.requireNonNull(path.toAbsolutePath().getParent());
-  }
-
-  private static void syncPath(Path path) throws IOException {
+  /** Syncs a file's content, or a directory's entries. */
+  public static void syncPath(Path path) throws IOException {
     try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
   }
 }
