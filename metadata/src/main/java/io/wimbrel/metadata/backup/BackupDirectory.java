@@ -2,11 +2,14 @@ package io.wimbrel.metadata.backup;
 
 import io.grpc.Status;
 import io.wimbrel.protocol.file.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -60,6 +63,17 @@ public record BackupDirectory(Path path) {
 
   Path getPartialFile() {
     return path.resolve("backup.partial");
+  }
+
+  /** Blocks until no other process is writing a backup. Closing the result releases the lock. */
+  Closeable acquireLock() throws IOException {
+    var channel = FileChannel.open(createLockFile(), StandardOpenOption.WRITE);
+    try {
+      return channel.lock().channel();
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   /** Returns the empty file that a writer locks. Its modification time is that of its creation. */

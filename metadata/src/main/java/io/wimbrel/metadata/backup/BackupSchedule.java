@@ -5,10 +5,8 @@ import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -83,8 +81,7 @@ public final class BackupSchedule {
   }
 
   private void writeDueBackup() throws IOException {
-    try (var lockChannel = FileChannel.open(directory.createLockFile(), StandardOpenOption.WRITE);
-        var _ = lockChannel.lock()) {
+    try (var _ = directory.acquireLock()) {
       if (isBackupDue(directory, interval, Instant.now())) {
         Path file = MetadataBackup.writeBackup(context, directory);
         LOGGER.info("Wrote {} ({} bytes)", file, Files.size(file));

@@ -38,8 +38,7 @@ public final class MetadataBackup {
   /** Returns a new backup that includes every write acknowledged before the call. */
   public static Path createBackup(NodeContext context, BackupDirectory directory)
       throws IOException {
-    try (var lockChannel = FileChannel.open(directory.createLockFile(), StandardOpenOption.WRITE);
-        var _ = lockChannel.lock()) {
+    try (var _ = directory.acquireLock()) {
       return writeBackup(context, directory);
     }
   }

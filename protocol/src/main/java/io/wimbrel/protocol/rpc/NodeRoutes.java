@@ -6,7 +6,6 @@ import io.grpc.MethodDescriptor;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.CallRelayServiceGrpc;
-import io.wimbrel.protocol.v1.PlacementRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RelayedRequest;
 import java.time.Duration;
@@ -113,15 +112,11 @@ final class NodeRoutes {
   }
 
   private CompletableFuture<Boolean> probeNode(Endpoint node, Endpoint nextHop, Duration timeout) {
-    var request =
-        PlacementRequest.newBuilder()
-            .setKnownVersion(placementCache.getPlacement().version())
-            .build();
     return callNode(
             node,
             nextHop,
             RaftServiceGrpc.getGetPlacementMethod(),
-            request,
+            placementCache.createRequest(),
             timeout,
             CallOptions.DEFAULT)
         .handle((_, error) -> error == null);

@@ -71,15 +71,19 @@ public final class PlacementCache {
     }
   }
 
+  /** Returns a request for any placement that is newer than the cached one. */
+  PlacementRequest createRequest() {
+    return PlacementRequest.newBuilder().setKnownVersion(getPlacement().version()).build();
+  }
+
   /** Completes with whether node answered. */
   public CompletableFuture<Boolean> fetchPlacement(Endpoint node) {
-    var request = PlacementRequest.newBuilder().setKnownVersion(getPlacement().version()).build();
     return CompletableFuture.completedFuture(node)
         .thenCompose(_ ->
             Rpcs.callUnary(
                 transport.getChannel(node, Role.METADATA),
                 RaftServiceGrpc.getGetPlacementMethod(),
-                request,
+                createRequest(),
                 FETCH_TIMEOUT))
         .thenAccept(record -> offerPlacement(ReplicaPlacement.fromRecord(record)))
         .handle((_, error) -> error == null);
