@@ -21,7 +21,10 @@ public interface ReplicatedStateMachine<R> {
   /** Applies the entries in order, and returns one result for each. */
   List<R> applyEntries(List<Entry> entries);
 
-  /** Writes the applied state as files directly in directory, which does not exist yet. */
+  /**
+   * Writes the applied state as files directly in directory, which does not exist yet. An
+   * IOException means that the applied state is intact, so the replica restarts by itself.
+   */
   void saveSnapshot(Path directory) throws IOException;
 
   /** Replaces the state with a snapshot that is ahead of the applied index. */

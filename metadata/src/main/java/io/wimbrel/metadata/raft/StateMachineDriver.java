@@ -174,7 +174,7 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       recordSnapshot();
       done.run(Status.OK());
     } catch (IOException | RuntimeException e) {
-      recordFailure("saving a snapshot", e, false);
+      recordFailure("saving a snapshot", e, e instanceof RuntimeException);
       done.run(new Status(RaftError.EIO, "%s", e));
     }
   }

@@ -140,7 +140,13 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   public void saveSnapshot(Path directory) throws IOException {
     requireRunning();
     requireIntactHealth();
-    storage.saveSnapshot(directory);
+    try {
+      storage.saveSnapshot(directory);
+    } catch (RuntimeException e) {
+      // A failed flush of the host index can drop entries, so the snapshot must not be retried.
+      stopAfterFailure(e);
+      throw e;
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
@@ -13,12 +14,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Stores each command under its log index, which is also the command's result. */
 final class ListStateMachine implements ReplicatedStateMachine<Long>, AutoCloseable {
   final AtomicInteger loadedSnapshotCount = new AtomicInteger();
   volatile boolean applyFails;
-  volatile boolean snapshotFails;
+  volatile @Nullable Exception snapshotError;
   private final MetadataStore store;
 
   ListStateMachine(Path directory) {
@@ -55,8 +57,10 @@ final class ListStateMachine implements ReplicatedStateMachine<Long>, AutoClosea
 
   @Override
   public void saveSnapshot(Path directory) throws IOException {
-    if (snapshotFails) {
-      throw new IOException("injected full disk");
+    Exception error = snapshotError;
+    if (error != null) {
+      Throwables.throwIfUnchecked(error);
+      throw new IOException(error);
     }
     store.saveSnapshot(directory);
   }

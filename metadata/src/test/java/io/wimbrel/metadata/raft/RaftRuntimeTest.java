@@ -189,12 +189,23 @@ class RaftRuntimeTest {
   @Test
   void replicaResumesAfterSnapshotErrorEnds() {
     startGroup();
-    group.getMember(1).state().snapshotFails = true;
+    group.getMember(1).state().snapshotError = new IOException("injected full disk");
     writeLargeValue();
     group.awaitAlert(1, "metadata_replica_failed");
-    group.getMember(1).state().snapshotFails = false;
+    group.getMember(1).state().snapshotError = null;
     assertThat(group.awaitConvergence()).containsExactly("first", "large");
     waitUntilAsserted(() -> assertThat(group.getMember(1).alerts().listAlerts()).isEmpty());
+  }
+
+  @Test
+  void uncheckedSnapshotErrorRequiresRestart() {
+    startGroup();
+    group.getMember(1).state().snapshotError = new IllegalStateException("injected damage");
+    writeLargeValue();
+    group.awaitAlert(1, "metadata_replica_failed");
+
+    assertThat(group.getMember(1).alerts().listAlerts())
+        .anyMatch(alert -> alert.getMessage().contains("restart the node"));
   }
 
   @Test

@@ -82,6 +82,22 @@ class ShardRecoveryTest extends ShardFixture {
   }
 
   @Test
+  void stopsAndRebuildsAfterIndexFlushFailsDuringSnapshot() throws IOException {
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.replayLog(shard);
+      Path conflictingFile = Files.createFile(followerDirectory.resolve("health"));
+      assertThatThrownBy(() -> follower.stateMachine.saveSnapshot(directory.resolve("failed")))
+          .isInstanceOf(UncheckedIOException.class);
+      Files.delete(conflictingFile);
+
+      assertThatThrownBy(() -> follower.replica.callLocked(health -> health.countHostPieces(1)))
+          .hasMessageContaining("has stopped");
+    }
+
+    assertThat(restartAndCatchUp()).isGreaterThan(FILE_COUNT);
+  }
+
+  @Test
   void loadsSnapshotThatHasOnlyTheStore() throws IOException {
     for (Path file : listHealthFiles(snapshot)) {
       Files.delete(file);
