@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.placement;
 
 import io.wimbrel.metadata.raft.ClusterSurvey;
+import io.wimbrel.metadata.raft.DiskUsages;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.DiskUsage;
 import java.util.List;
@@ -27,7 +28,7 @@ record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
   boolean fitsReplicaWithReserve(Endpoint node, int groupIndex) {
     long replicaBytes = getReplicaBytes(groupIndex);
     long reserveBytes =
-        getUsage(node).getReplicaBytesMap().keySet().stream()
+        survey.getDiskUsage(node).getReplicaBytesMap().keySet().stream()
             .mapToLong(this::getReplicaBytes)
             .reduce(Math.max(replicaBytes, computeReserveBytes(node)), Math::max);
     return computeFreeBytes(node) - replicaBytes >= TARGET_RESERVE_COUNT * reserveBytes;
@@ -36,16 +37,28 @@ record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
   /** Returns whether node lacks its reserve even after it has deleted its outgoing replicas. */
   boolean lacksReserve(Endpoint node) {
     long outgoingBytes =
-        getUsage(node).getReplicaBytesMap().entrySet().stream()
+        survey.getDiskUsage(node).getReplicaBytesMap().entrySet().stream()
             .filter(entry -> !groups.get(entry.getKey()).contains(node))
             .mapToLong(Map.Entry::getValue)
             .sum();
     return computeFreeBytes(node) + outgoingBytes < computeReserveBytes(node);
   }
 
+  /** Returns whether the group's replica on node has failed, and lacks the space to catch up. */
+  boolean hasFailedWithoutSpace(Endpoint node, int groupIndex) {
+    return survey.groups().get(groupIndex).failedNodes().contains(node)
+        && survey.getDiskUsage(node).getFreeBytes()
+            < Math.max(DiskUsages.MIN_RESTART_FREE_BYTES, getReplicaBytes(groupIndex));
+  }
+
+  /** Returns whether the replicas that node is receiving exceed its free space. */
+  boolean isOvercommitted(Endpoint node) {
+    return computeFreeBytes(node) < 0;
+  }
+
   /** Returns the free space after the incoming replicas have arrived. */
   private long computeFreeBytes(Endpoint node) {
-    DiskUsage usage = getUsage(node);
+    DiskUsage usage = survey.getDiskUsage(node);
     return usage.getFreeBytes()
         - streamGroupIndexes(node)
             .filter(groupIndex -> !survey.groups().get(groupIndex).voterNodes().contains(node))
@@ -66,9 +79,5 @@ record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
 
   private long getReplicaBytes(int groupIndex) {
     return survey.groups().get(groupIndex).replicaBytes();
-  }
-
-  private DiskUsage getUsage(Endpoint node) {
-    return survey.diskUsages().getOrDefault(node, DiskUsage.getDefaultInstance());
   }
 }

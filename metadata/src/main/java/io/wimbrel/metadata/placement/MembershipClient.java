@@ -3,7 +3,6 @@ package io.wimbrel.metadata.placement;
 import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
-import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Adds and retires metadata nodes through the cluster group. Calls block. */
 public final class MembershipClient {
@@ -42,39 +40,33 @@ public final class MembershipClient {
                     .callCluster(ClusterServiceGrpc.getChangeMembersMethod(), change))));
   }
 
-  /** Waits until no node is retiring, no replica is moving, and no further move is planned. */
-  public ReplicaPlacement awaitBalance(Consumer<String> progress) throws InterruptedException {
+  /**
+   * Waits until no node is retiring, no replica is moving, and no further move is planned. Throws
+   * IllegalStateException if the change stalls.
+   */
+  public ReplicaPlacement awaitBalance(Consumer<String> log) throws InterruptedException {
+    var watchdog = new MembershipWatchdog(System.nanoTime());
     String previousMessage = "";
     while (true) {
       ReplicaPlacement placement = cache.refreshPlacement();
-      ClusterSurvey survey = ClusterSurvey.queryMembers(context, placement);
-      List<String> movingGroups =
-          IntStream.range(0, survey.groups().size())
-              .filter(groupIndex -> !survey.groups().get(groupIndex).isStable())
-              .mapToObj(MetadataGroups::getGroupName)
-              .toList();
-      List<Endpoint> unreachableNodes =
-          placement.listActiveNodes().stream()
-              .filter(node -> !survey.getRespondents().contains(node))
-              .toList();
-      if (movingGroups.isEmpty() && unreachableNodes.isEmpty() && isFinal(placement, survey)) {
+      var progress =
+          new MembershipProgress(placement, ClusterSurvey.queryMembers(context, placement));
+      if (progress.isIdle() && isBalanced(placement, progress.survey())) {
         return placement;
       }
-      String message =
-          "Moving groups: %s; retiring nodes: %s; unreachable nodes: %s"
-              .formatted(movingGroups, placement.retiringNodes(), unreachableNodes);
+      watchdog.requireProgress(progress, System.nanoTime());
+      String message = progress.formatMessage();
       if (!message.equals(previousMessage)) {
-        progress.accept(message);
+        log.accept(message);
         previousMessage = message;
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  private boolean isFinal(ReplicaPlacement placement, ClusterSurvey survey) {
+  private boolean isBalanced(ReplicaPlacement placement, ClusterSurvey survey) {
     Map<Integer, Long> chunkCounts = ShardSizes.fetchChunkCounts(context);
-    return placement.retiringNodes().isEmpty()
-        && chunkCounts.size() == context.config().shardCount()
+    return chunkCounts.size() == context.config().shardCount()
         && PlacementPlanner.planPlacement(placement, survey, chunkCounts).equals(placement);
   }
 }

@@ -65,6 +65,7 @@ final class PlacementPlanner {
       ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts) {
     var planner = new PlacementPlanner(current, survey, shardChunkCounts);
     planner.placeRequiredReplicas();
+    planner.replaceReplicasOnFullDisks();
     if (current.retiringNodes().isEmpty()
         && MetadataGroups.countGroups(shardChunkCounts.size()) == survey.groups().size()
         && survey.getRespondents().containsAll(current.nodes())) {
@@ -95,6 +96,18 @@ final class PlacementPlanner {
     }
   }
 
+  /** The target must keep its reserve, so that one full disk does not fill the next. */
+  private void replaceReplicasOnFullDisks() {
+    for (int groupIndex : listGroupsByWeight()) {
+      for (Endpoint source : List.copyOf(groups.get(groupIndex))) {
+        if (survey.groups().get(groupIndex).hasLeader()
+            && disks.hasFailedWithoutSpace(source, groupIndex)) {
+          evictReplica(groupIndex, source);
+        }
+      }
+    }
+  }
+
   /** Returns the group indexes, heaviest first. */
   private List<Integer> listGroupsByWeight() {
     return IntStream.range(0, groups.size())
@@ -118,9 +131,15 @@ final class PlacementPlanner {
     return activeNodes.stream()
         .filter(node ->
             survey.getRespondents().contains(node)
-                && !groups.get(groupIndex).contains(node)
+                && canJoinGroup(node, groupIndex)
                 && hasSpace.test(node, groupIndex))
         .toList();
+  }
+
+  /** A failed replica that has left its group stays stopped until its node restarts. */
+  private boolean canJoinGroup(Endpoint node, int groupIndex) {
+    return !groups.get(groupIndex).contains(node)
+        && !survey.groups().get(groupIndex).failedNodes().contains(node);
   }
 
   private Optional<Endpoint> findLeastLoaded(List<Endpoint> nodes) {
@@ -134,11 +153,16 @@ final class PlacementPlanner {
       if (groups.get(groupIndex).contains(source)
           && isMovable(groupIndex)
           && disks.lacksReserve(source)) {
-        findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
-            .filter(this::canReceiveReplica)
-            .ifPresent(target -> moveReplica(new Move(groupIndex, source, target)));
+        evictReplica(groupIndex, source);
       }
     }
+  }
+
+  /** Moves the replica to the least loaded node that keeps its disk reserve, if there is one. */
+  private void evictReplica(int groupIndex, Endpoint source) {
+    findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
+        .filter(this::canReceiveReplica)
+        .ifPresent(target -> moveReplica(new Move(groupIndex, source, target)));
   }
 
   private void moveReplica(Move move) {
@@ -154,7 +178,7 @@ final class PlacementPlanner {
           findBestMove(
               ReplicaPlacement.REPLICA_COUNT,
               (target, groupIndex) ->
-                  !groups.get(groupIndex).contains(target)
+                  canJoinGroup(target, groupIndex)
                       && disks.fitsReplicaWithReserve(target, groupIndex));
       if (move == null || !canReceiveReplica(move.target())) {
         return;

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.raft;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -26,12 +27,14 @@ public record ClusterSurvey(Map<Endpoint, DiskUsage> diskUsages, List<Group> gro
    *
    * @param voterNodes the leader's voters; empty without a leader
    * @param replicaNodes the respondents that run a replica that has not failed
+   * @param failedNodes the respondents whose replica an error has stopped
    * @param placementComplete the placed replicas all agree that they are the only voters
    * @param replicaBytes the disk space of the leader's replica; of the largest one without a leader
    */
   public record Group(
       List<Endpoint> voterNodes,
       Set<Endpoint> replicaNodes,
+      Set<Endpoint> failedNodes,
       boolean placementComplete,
       long replicaBytes) {
     /** Returns whether the last move is complete, including the deletion of its source replica. */
@@ -46,6 +49,11 @@ public record ClusterSurvey(Map<Endpoint, DiskUsage> diskUsages, List<Group> gro
 
   public Set<Endpoint> getRespondents() {
     return diskUsages.keySet();
+  }
+
+  /** A node that did not answer has no free space and no replicas. */
+  public DiskUsage getDiskUsage(Endpoint node) {
+    return diskUsages.getOrDefault(node, DiskUsage.getDefaultInstance());
   }
 
   public static ClusterSurvey queryMembers(NodeContext context, ReplicaPlacement placement) {
@@ -72,11 +80,14 @@ public record ClusterSurvey(Map<Endpoint, DiskUsage> diskUsages, List<Group> gro
       GroupSurvey survey, List<Endpoint> placedNodes, Map<Endpoint, Long> replicaBytes) {
     List<String> voterIds =
         survey.findLeader().orElse(ReplicaStatus.getDefaultInstance()).getVoterIdsList();
+    Set<Endpoint> failedNodes =
+        Maps.filterValues(
+                survey.replicas(), replica -> replica.getPhase() == ReplicaStatus.Phase.FAILED)
+            .keySet();
     return new Group(
         voterIds.stream().map(ReplicaStatuses::getAddress).toList(),
-        Maps.filterValues(
-                survey.replicas(), replica -> replica.getPhase() != ReplicaStatus.Phase.FAILED)
-            .keySet(),
+        Sets.difference(survey.replicas().keySet(), failedNodes),
+        failedNodes,
         StartupRules.isPlacementComplete(survey, placedNodes),
         survey
             .findLeader()

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures the disk space of a node's replicas while they run. */
 public final class DiskUsages {
+  /** The free space below which a failed replica does not reopen its log. */
+  public static final long MIN_RESTART_FREE_BYTES = 128L << 20;
+
   private DiskUsages() {}
 
   static DiskUsage measureUsage(Path dataDirectory, Collection<Integer> groupIndexes) {

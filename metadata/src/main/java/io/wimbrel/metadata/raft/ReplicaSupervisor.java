@@ -37,7 +37,6 @@ final class ReplicaSupervisor<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
   private static final int ALERT_DELAY_ELECTION_TIMEOUTS = 5;
-  private static final long MIN_RESTART_FREE_BYTES = 128L << 20;
   private static final String FAILED_ALERT = "metadata_replica_failed";
   private static final String WAITING_ALERT = "metadata_replica_waiting";
 
@@ -116,7 +115,8 @@ final class ReplicaSupervisor<R> {
   private void startNode() throws IOException {
     // A failure to open the log is permanent, so a retry first waits for disk space.
     if (replica.getStatus(false).getPhase() == Phase.FAILED
-        && Files.getFileStore(group.getPaths().root()).getUsableSpace() < MIN_RESTART_FREE_BYTES) {
+        && Files.getFileStore(group.getPaths().root()).getUsableSpace()
+            < DiskUsages.MIN_RESTART_FREE_BYTES) {
       return;
     }
     if (!file.getRecord().getInitialized() && !initializeReplica()) {

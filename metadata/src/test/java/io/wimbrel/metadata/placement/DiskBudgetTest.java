@@ -39,8 +39,9 @@ class DiskBudgetTest {
                 TARGET,
                 usage.putReplicaBytes(LARGE_GROUP, 40).build()),
             List.of(
-                new ClusterSurvey.Group(List.of(SOURCE), Set.of(SOURCE, TARGET), false, 100),
-                new ClusterSurvey.Group(List.of(), Set.of(), false, 10)));
+                new ClusterSurvey.Group(
+                    List.of(SOURCE), Set.of(SOURCE, TARGET), Set.of(), false, 100),
+                new ClusterSurvey.Group(List.of(), Set.of(), Set.of(), false, 10)));
     return new DiskBudget(survey, List.of(List.of(TARGET), List.of()));
   }
 }

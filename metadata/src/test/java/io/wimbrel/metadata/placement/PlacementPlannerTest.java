@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -35,6 +36,7 @@ class PlacementPlannerTest {
   private static final List<Long> EQUAL_CHUNK_COUNTS = Collections.nCopies(11, 0L);
 
   private final Map<Endpoint, Long> diskBytes = new HashMap<>();
+  private Set<Endpoint> failedNodes = Set.of();
   private int movedReplicaCount;
 
   @Test
@@ -58,6 +60,41 @@ class PlacementPlannerTest {
 
     assertThat(placement.groups()).filteredOn(nodes -> nodes.contains(NODES.get(3))).hasSize(8);
     assertThat(movedReplicaCount).isEqualTo(1);
+  }
+
+  @Test
+  void failedReplicasLeaveFullDiskAndReturnOnlyAfterRestart() {
+    Endpoint fullNode = NODES.getFirst();
+    diskBytes.put(fullNode, 9 * REPLICA_BYTES);
+    failedNodes = Set.of(fullNode);
+    ReplicaPlacement placement = planUntilStable(createPlacement(4), EQUAL_CHUNK_COUNTS);
+    assertThat(placement.groups()).noneMatch(nodes -> nodes.contains(fullNode));
+
+    diskBytes.remove(fullNode);
+    assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS)).isEqualTo(placement);
+
+    failedNodes = Set.of();
+    assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS).groups())
+        .filteredOn(nodes -> nodes.contains(fullNode))
+        .hasSize(9);
+  }
+
+  @Test
+  void failedReplicasStayOnDiskWithFreeSpace() {
+    diskBytes.put(NODES.getFirst(), 1L << 30);
+    failedNodes = Set.of(NODES.getFirst());
+    planUntilStable(createPlacement(4), EQUAL_CHUNK_COUNTS);
+
+    assertThat(movedReplicaCount).isZero();
+  }
+
+  @Test
+  void failedReplicasDoNotUseReserveOfOtherNodes() {
+    NODES.forEach(node -> diskBytes.put(node, 11 * REPLICA_BYTES));
+    failedNodes = Set.of(NODES.getFirst());
+    planUntilStable(createPlacement(4), EQUAL_CHUNK_COUNTS);
+
+    assertThat(movedReplicaCount).isZero();
   }
 
   @Test
@@ -226,7 +263,13 @@ class PlacementPlannerTest {
         Maps.toMap(placement.nodes(), node -> createDiskUsage(placement, shardCount, node)),
         IntStream.rangeClosed(0, shardCount)
             .mapToObj(placement::getGroupNodes)
-            .map(nodes -> new ClusterSurvey.Group(nodes, Set.copyOf(nodes), true, REPLICA_BYTES))
+            .map(nodes ->
+                new ClusterSurvey.Group(
+                    nodes,
+                    Sets.difference(Set.copyOf(nodes), failedNodes),
+                    failedNodes,
+                    Collections.disjoint(nodes, failedNodes),
+                    REPLICA_BYTES))
             .toList());
   }
 
