@@ -46,7 +46,6 @@ final class Database {
   }
 
   private static Options createOptions() {
-    RocksDB.loadLibrary();
     var cache = new LRUCache(CACHE_BYTES);
     var tableConfig =
         new BlockBasedTableConfig()

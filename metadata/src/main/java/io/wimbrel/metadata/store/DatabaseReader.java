@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 
@@ -16,8 +15,9 @@ abstract class DatabaseReader implements StoreReader {
   /** The empty key is reserved for the format version and the applied index. */
   static final byte[] HEADER_KEY = {};
 
+  // A reader exists before any other user of RocksDB, including the Raft log.
   static {
-    RocksDB.loadLibrary();
+    RocksDbLibrary.loadLibrary();
   }
 
   final Map<ReadPurpose, LongAdder> readCounts;
@@ -60,18 +60,7 @@ abstract class DatabaseReader implements StoreReader {
   }
 
   @Override
-  public void scanForward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, true, visitor);
-  }
-
-  @Override
-  public void scanBackward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, false, visitor);
-  }
-
-  void scanRecords(
+  public void scanRecords(
       ReadPurpose purpose, byte[] prefix, byte[] startKey, boolean forward, RecordVisitor visitor) {
     byte[] endKey = getPrefixEnd(prefix);
     long recordCount = 0;

@@ -68,18 +68,7 @@ public final class StoreBatch implements StoreReader {
   }
 
   @Override
-  public void scanForward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, true, visitor);
-  }
-
-  @Override
-  public void scanBackward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, false, visitor);
-  }
-
-  private void scanRecords(
+  public void scanRecords(
       ReadPurpose purpose, byte[] prefix, byte[] startKey, boolean forward, RecordVisitor visitor) {
     byte[] endKey = DatabaseReader.getPrefixEnd(prefix);
     NavigableMap<byte[], byte[]> range =
