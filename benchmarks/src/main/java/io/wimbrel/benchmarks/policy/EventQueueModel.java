@@ -7,15 +7,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntUnaryOperator;
 
 /** A model that queues every chunk as soon as a detected host event makes it need repair. */
-final class EventQueueModel implements RepairPolicy {
-  private final SimulatedCluster cluster;
-  private final IntUnaryOperator priorityByHealth;
-  private final BucketQueue queue;
+final class EventQueueModel extends ChunkQueueModel {
 
   private EventQueueModel(SimulatedCluster cluster, IntUnaryOperator priorityByHealth) {
-    this.cluster = cluster;
-    this.priorityByHealth = priorityByHealth;
-    queue = new BucketQueue(cluster.getChunkCount());
+    super(cluster, priorityByHealth);
   }
 
   static EventQueueModel createFifo(SimulatedCluster cluster) {
@@ -40,25 +35,7 @@ final class EventQueueModel implements RepairPolicy {
   }
 
   @Override
-  public int selectChunk() {
-    return queue.pollFirst();
-  }
-
-  @Override
-  public int getQueuedCount() {
-    return queue.getSize();
-  }
-
-  @Override
   public long computeCacheBytes() {
     return cluster.getChunkCount();
-  }
-
-  private void updateChunk(int chunkIndex) {
-    queue.setPriority(
-        chunkIndex,
-        cluster.needsRepair(chunkIndex)
-            ? priorityByHealth.applyAsInt(cluster.detected.getHealth(chunkIndex))
-            : BucketQueue.NONE);
   }
 }

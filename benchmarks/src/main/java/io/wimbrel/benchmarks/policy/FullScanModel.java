@@ -1,35 +1,19 @@
 package io.wimbrel.benchmarks.policy;
 
 /** A model of Storj: a continuous scan of all records feeds a queue ordered by scanned health. */
-final class FullScanModel implements RepairPolicy {
+final class FullScanModel extends ChunkQueueModel {
   private static final int SCAN_PERIOD_S = 10 * ChurnTrace.HOUR_S;
 
-  private final SimulatedCluster cluster;
-  private final BucketQueue queue;
   private final PeriodicScan scan;
 
   FullScanModel(SimulatedCluster cluster) {
-    this.cluster = cluster;
-    queue = new BucketQueue(cluster.getChunkCount());
+    super(cluster, health -> health);
     scan = new PeriodicScan(cluster.getChunkCount(), SCAN_PERIOD_S);
   }
 
   @Override
   public void advanceSecond() {
-    scan.advanceSecond(index ->
-        queue.setPriority(
-            index,
-            cluster.needsRepair(index) ? cluster.detected.getHealth(index) : BucketQueue.NONE));
-  }
-
-  @Override
-  public int selectChunk() {
-    return queue.pollFirst();
-  }
-
-  @Override
-  public int getQueuedCount() {
-    return queue.getSize();
+    scan.advanceSecond(this::updateChunk);
   }
 
   @Override

@@ -34,10 +34,9 @@ final class FaultSchedule {
 
   static void startFaults(
       Scenario scenario, ControlledCluster cluster, Timeline timeline, EventSink events) {
-    var injectionLock = new Object();
-    var hostFaults = new HostFaultInjector(scenario, cluster, timeline, events, injectionLock);
-    var processFaults =
-        new ProcessFaultInjector(scenario, cluster, timeline, events, injectionLock);
+    var context = new FaultInjector.Context(scenario, cluster, timeline, events, new Object());
+    var hostFaults = new HostFaultInjector(context);
+    var processFaults = new ProcessFaultInjector(context);
     if (scenario.churn() != null) {
       hostFaults.startChurn(scenario.churn());
     }
@@ -60,11 +59,8 @@ final class FaultSchedule {
             previousStart
                 .completeOnTimeout(false, ORDERING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
-            if (event.action().isProcessAction()) {
-              processFaults.startEvent(eventIndex, scenario.createRandom(name));
-            } else {
-              hostFaults.startEvent(eventIndex, scenario.createRandom(name));
-            }
+            FaultInjector injector = event.action().isProcessAction() ? processFaults : hostFaults;
+            injector.startEvent(eventIndex, scenario.createRandom(name));
             start.complete(true);
           });
     }

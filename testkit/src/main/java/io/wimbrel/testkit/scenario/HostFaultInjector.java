@@ -21,33 +21,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies and records the host events and the churn of a scenario. */
-final class HostFaultInjector {
+final class HostFaultInjector extends FaultInjector {
   /** Hosts end a fault by their own timers; ENDING is recorded this long before they can. */
   private static final double ENDING_MARGIN_SECONDS = 0.05;
 
-  private final Scenario scenario;
-  private final ControlledCluster cluster;
-  private final Timeline timeline;
-  private final EventSink events;
-  private final Object injectionLock;
   private final HostPlanner planner;
 
-  /** Holding injectionLock keeps host processes from being killed or paused. */
-  HostFaultInjector(
-      Scenario scenario,
-      ControlledCluster cluster,
-      Timeline timeline,
-      EventSink events,
-      Object injectionLock) {
-    this.scenario = scenario;
-    this.cluster = cluster;
-    this.timeline = timeline;
-    this.events = events;
-    this.injectionLock = injectionLock;
+  HostFaultInjector(Context context) {
+    super(context);
     planner = new HostPlanner(scenario.hosts());
   }
 
-  /** Starts the event at eventIndex. Its later phases run as tasks of the timeline. */
+  @Override
   void startEvent(int eventIndex, RandomGenerator random) {
     ScenarioEvent event = scenario.events().get(eventIndex);
     if (event.action() == FaultAction.HOSTS_JOIN) {

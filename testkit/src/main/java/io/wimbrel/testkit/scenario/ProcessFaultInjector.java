@@ -31,34 +31,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Applies and records the process events of a scenario. */
-final class ProcessFaultInjector {
+final class ProcessFaultInjector extends FaultInjector {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final double LEADER_TIMEOUT_SECONDS = 10;
 
-  private final Scenario scenario;
-  private final ControlledCluster cluster;
   private final ProcessControl processes;
-  private final Timeline timeline;
-  private final EventSink events;
-  private final Object injectionLock;
 
-  ProcessFaultInjector(
-      Scenario scenario,
-      ControlledCluster cluster,
-      Timeline timeline,
-      EventSink events,
-      Object injectionLock) {
-    this.scenario = scenario;
-    this.cluster = cluster;
-    this.timeline = timeline;
-    this.events = events;
-    this.injectionLock = injectionLock;
+  ProcessFaultInjector(Context context) {
+    super(context);
     processes = cluster.getProcesses();
   }
 
-  /**
-   * Starts the event at eventIndex. A task of the timeline ends it, at the latest after the run.
-   */
+  @Override
   void startEvent(int eventIndex, RandomGenerator random) {
     ScenarioEvent event = scenario.events().get(eventIndex);
     List<NodeSpec> candidates =
