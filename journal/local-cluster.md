@@ -42,7 +42,7 @@ A shutdown hook does not run after SIGKILL, and nodes that watch their parent ca
 
 ## Ports
 
-Concurrent clusters failed to bind in three ways. A cluster reserved 32 spare ports, so its 33rd joining host took a port of the next cluster, which was unbound while that cluster's node started or was killed. The test for a free port binds it, which could itself fail the holder's bind. And the stored-data test needs the fixed ports of its archives. Now every port is locked before it is tested, a joining host locks its own, and a test with fixed ports waits for their lock. A cluster of `cluster start` holds locks only while a command runs, so it can still lose a port while its processes are down.
+Concurrent clusters failed to bind in three ways. A cluster reserved 32 spare ports, so its 33rd joining host took a port of the next cluster, which was unbound while that cluster's node started or was killed. The test for a free port binds it, which could itself fail the holder's bind. And the stored-data test needs the fixed ports of its archives. Now every port is locked before it is tested, a joining host locks its own, and a test with fixed ports waits for their lock. A cluster of `cluster start` holds locks only while a command runs, so it can still lose a port while its processes are down. Moving it to other ports was rejected, because the Raft configurations contain the addresses. A resume instead tests every port of its stopped nodes before it starts any, and names the first that is taken.
 
 ## Class data sharing for nodes: rejected
 

@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import java.io.IOException;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.Json;
@@ -46,8 +48,10 @@ class ClusterCommandIT {
     runCommand("fault hosts_join --count 2").assertSuccess();
     runCommand("fault hosts_offline --hosts 3,52").assertSuccess();
     runCommand("fault hosts_offline --hosts 53").assertFailure(2, "[53]");
+    Map<String, Integer> portsByNode;
     try (var cluster = LocalCluster.attachCluster(directory)) {
       reservePorts(cluster);
+      portsByNode = Map.of("gateway-0", cluster.getAdminUri().getPort(), "metadata-0", cluster.getClient().getConfig().metadataNodes().getFirst().port(), "host-0", cluster.getHosts().listHosts().getLast().port());
       CompletableFuture<Void> uploads =
           CompletableFuture.runAsync(
               () -> {
@@ -71,6 +75,9 @@ class ClusterCommandIT {
           Duration.ofMinutes(1),
           () -> uploads.isDone() && processes.listProcesses(processes.listNodes()).isEmpty());
     }
+    for (Map.Entry<String, Integer> entry : portsByNode.entrySet()) {
+      assertRefusesBoundPort(entry.getKey(), entry.getValue());
+    }
 
     runCommand("cluster start").assertSuccess();
 
@@ -93,6 +100,14 @@ class ClusterCommandIT {
             .start();
     assertThat(shell.inputReader().readLine())
         .isEqualTo(directory.resolve("cluster.json").toString());
+  }
+
+  private void assertRefusesBoundPort(String nodeName, int port) throws IOException {
+    List<Long> expectedProcessIds = listProcessIds();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      runCommand("cluster start").assertFailure(1, nodeName + " needs port " + port);
+    }
+    assertThat(listProcessIds()).isEqualTo(expectedProcessIds);
   }
 
   /** Keeps concurrent tests from taking the ports while the cluster has no process. */

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.cluster;
 
+import io.wimbrel.testkit.hosts.LocalHostProcess;
+import java.util.stream.IntStream;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** Starts, signals and stops the processes of a local cluster, and maintains processes.json. */
@@ -88,6 +91,27 @@ public final class ClusterProcesses implements ProcessControl {
   public void startNodes(List<NodeSpec> nodes) {
     launchNodes(nodes);
     awaitNodes(nodes);
+  }
+
+  /** Throws if another process listens on a port of stoppedNodes. */
+  void checkPortsFree(List<NodeSpec> stoppedNodes) {
+    for (NodeSpec node : stoppedNodes) {
+      OptionalInt boundPort = listPorts(node).filter(port -> !PortRange.isFree(port)).findFirst();
+      if (boundPort.isPresent()) {
+        throw new IllegalStateException(
+            "cannot resume the cluster in %s: %s needs port %d, which is in use. No data has changed; stop the cluster or process that uses the port, and try again"
+                .formatted(layout.directory(), node.name(), boundPort.getAsInt()));
+      }
+    }
+  }
+
+  private IntStream listPorts(NodeSpec node) {
+    if (node.role() == Role.HOST) {
+      return LocalHostProcess.listSavedPorts(layout.getControlDirectory(node.name()));
+    }
+    return topology.servesAdminApi(node)
+        ? IntStream.of(node.port(), topology.adminPort())
+        : IntStream.of(node.port());
   }
 
   /** Starts those of nodes that are not running, without waiting for them. */

@@ -72,9 +72,7 @@ public final class JavaCommands {
     if (node.role() != Role.WORKER) {
       // Client requests wait for these pauses; see journal/restore-latency.md.
       options.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
-    }
-    // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
-    if (node.role() != Role.WORKER) {
+      // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
       options.add("-XX:CICompilerCount=2");
     }
     if (node.role() == Role.GATEWAY) {

@@ -132,6 +132,9 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
       }
       List<NodeSpec> missingNodes =
           processes.listNodes().stream().filter(node -> !processes.isRunning(node)).toList();
+      if (!creating) {
+        processes.checkPortsFree(missingNodes);
+      }
       try {
         // The other roles would only poll for a metadata leader, and slow its start on few cores.
         processes.startNodes(missingNodes.stream().filter(NodeSpec::storesData).toList());
@@ -163,7 +166,6 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
   }
 
   private void completeStart(List<HostSpec> initialHosts) {
-
     ClusterSnapshot snapshot = client.refreshSnapshot();
     hosts.registerNewHosts();
     // The environment file is written last, so its absence means an unfinished creation.

@@ -59,7 +59,7 @@ public final class NodeMain {
                     events,
                     interceptors));
         resources.addResource(launcher.apply(context));
-        if (topology.listNodes(Role.GATEWAY).indexOf(spec) == 0) {
+        if (topology.servesAdminApi(spec)) {
           resources.addResource(
               AdminServer.start(context, new Endpoint(NodeSpec.LOOPBACK, topology.adminPort())));
         }

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.cluster;
 
+import static io.wimbrel.protocol.config.Ranges.checkRange;
+
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import java.nio.file.Files;
@@ -17,10 +19,7 @@ record Topology(
   static final int FORMAT_VERSION = 1;
 
   Topology {
-    if (formatVersion != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
-          "format_version must be " + FORMAT_VERSION + ", but was " + formatVersion);
-    }
+    checkRange("format_version", formatVersion, FORMAT_VERSION, FORMAT_VERSION);
   }
 
   /** Assigns consecutive ports from basePort, which the first gateway receives. */
@@ -56,6 +55,10 @@ record Topology(
 
   List<NodeSpec> listNodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  boolean servesAdminApi(NodeSpec node) {
+    return listNodes(Role.GATEWAY).indexOf(node) == 0;
   }
 
   NodeSpec findNode(String name) {

@@ -64,16 +64,23 @@ final class HostFleet implements AutoCloseable {
 
   /** Starts the hosts of the state file, if there is one. */
   synchronized void restoreState() throws IOException {
-    if (Files.exists(stateFile)) {
-      var state = HostProcessState.parseFrom(Files.readAllBytes(stateFile));
-      if (state.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            stateFile + ": format_version must be 1, but was " + state.getFormatVersion());
-      }
-      shaping = state.getShaping();
-      faults.addAll(state.getFaultsList());
-      addHosts(state.getHostsList());
+    HostProcessState state = readState(stateFile);
+    shaping = state.getShaping();
+    faults.addAll(state.getFaultsList());
+    addHosts(state.getHostsList());
+  }
+
+  /** Returns an empty state if stateFile does not exist. */
+  static HostProcessState readState(Path stateFile) throws IOException {
+    if (!Files.exists(stateFile)) {
+      return HostProcessState.getDefaultInstance();
     }
+    var state = HostProcessState.parseFrom(Files.readAllBytes(stateFile));
+    if (state.getFormatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          stateFile + ": format_version must be 1, but was " + state.getFormatVersion());
+    }
+    return state;
   }
 
   synchronized List<HostRecord> addHosts(List<HostSpec> specs) {

@@ -1,5 +1,8 @@
 package io.wimbrel.testkit.hosts;
 
+import io.wimbrel.testkit.hosts.v1.HostSpec;
+import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.wimbrel.protocol.node.EventSink;
@@ -10,6 +13,8 @@ import java.nio.file.Path;
 
 /** A host process whose hosts and faults are set through a {@link HostControlClient}. */
 public final class LocalHostProcess implements Node {
+  private static final String STATE_FILE = "state";
+
   private final HostFleet fleet;
   private final Server controlServer;
 
@@ -24,7 +29,7 @@ public final class LocalHostProcess implements Node {
    */
   public static LocalHostProcess start(
       Path dataDirectory, Path controlDirectory, EventSink events) {
-    var fleet = new HostFleet(dataDirectory, controlDirectory.resolve("state"), events);
+    var fleet = new HostFleet(dataDirectory, controlDirectory.resolve(STATE_FILE), events);
     try {
       Path endpointFile =
           Files.createDirectories(controlDirectory).resolve(HostControlClient.ENDPOINT_FILE);
@@ -35,6 +40,16 @@ public final class LocalHostProcess implements Node {
       fleet.close();
       throw new IllegalStateException(
           "cannot start the hosts of " + controlDirectory + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the ports of the hosts that {@link #start} would restore from controlDirectory. */
+  public static IntStream listSavedPorts(Path controlDirectory) {
+    try {
+      return HostFleet.readState(controlDirectory.resolve(STATE_FILE)).getHostsList().stream()
+          .mapToInt(HostSpec::getPort);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
