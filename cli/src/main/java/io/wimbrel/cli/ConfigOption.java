@@ -20,11 +20,15 @@ public final class ConfigOption {
   private @Nullable Path file;
 
   public ClusterConfig readConfig() {
+    return ConfigFiles.readConfig(getFile());
+  }
+
+  Path getFile() {
     if (file == null) {
       throw new IllegalArgumentException(
           "pass --config FILE or set WIMBREL_CONFIG; for a local cluster, source its client.env");
     }
-    return ConfigFiles.readConfig(file);
+    return file;
   }
 
   /** Connects to the cluster for the duration of query. */

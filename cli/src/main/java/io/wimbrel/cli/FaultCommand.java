@@ -37,6 +37,7 @@ final class FaultCommand implements Runnable {
           FaultAction.HOSTS_FLAP,
           Map.of("period_s", 10));
 
+  @Mixin private final ConfigOption config = new ConfigOption();
   @Mixin private final OutputOption output = new OutputOption();
 
   @Parameters(
@@ -44,13 +45,6 @@ final class FaultCommand implements Runnable {
       description =
           "hosts_offline, hosts_slow, hosts_flap, hosts_corrupt, hosts_drop_pieces, hosts_wipe, hosts_full, hosts_join, or hosts_recover, which ends the faults of --hosts or of all hosts.")
   private @Nullable String actionName;
-
-  @Option(
-      names = "--config",
-      paramLabel = "FILE",
-      defaultValue = "${env:WIMBREL_CONFIG}",
-      description = "The local cluster's configuration file, or set WIMBREL_CONFIG.")
-  private @Nullable Path configFile;
 
   @Option(
       names = "--data-dir",
@@ -113,7 +107,8 @@ final class FaultCommand implements Runnable {
           "of the fault options, only --hosts applies to " + RECOVER_ACTION);
     }
     ScenarioEvent event = action.equals(RECOVER_ACTION) ? null : createEvent(action);
-    try (var cluster = LocalCluster.attachCluster(findDirectory())) {
+    Path directory = dataDirectory == null ? config.getFile().toAbsolutePath().resolveSibling("") : dataDirectory;
+    try (var cluster = LocalCluster.attachCluster(directory)) {
       List<Integer> affectedIds =
           event == null
               ? recoverHosts(cluster.getHosts())
@@ -161,16 +156,5 @@ final class FaultCommand implements Runnable {
     values.put("fraction", fraction);
     DEFAULT_PARAMETERS.getOrDefault(action, Map.of()).forEach(values::putIfAbsent);
     return Json.convertValue(values, ScenarioEvent.class);
-  }
-
-  private Path findDirectory() {
-    if (dataDirectory != null) {
-      return dataDirectory;
-    }
-    if (configFile == null) {
-      throw new IllegalArgumentException(
-          "pass --data-dir DIR, or source the local cluster's client.env");
-    }
-    return configFile.toAbsolutePath().resolveSibling("");
   }
 }

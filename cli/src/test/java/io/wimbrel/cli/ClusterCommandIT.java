@@ -1,6 +1,8 @@
 package io.wimbrel.cli;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -85,13 +85,7 @@ class StoredDataIT {
 
   @Test
   void refusesHostsWhenStartedEmptyWithoutRestore() throws IOException {
-    startServer(
-        "metadata",
-        "is running",
-        "--address",
-        METADATA_ADDRESS,
-        getConfigOption(),
-        getDataOption("empty"));
+    startMetadataNode("empty");
     CommandResult.runCommand(
             List.of(
                 "host",
@@ -104,13 +98,7 @@ class StoredDataIT {
   private void assertAllFilesReadable(String metadataDirectory) throws IOException {
     startServer(
         "host", "Serving", "--address", FIRST_HOST_ADDRESS, "--count=32", getDataOption("host"));
-    startServer(
-        "metadata",
-        "is running",
-        "--address",
-        METADATA_ADDRESS,
-        getConfigOption(),
-        getDataOption(metadataDirectory));
+    startMetadataNode(metadataDirectory);
     startServer("gateway", "is running", "--address", GATEWAY_ADDRESS, getConfigOption());
     var client =
         resources.addResource(
@@ -131,6 +119,10 @@ class StoredDataIT {
     }
     assertThat(bucket.readObject("deleted", _ -> {})).isFalse();
     assertThat(client.countMismatches()).isZero();
+  }
+
+  private void startMetadataNode(String dataDirectory) throws IOException {
+    startServer("metadata", "is running", "--address", METADATA_ADDRESS, getConfigOption(), getDataOption(dataDirectory));
   }
 
   private void startServer(String role, String readyText, String... options) throws IOException {

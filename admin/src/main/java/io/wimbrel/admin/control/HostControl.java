@@ -107,13 +107,13 @@ public final class HostControl {
 
   private static void requireSafeRemoval(ClusterAccess access, Set<Integer> hostIds) {
     ImpactQuery.Result impact = ImpactQuery.computeImpact(access, hostIds, List.of());
-    long endangeredCount = impact.unsafeChunks() + impact.unavailableChunks();
-    if (impact.pieces() > 0 && endangeredCount > 0) {
+    long atRiskCount = impact.unsafeChunks() + impact.unavailableChunks();
+    if (impact.pieces() > 0 && atRiskCount > 0) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
                   .formatted(
-                      impact.pieces(), endangeredCount, access.getConfig().minUploadPieces()))
+                      impact.pieces(), atRiskCount, access.getConfig().minUploadPieces()))
           .asRuntimeException();
     }
   }

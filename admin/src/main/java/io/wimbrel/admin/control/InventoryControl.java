@@ -15,10 +15,8 @@ public final class InventoryControl {
 
   /** Runs request, whose shard id is ignored, on every shard, and returns the totals. */
   public static InventoryReport runPass(ClusterAccess access, InventoryPassRequest request) {
-    // The short call finds every leader, or fails, before the long one waits on it.
-    access.fetchShardStatuses();
     return access
-        .callAllShards(
+        .runJobOnAllShards(
             MaintenanceServiceGrpc.getRunInventoryPassMethod(),
             shardId -> request.toBuilder().setShardId(shardId).build(),
             PASS_TIMEOUT)

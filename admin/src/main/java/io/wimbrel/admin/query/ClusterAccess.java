@@ -117,6 +117,13 @@ public final class ClusterAccess {
         .toList();
   }
 
+  /** As {@link #callAllShards}, but a shard without a leader fails within the default timeout. */
+  public <Q, R> List<R> runJobOnAllShards(
+      MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
+    fetchShardStatuses();
+    return callAllShards(method, requestFactory, timeout);
+  }
+
   <Q, R> CompletableFuture<R> startSchedulerCall(
       SchedulerLease lease, MethodDescriptor<Q, R> method, Q request) {
     if (lease.getHolderAddress().isEmpty()) {

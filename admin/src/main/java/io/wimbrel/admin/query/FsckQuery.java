@@ -19,10 +19,8 @@ public final class FsckQuery {
   private FsckQuery() {}
 
   public static Result checkCluster(ClusterAccess access) {
-    // The short call finds every leader, or fails, before the long one waits on it.
-    access.fetchShardStatuses();
     List<ShardCheck> checks =
-        access.callAllShards(
+        access.runJobOnAllShards(
             ShardHealthServiceGrpc.getCheckShardMethod(),
             ClusterAccess::createShardRequest,
             Duration.ofHours(3));

@@ -1,5 +1,6 @@
 package io.wimbrel.admin.query;
 
+import io.wimbrel.protocol.config.ClusterConfig;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,21 @@ public record HealthHistogram(@JsonValue List<Long> counts) {
   /** Counts the chunks with a health from minimum to maximum, both inclusive. */
   public long countChunks(int minimum, int maximum) {
     return IntStream.rangeClosed(minimum, maximum).mapToLong(counts::get).sum();
+  }
+
+  /** Counts the chunks below data_pieces. */
+  public long countUnavailableChunks(ClusterConfig config) {
+    return countChunks(0, config.dataPieces() - 1);
+  }
+
+  /** Counts the recoverable chunks below min_upload_pieces. */
+  public long countUnsafeChunks(ClusterConfig config) {
+    return countChunks(config.dataPieces(), config.minUploadPieces() - 1);
+  }
+
+  /** Counts the recoverable chunks at or below repair_threshold. */
+  public long countDegradedChunks(ClusterConfig config) {
+    return countChunks(config.dataPieces(), config.repairThreshold());
   }
 
   /** Returns the least health of any chunk, or null when there are no chunks. */

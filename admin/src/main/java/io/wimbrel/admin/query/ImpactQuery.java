@@ -65,9 +65,9 @@ public final class ImpactQuery {
         selectedIds.size(),
         impacts.stream().mapToLong(Impact::getPieceCount).sum(),
         histogram,
-        histogram.countChunks(0, config.dataPieces() - 1),
-        histogram.countChunks(config.dataPieces(), config.minUploadPieces() - 1),
-        histogram.countChunks(config.dataPieces(), config.repairThreshold()),
+        histogram.countUnavailableChunks(config),
+        histogram.countUnsafeChunks(config),
+        histogram.countDegradedChunks(config),
         Math.round(transferredPieceCount * meanPieceBytes),
         HealthQuery.mergeEntries(
             access.fetchSnapshot(),

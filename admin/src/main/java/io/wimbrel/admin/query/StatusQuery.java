@@ -62,7 +62,7 @@ public final class StatusQuery {
     long unavailableCount =
         histogram.countChunks(0, config.totalPieces())
             - decodable.countChunks(config.dataPieces(), config.totalPieces());
-    long unsafeCount = decodable.countChunks(config.dataPieces(), config.minUploadPieces() - 1);
+    long unsafeCount = decodable.countUnsafeChunks(config);
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(
@@ -93,7 +93,7 @@ public final class StatusQuery {
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
         shards.stream().mapToLong(ShardStatus::getStoredBytes).sum(),
         unsafeCount,
-        decodable.countChunks(config.dataPieces(), config.repairThreshold()),
+        decodable.countDegradedChunks(config),
         scheduler.getQueuedChunks(),
         scheduler.getStartedChunks(),
         scheduler.getBlockedChunks(),

@@ -14,15 +14,14 @@ import java.util.stream.IntStream;
 record HealthSummary(
     int worstHealth, long unavailableChunks, long unsafeChunks, long degradedChunks) {
   static HealthSummary summarizeHistogram(HealthHistogram histogram, ClusterConfig config) {
-    int dataPieces = config.dataPieces();
     return new HealthSummary(
-        IntStream.rangeClosed(dataPieces, config.totalPieces())
+        IntStream.rangeClosed(config.dataPieces(), config.totalPieces())
             .filter(health -> histogram.counts().get(health) > 0)
             .findFirst()
             .orElse(config.totalPieces()),
-        histogram.countChunks(0, dataPieces - 1),
-        histogram.countChunks(dataPieces, config.minUploadPieces() - 1),
-        histogram.countChunks(dataPieces, config.repairThreshold()));
+        histogram.countUnavailableChunks(config),
+        histogram.countUnsafeChunks(config),
+        histogram.countDegradedChunks(config));
   }
 
   String formatLine() {

@@ -56,7 +56,7 @@ class AuditTest {
   }
 
   @Test
-  void accusesNoHonestHost() {
+  void reportsNoFailureForIntactHosts() {
     runAudits();
     assertThat(listSuspects()).isEmpty();
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 60);
