@@ -31,9 +31,13 @@ public final class ConfigOption {
     return file;
   }
 
+  public NodeContext openClient() {
+    return NodeContext.openClient(readConfig());
+  }
+
   /** Connects to the cluster for the duration of query. */
   public <T> T runQuery(Function<ClusterAccess, T> query) {
-    try (NodeContext context = NodeContext.openClient(readConfig())) {
+    try (NodeContext context = openClient()) {
       return query.apply(new ClusterAccess(context));
     }
   }

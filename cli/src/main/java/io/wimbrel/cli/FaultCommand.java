@@ -107,7 +107,10 @@ final class FaultCommand implements Runnable {
           "of the fault options, only --hosts applies to " + RECOVER_ACTION);
     }
     ScenarioEvent event = action.equals(RECOVER_ACTION) ? null : createEvent(action);
-    Path directory = dataDirectory == null ? config.getFile().toAbsolutePath().resolveSibling("") : dataDirectory;
+    Path directory =
+        dataDirectory == null
+            ? config.getFile().toAbsolutePath().resolveSibling("")
+            : dataDirectory;
     try (var cluster = LocalCluster.attachCluster(directory)) {
       List<Integer> affectedIds =
           event == null

@@ -52,7 +52,7 @@ final class MetadataCommand {
     if (waitS != null && waitS < 0) {
       throw new IllegalArgumentException("--wait-s must be at least 0, but was " + waitS);
     }
-    try (var context = NodeContext.openClient(cluster.readConfig())) {
+    try (var context = cluster.openClient()) {
       long startNanos = System.nanoTime();
       ReplicaListing first = ReplicaListing.queryReplicas(context);
       ReplicaListing latest = first;
@@ -76,7 +76,7 @@ final class MetadataCommand {
       @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to add.")
           List<Endpoint> nodes)
       throws InterruptedException {
-    try (var context = NodeContext.openClient(cluster.readConfig())) {
+    try (var context = cluster.openClient()) {
       changeMembers(context, output, nodes, List.of());
     }
   }
@@ -91,7 +91,7 @@ final class MetadataCommand {
       @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to retire.")
           List<Endpoint> nodes)
       throws InterruptedException {
-    try (var context = NodeContext.openClient(cluster.readConfig())) {
+    try (var context = cluster.openClient()) {
       List<Endpoint> members = context.metadata().getPlacementCache().refreshPlacement().nodes();
       if (!members.containsAll(nodes)) {
         throw new IllegalArgumentException(
@@ -128,7 +128,7 @@ final class MetadataCommand {
               description = "Default: backup_directory.")
           @Nullable Path outputDirectory)
       throws IOException {
-    try (var context = NodeContext.openClient(cluster.readConfig())) {
+    try (var context = cluster.openClient()) {
       Path directory =
           Objects.requireNonNullElse(outputDirectory, Path.of(context.config().backupDirectory()));
       Path file = MetadataBackup.createBackup(context, new BackupDirectory(directory));
@@ -188,7 +188,7 @@ final class MetadataCommand {
       @Mixin OutputOption output,
       @Option(names = "--dry-run", description = "Show the plan and change nothing.")
           boolean dryRun) {
-    try (var context = NodeContext.openClient(cluster.readConfig())) {
+    try (var context = cluster.openClient()) {
       var recovery = new GroupRecovery(context, ELECTION_TIMEOUT);
       List<GroupRecovery.Result> results =
           IntStream.rangeClosed(0, context.config().shardCount())

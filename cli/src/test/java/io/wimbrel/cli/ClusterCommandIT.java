@@ -1,9 +1,5 @@
 package io.wimbrel.cli;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.Json;
@@ -13,9 +9,13 @@ import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.util.Waits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -53,7 +53,14 @@ class ClusterCommandIT {
     Map<String, Integer> portsByNode;
     try (var cluster = LocalCluster.attachCluster(directory)) {
       reservePorts(cluster);
-      portsByNode = Map.of("gateway-0", cluster.getAdminUri().getPort(), "metadata-0", cluster.getClient().getConfig().metadataNodes().getFirst().port(), "host-0", cluster.getHosts().listHosts().getLast().port());
+      portsByNode =
+          Map.of(
+              "gateway-0",
+              cluster.getAdminUri().getPort(),
+              "metadata-0",
+              cluster.getClient().getConfig().metadataNodes().getFirst().port(),
+              "host-0",
+              cluster.getHosts().listHosts().getLast().port());
       CompletableFuture<Void> uploads =
           CompletableFuture.runAsync(
               () -> {

@@ -122,7 +122,13 @@ class StoredDataIT {
   }
 
   private void startMetadataNode(String dataDirectory) throws IOException {
-    startServer("metadata", "is running", "--address", METADATA_ADDRESS, getConfigOption(), getDataOption(dataDirectory));
+    startServer(
+        "metadata",
+        "is running",
+        "--address",
+        METADATA_ADDRESS,
+        getConfigOption(),
+        getDataOption(dataDirectory));
   }
 
   private void startServer(String role, String readyText, String... options) throws IOException {

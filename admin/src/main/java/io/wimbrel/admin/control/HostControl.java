@@ -112,8 +112,7 @@ public final class HostControl {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
-                  .formatted(
-                      impact.pieces(), atRiskCount, access.getConfig().minUploadPieces()))
+                  .formatted(impact.pieces(), atRiskCount, access.getConfig().minUploadPieces()))
           .asRuntimeException();
     }
   }

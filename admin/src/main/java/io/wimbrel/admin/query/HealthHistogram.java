@@ -1,7 +1,7 @@
 package io.wimbrel.admin.query;
 
-import io.wimbrel.protocol.config.ClusterConfig;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

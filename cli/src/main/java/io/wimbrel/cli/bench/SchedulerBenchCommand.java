@@ -149,7 +149,7 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               description = "Workers in this process; each has worker_memory_mib slots.")
           int workerCount)
       throws InterruptedException {
-    try (NodeContext context = NodeContext.openClient(config.readConfig());
+    try (NodeContext context = config.openClient();
         Node _ = ControlPlaneWorkers.startWorkers(context, workerCount)) {
       Thread.currentThread().join();
     }

@@ -1,13 +1,16 @@
 package io.wimbrel.protocol.config;
 
+import com.google.common.primitives.Primitives;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,6 +24,17 @@ public final class Json {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
+
+  private static final Map<Class<?>, String> SCALAR_DESCRIPTIONS =
+      Map.of(
+          Integer.class,
+          "a 32-bit integer",
+          Long.class,
+          "a 64-bit integer",
+          Double.class,
+          "a number",
+          Boolean.class,
+          "true or false");
 
   private Json() {}
 
@@ -64,6 +78,12 @@ public final class Json {
     String prefix = key.isEmpty() ? "" : key + ": ";
     if (error.getCause() instanceof IllegalArgumentException cause) {
       return prefix + cause.getMessage();
+    }
+    if (error instanceof InvalidFormatException invalid) {
+      String expected = SCALAR_DESCRIPTIONS.get(Primitives.wrap(invalid.getTargetType()));
+      if (expected != null) {
+        return "%s must be %s, but was '%s'".formatted(key, expected, invalid.getValue());
+      }
     }
     int line = error.getLocation() == null ? -1 : error.getLocation().getLineNr();
     return prefix + error.getOriginalMessage() + (line > 0 ? " (line " + line + ")" : "");

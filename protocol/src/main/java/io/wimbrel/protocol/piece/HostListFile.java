@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -89,7 +90,7 @@ public final class HostListFile {
 
   /** Returns provider if a host list can hold it. An empty provider is allowed. */
   public static String checkProvider(String provider) {
-    if (!provider.matches("([\\p{L}\\p{N}][\\p{L}\\p{N} ._:/-]{0,127})?")) {
+    if (!provider.matches("([\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._:/-]{0,127})?")) {
       throw new IllegalArgumentException(
           "provider must be at most 128 letters, digits, spaces or ._:/- and start with a letter or digit, but was '"
               + provider
@@ -104,7 +105,11 @@ public final class HostListFile {
         throw new IllegalArgumentException(
             "host list " + file + " exceeds " + MAX_FILE_BYTES + " bytes");
       }
-      return Files.readString(file).replace("\uFEFF", "").lines().toList();
+      // Otherwise two encodings of one provider's name would be two failure domains.
+      return Normalizer.normalize(Files.readString(file), Normalizer.Form.NFC)
+          .replace("\uFEFF", "")
+          .lines()
+          .toList();
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot read host list " + file + " as UTF-8 text: " + e, e);

@@ -35,8 +35,8 @@ class ConfigFilesTest {
       delimiter = '|',
       value = {
         "\"piece_bytes\": 3 | piece_bytes must be from 64 to 8388608, but was 3",
-        "\"piece_bytes\": \"big\" | piece_bytes",
-        "\"piece_bytes\": 64.5 | piece_bytes",
+        "\"piece_bytes\": \"big\" | piece_bytes must be a 32-bit integer, but was 'big'",
+        "\"piece_bytes\": 64.5 | piece_bytes must be a 32-bit integer, but was '64.5'",
         "\"piece_bytes\": null | piece_bytes must not be null",
         "\"piece_size\": 64 | unknown key 'piece_size'",
         "\"metadata_nodes\": [] | metadata_nodes"

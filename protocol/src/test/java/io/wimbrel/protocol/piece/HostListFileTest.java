@@ -57,6 +57,16 @@ class HostListFileTest {
   }
 
   @Test
+  void readsProvidersWithCombiningMarks() throws IOException {
+    Files.writeString(
+        file, text.replace("Provider 1", "Acme\u0301").replace("Provider 2", "भारती"));
+
+    assertThat(HostListFile.readHosts(file))
+        .map(HostRecord::getProvider)
+        .containsExactly("Acmé", "भारती");
+  }
+
+  @Test
   void namesTheLineAndCauseButNotTheKey() throws IOException {
     String key = HexFormat.of().formatHex(hosts.getFirst().getSecretKey().toByteArray());
     var expectedMessages =

@@ -1,13 +1,12 @@
 package io.wimbrel.testkit.cluster;
 
-import io.wimbrel.testkit.hosts.LocalHostProcess;
-import java.util.stream.IntStream;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.SecretFiles;
+import io.wimbrel.testkit.hosts.LocalHostProcess;
 import io.wimbrel.testkit.util.FileTrees;
 import io.wimbrel.testkit.util.Waits;
 import java.io.File;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts, signals and stops the processes of a local cluster, and maintains processes.json. */

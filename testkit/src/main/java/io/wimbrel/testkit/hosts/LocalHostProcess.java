@@ -1,15 +1,15 @@
 package io.wimbrel.testkit.hosts;
 
-import io.wimbrel.testkit.hosts.v1.HostSpec;
-import java.io.UncheckedIOException;
-import java.util.stream.IntStream;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Node;
+import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /** A host process whose hosts and faults are set through a {@link HostControlClient}. */
 public final class LocalHostProcess implements Node {

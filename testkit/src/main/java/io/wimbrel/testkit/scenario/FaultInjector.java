@@ -12,7 +12,11 @@ abstract sealed class FaultInjector permits HostFaultInjector, ProcessFaultInjec
    * @param injectionLock holding it keeps processes from being killed or paused
    */
   record Context(
-      Scenario scenario, ControlledCluster cluster, Timeline timeline, EventSink events, Object injectionLock) {}
+      Scenario scenario,
+      ControlledCluster cluster,
+      Timeline timeline,
+      EventSink events,
+      Object injectionLock) {}
 
   final Scenario scenario;
   final ControlledCluster cluster;

@@ -3,10 +3,8 @@ package io.wimbrel.testkit.scenario;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.ScenarioFaultPhase;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
-import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.hosts.v1.HostFault;

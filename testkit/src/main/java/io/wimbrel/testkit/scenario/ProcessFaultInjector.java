@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.grpc.Channel;
-import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -14,7 +13,6 @@ import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
-import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeProcess;
 import io.wimbrel.testkit.cluster.NodeSpec;
