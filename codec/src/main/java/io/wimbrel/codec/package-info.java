@@ -1,6 +1,7 @@
 /**
  * Reed-Solomon coding and the sealed piece format. It performs no I/O.
  *
- * <p>All types are thread-safe; the caller owns the buffers that it passes.
+ * <p>All types except {@link io.wimbrel.codec.PieceOpener} are thread-safe. The caller owns the
+ * buffers that it passes, unless a method states otherwise.
  */
 package io.wimbrel.codec;

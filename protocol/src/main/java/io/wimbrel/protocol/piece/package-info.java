@@ -1,5 +1,5 @@
 /**
- * The wire protocol between the cluster and hosts, and the host-list file. Codec instances belong
- * to one connection's event loop; everything else is immutable or stateless.
+ * The wire protocol between the cluster and hosts, and the host-list file. A connection's codec,
+ * writer and buffers belong to its event loop; everything else is thread-safe.
  */
 package io.wimbrel.protocol.piece;
