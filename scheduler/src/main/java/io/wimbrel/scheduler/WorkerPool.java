@@ -50,7 +50,7 @@ final class WorkerPool {
   private final TermTrace trace;
   private final List<TrackedShard> shards;
   private final BandwidthBudget budget;
-  private final PollGrantsResponse emptyResponse;
+  private PollGrantsResponse emptyResponse;
   private long nextExpiryNanos;
   private int startedCount;
   private long grantedCount;
@@ -71,6 +71,9 @@ final class WorkerPool {
       // Term 0 keeps the worker from accepting this instead of the response that has its grants.
       responder.accept(PollGrantsResponse.getDefaultInstance());
       return;
+    }
+    if (emptyResponse.getWorkerCount() != workers.size()) {
+      emptyResponse = emptyResponse.toBuilder().setWorkerCount(workers.size()).build();
     }
     sendResponse(worker, emptyResponse);
     endGrants(worker, request.getResultsList());

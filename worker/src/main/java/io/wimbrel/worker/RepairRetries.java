@@ -80,8 +80,8 @@ final class RepairRetries {
   }
 
   private List<Backoff> removeBackoffs(Predicate<Backoff> filter) {
-    List<Backoff> removed = backoffs.stream().filter(filter).toList();
-    backoffs.removeIf(filter);
+    var removed = new ArrayList<Backoff>();
+    backoffs.removeIf(backoff -> filter.test(backoff) && removed.add(backoff));
     return removed;
   }
 

@@ -6,11 +6,13 @@ import java.time.Duration;
  * Limits the bytes of concurrent repairs to what the worker's machine is known to move in about two
  * seconds. {@link ConcurrencyLimit} reacts only to finished repairs, which is too late for the
  * first ones of an outage: they are the most urgent, and would share the CPU with all that fit in
- * memory.
+ * memory. Nor do all workers together start more than the hosts can serve, because a fault wastes
+ * the metadata read of every repair in progress (journal/repair-retries.md).
  */
 final class TransferWindow {
   private static final long INITIAL_BYTES = 96 << 20;
   private static final int MIN_REPAIR_COUNT = 4;
+  private static final int REQUESTS_PER_HOST = 2;
   private static final int INITIAL_SAFE_COUNT = 16;
   private static final double DECAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final double SATURATED_LOAD = 0.85;
@@ -18,6 +20,7 @@ final class TransferWindow {
   private static final double SIZE_WEIGHT = 0.25;
 
   private double meanRepairBytes;
+  private double hostShare;
   private long activeBytes;
 
   /** The least activeBytes since the last load sample. */
@@ -48,7 +51,17 @@ final class TransferWindow {
   int getLimit(long nowNanos) {
     // With idle CPU time, hosts limit the throughput, and more repairs use more hosts.
     long growthBytes = cpuSaturated ? 0 : 3 * sampledBytes;
-    return Math.max(MIN_REPAIR_COUNT, countRepairs(INITIAL_BYTES + growthBytes, nowNanos));
+    // Once every host is in use, more repairs only wait, unless the measured rate covers them.
+    double servableBytes =
+        REQUESTS_PER_HOST * hostShare * meanRepairBytes + 3 * getFinishedBytes(nowNanos);
+    return Math.max(
+        MIN_REPAIR_COUNT,
+        countRepairs(Math.min(INITIAL_BYTES + growthBytes, servableBytes), nowNanos));
+  }
+
+  /** Sets the number of repairs per worker at which each host serves one download. */
+  void setHostShare(double repairCount) {
+    hostShare = repairCount;
   }
 
   /**

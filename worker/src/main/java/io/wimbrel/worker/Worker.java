@@ -43,6 +43,8 @@ public final class Worker {
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
+  private int hostCount;
+  private int workerCount = 1;
   private long sequence;
   private long acceptedSequence;
   private boolean pollPending;
@@ -80,6 +82,11 @@ public final class Worker {
     lease = newLease;
   }
 
+  /** Supplies the number of live hosts, which bounds the repairs that start on no measurement. */
+  public void updateHostCount(int liveHostCount) {
+    hostCount = liveHostCount;
+  }
+
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
@@ -89,6 +96,7 @@ public final class Worker {
       throttle.updateRate(nowNanos, load);
       window.recordLoad(load.machine());
     }
+    window.setHostShare((double) hostCount / workerCount / environment.config().dataPieces());
     environment.operations().setLongBatching(slots.isThrottled(nowNanos));
     slots.expireFailures(nowNanos);
     executor.runStep(nowNanos);
@@ -201,6 +209,7 @@ public final class Worker {
       chunksAtRiskExpected =
           response.getGrantsCount() > 0
               && response.getGrantsList().getLast().getHealth() < request.getSafeHealth();
+      workerCount = Math.max(1, response.getWorkerCount());
       executor.applyRetryLimits(response);
       executor.beginGrants(response.getTerm(), response.getGrantsList());
     }

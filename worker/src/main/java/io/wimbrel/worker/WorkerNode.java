@@ -3,6 +3,7 @@ package io.wimbrel.worker;
 import com.sun.management.OperatingSystemMXBean;
 import io.grpc.MethodDescriptor;
 import io.wimbrel.codec.PieceBuffers;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Node;
@@ -85,7 +86,9 @@ public final class WorkerNode implements Node {
   }
 
   private long runStep() {
-    worker.updateLease(view.getSnapshot().getLease());
+    ClusterSnapshot snapshot = view.getSnapshot();
+    worker.updateLease(snapshot.getLease());
+    worker.updateHostCount(snapshot.getLiveHostCount());
     return worker.runStep();
   }
 

@@ -3,12 +3,30 @@ package io.wimbrel.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TransferWindowTest {
   private static final long REPAIR_BYTES = 16 << 20;
 
   private final TransferWindow window = new TransferWindow(2 * REPAIR_BYTES, 0);
+
+  @BeforeEach
+  void addHosts() {
+    window.setHostShare(5000);
+  }
+
+  @Test
+  void fewHostsLimitTheWindowUntilRepairsFinish() {
+    window.setHostShare(5);
+    startRepairs(10);
+    window.recordLoad(0.2);
+    window.recordLoad(0.2);
+    assertThat(window.getLimit(0)).isEqualTo(10);
+
+    finishRepair(Duration.ofSeconds(5));
+    assertThat(window.getLimit(0)).isEqualTo(14);
+  }
 
   @Test
   void saturatedMachineKeepsTheInitialWindowUntilRepairsFinish() {

@@ -90,6 +90,7 @@ class WorkerTest {
   @BeforeEach
   void sendFirstPoll() {
     worker.updateLease(SchedulerLease.newBuilder().setTerm(1).setHolderAddress("a:1").build());
+    worker.updateHostCount(5000);
     worker.runStep();
   }
 
@@ -99,6 +100,15 @@ class WorkerTest {
     grantChunks(7);
     advanceTime(50);
     assertThat(getPoll().getFreeSlots()).isEqualTo(3);
+  }
+
+  @Test
+  void offersOnlyItsShareOfTheHosts() {
+    worker.updateHostCount(90);
+    answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(3));
+    advanceTime(50);
+
+    assertThat(getPoll().getFreeSlots()).isEqualTo(6);
   }
 
   @Test

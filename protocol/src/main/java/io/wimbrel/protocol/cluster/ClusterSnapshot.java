@@ -21,10 +21,10 @@ public final class ClusterSnapshot {
   public static final ClusterSnapshot EMPTY =
       new ClusterSnapshot(
           ClusterUpdate.getDefaultInstance(),
-          new Hosts(new Int2ObjectOpenHashMap<>(), List.of()),
+          new Hosts(new Int2ObjectOpenHashMap<>(), List.of(), 0),
           new Subscribers(Map.of(), Map.of(), Map.of()));
 
-  private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted) {
+  private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted, long liveCount) {
     Hosts applyChanges(List<HostRecord> changes) {
       if (changes.isEmpty()) {
         return this;
@@ -35,7 +35,8 @@ public final class ClusterSnapshot {
           merged,
           merged.values().stream()
               .sorted(Comparator.comparingInt(host -> host.getStatus().getHostId()))
-              .toList());
+              .toList(),
+          merged.values().stream().filter(host -> HostStatuses.isLive(host.getStatus())).count());
     }
   }
 
@@ -112,6 +113,11 @@ public final class ClusterSnapshot {
   /** Returns all hosts by ascending id, removed ones included. */
   public List<HostRecord> getHosts() {
     return hosts.sorted();
+  }
+
+  /** Returns the number of hosts whose pieces count toward health. */
+  public int getLiveHostCount() {
+    return (int) hosts.liveCount();
   }
 
   public @Nullable HostRecord findHost(int hostId) {

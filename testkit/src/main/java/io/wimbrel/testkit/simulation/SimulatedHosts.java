@@ -30,6 +30,10 @@ final class SimulatedHosts {
     return events.size();
   }
 
+  int getOnlineCount() {
+    return onlineIds.size();
+  }
+
   /** Returns the host's status; host 0, which stands for no piece, is offline. */
   HostStatus getStatus(int hostId) {
     return statusesById.get(hostId);
