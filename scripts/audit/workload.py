@@ -187,13 +187,21 @@ class Workload:
     def abandon_upload(self, client, key, generator):
         """Omits the last byte. Nothing is recorded, so reading this content is a violation."""
         body = self.content_pool[self.draw_content(generator)]
-        url = urllib.parse.urlsplit(client.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": key}))
-        header = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
+        url = client.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": key})
+        with self.send_raw_request("PUT", url, len(body)) as connection:
+            connection.sendall(body[:-1])
+
+    @contextlib.contextmanager
+    def send_raw_request(self, method, presigned_url, content_length=0):
+        """Sends only the headers, and yields the socket."""
+        url = urllib.parse.urlsplit(presigned_url)
+        header = f"{method} {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\n"
         connection = socket.create_connection((url.hostname, url.port), timeout=60)
         if url.scheme == "https":
             connection = self.tls_context.wrap_socket(connection, server_hostname=url.hostname)
         with connection:
-            connection.sendall(f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body[:-1])
+            connection.sendall(f"{header}Content-Length: {content_length}\r\n\r\n".encode())
+            yield connection
 
     def delete_object(self, client, key, _):
         self.record_write(key, ABSENT, lambda: client.delete_object(Bucket=self.bucket, Key=key))

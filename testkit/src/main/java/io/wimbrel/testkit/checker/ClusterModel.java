@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The checker's own view of shards, chunks and hosts at the time of the current event. */
 final class ClusterModel {
@@ -57,6 +59,11 @@ final class ClusterModel {
       hosts.put(hostId, host);
     }
     return host;
+  }
+
+  /** Returns the chunk of the grant at index, or null if that chunk was deleted. */
+  @Nullable ChunkModel findGrantedChunk(ChunksGrantedEvent granted, int index) {
+    return getShard(granted.getShardIds(index)).chunksByIndex.get(granted.getChunkIndexes(index));
   }
 
   Collection<ShardModel> listShards() {

@@ -147,11 +147,7 @@ final class GrantCheck implements EventHandler {
           Rule.COMPLETE_HISTORY, "term %d has grants, but no TermStartedEvent", granted.getTerm());
     }
     for (int index = 0; index < granted.getGrantIdsCount(); index++) {
-      ChunkModel chunk =
-          model
-              .getShard(granted.getShardIds(index))
-              .chunksByIndex
-              .get(granted.getChunkIndexes(index));
+      ChunkModel chunk = model.findGrantedChunk(granted, index);
       var id = new GrantId(granted.getTerm(), granted.getGrantIds(index));
       var grant = new GrantState(time, granted.getWorkerName(), id.term() < currentTerm, chunk);
       if (grants.put(id, grant) != null) {

@@ -79,11 +79,7 @@ final class PriorityCheck implements EventHandler {
         List<KnownChunk> oldestChunks = findOldestChunks();
         findings.countChecks(Rule.PRIORITY_ORDER, granted.getGrantIdsCount());
         for (int index = 0; index < granted.getGrantIdsCount(); index++) {
-          ChunkModel chunk =
-              model
-                  .getShard(granted.getShardIds(index))
-                  .chunksByIndex
-                  .get(granted.getChunkIndexes(index));
+          ChunkModel chunk = model.findGrantedChunk(granted, index);
           if (chunk != null) {
             checkStart(chunk, granted.getHealths(index), oldestChunks, time);
           }
