@@ -51,6 +51,20 @@ class FailureHandlingTest {
   }
 
   @Test
+  void abortsHiddenUploadWhenClientDisconnects() throws IOException {
+    gateway.putObject("key", createContent(10));
+    try (var upload =
+        new RawRequest(
+            gateway.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "500000"))) {
+      upload.sendBody(createContent(400_000));
+      Awaitility.await().until(() -> gateway.namespace.getOpenUploadCount() == 1);
+    }
+
+    Awaitility.await().until(() -> gateway.namespace.getOpenUploadCount() == 0);
+    assertThat(gateway.getContent("key")).isEqualTo(createContent(10));
+  }
+
+  @Test
   void returnsErrorWhenFirstChunkIsUnreadable() {
     gateway.putObject("key", createContent(5000));
     failReads(0, Integer.MAX_VALUE);

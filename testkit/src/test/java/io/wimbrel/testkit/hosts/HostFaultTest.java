@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -55,6 +56,20 @@ class HostFaultTest {
     await().untilAsserted(() -> assertFails(probeHost(), Code.TIMEOUT));
     fixture.injectFault(host, Action.CLEAR, HostFault.newBuilder());
     assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+  }
+
+  @Test
+  void excludesStallsOfTheClientFromATimeout() {
+    HostRecord unconnectedHost = fixture.addHost(HostSpec.newBuilder());
+    Duration timeout = Duration.ofSeconds(3);
+    Runnable stall = () -> Uninterruptibles.sleepUninterruptibly(timeout.plusMillis(100));
+
+    // One stall precedes the call's dispatch, and one its handshake.
+    fixture.eventLoops.forEach(eventLoop -> eventLoop.execute(stall));
+    var probe = fixture.client.probeHost(unconnectedHost, timeout);
+    fixture.eventLoops.forEach(eventLoop -> eventLoop.execute(stall));
+
+    assertThat(probe.join().full()).isFalse();
   }
 
   @Test

@@ -32,8 +32,7 @@ final class HostFixture implements AutoCloseable {
   final List<Message> events = Collections.synchronizedList(new ArrayList<>());
   final HostControlClient control;
   final NettyHostClient client;
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
+  final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
   private final Path directory;
   private LocalHostProcess process;
 

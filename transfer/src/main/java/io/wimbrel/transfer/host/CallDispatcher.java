@@ -92,6 +92,7 @@ final class CallDispatcher {
       failSubmittedCalls();
       return;
     }
+    timeouts.advanceClock(System.nanoTime());
     int pacedCount = 0;
     for (int count = 0; count < MAX_BATCH_CALLS; count++) {
       HostCall<?> call = submittedCalls.poll();

@@ -18,7 +18,7 @@ final class HostCall<T> extends CompletableFuture<T> {
 
   final HostRecord host;
   final Frame request;
-  final long deadlineNanos;
+  final long timeoutNanos;
   private final CallDispatcher dispatcher;
   private final ResponseDecoder<T> decoder;
 
@@ -29,6 +29,9 @@ final class HostCall<T> extends CompletableFuture<T> {
 
   /** If set, receives the response payload instead of the decoder. */
   @Nullable PieceOpener opener;
+
+  /** On the clock of the timeout wheel, which sets it. */
+  long deadlineNanos;
 
   /** 0 until the request is sent. */
   long sequence;
@@ -53,7 +56,7 @@ final class HostCall<T> extends CompletableFuture<T> {
     this.request = request;
     this.payload = payload;
     this.decoder = decoder;
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    timeoutNanos = timeout.toNanos();
   }
 
   /** Passes this call to its event loop, and returns it. */

@@ -2,6 +2,7 @@ package io.wimbrel.transfer.host;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +12,18 @@ final class TimeoutWheel {
   static final long TICK_NANOS = 1L << TICK_SHIFT;
   private static final int SLOT_COUNT = 1024;
 
+  /**
+   * A longer stall of the event loop, as in class loading or a pause, says nothing about a host.
+   */
+  private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A removed call leaves null, because moving another call would cost a cache miss. */
   private final List<ArrayList<@Nullable HostCall<?>>> slots =
       Stream.<ArrayList<@Nullable HostCall<?>>>generate(ArrayList::new).limit(SLOT_COUNT).toList();
 
   private final int[] slotCallCounts = new int[SLOT_COUNT];
-  private final long originNanos = System.nanoTime();
+  private long lastAdvanceNanos = System.nanoTime();
+  private long clockNanos;
   private long nextTick;
   private int callCount;
 
@@ -24,7 +31,14 @@ final class TimeoutWheel {
     return callCount == 0;
   }
 
+  void advanceClock(long nowNanos) {
+    clockNanos += Math.min(nowNanos - lastAdvanceNanos, MAX_CLOCK_STEP_NANOS);
+    lastAdvanceNanos = nowNanos;
+  }
+
+  /** Starts the timeout of call at the clock's last advance. */
   void addCall(HostCall<?> call) {
+    call.deadlineNanos = clockNanos + call.timeoutNanos;
     call.wheelSlot = (int) (Math.max(toTick(call.deadlineNanos), nextTick) % SLOT_COUNT);
     List<@Nullable HostCall<?>> slot = slots.get(call.wheelSlot);
     slotCallCounts[call.wheelSlot]++;
@@ -46,10 +60,11 @@ final class TimeoutWheel {
     callCount--;
   }
 
-  /** Removes and returns the calls whose deadline lies in a tick that ended before nowNanos. */
+  /** Advances the clock, and removes and returns the calls whose deadline lies in a past tick. */
   List<HostCall<?>> removeExpiredCalls(long nowNanos) {
     List<HostCall<?>> expired = new ArrayList<>();
-    long currentTick = toTick(nowNanos);
+    advanceClock(nowNanos);
+    long currentTick = toTick(clockNanos);
     for (nextTick = Math.max(nextTick, currentTick - SLOT_COUNT);
         nextTick < currentTick;
         nextTick++) {
@@ -66,7 +81,7 @@ final class TimeoutWheel {
     return expired;
   }
 
-  private long toTick(long timeNanos) {
-    return (timeNanos - originNanos) >> TICK_SHIFT;
+  private static long toTick(long timeNanos) {
+    return timeNanos >> TICK_SHIFT;
   }
 }
