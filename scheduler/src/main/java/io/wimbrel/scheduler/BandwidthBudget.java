@@ -2,17 +2,16 @@ package io.wimbrel.scheduler;
 
 /**
  * A token bucket for the cluster's repair bytes. A chunk's size is unknown when it is granted, so a
- * grant is charged the recent mean, and the difference is settled with its outcome.
+ * grant is charged as the largest repair, and the difference is settled with its outcome.
  */
 final class BandwidthBudget {
-  private static final double MEAN_WEIGHT = 0.05;
-
+  private final long maxRepairBytes;
   private long limitBytesPerS;
   private double availableBytes;
-  private double meanRepairBytes;
   private long updatedNanos;
 
-  BandwidthBudget(long nowNanos) {
+  BandwidthBudget(long maxRepairBytes, long nowNanos) {
+    this.maxRepairBytes = maxRepairBytes;
     updatedNanos = nowNanos;
   }
 
@@ -34,12 +33,12 @@ final class BandwidthBudget {
     if (limitBytesPerS <= 0) {
       return Integer.MAX_VALUE;
     }
-    return (int) Math.max(0, Math.ceil(availableBytes / getEstimatedBytes()));
+    return (int) Math.max(0, Math.ceil(availableBytes / maxRepairBytes));
   }
 
   /** Charges one grant, and returns the bytes charged. */
   long chargeGrant() {
-    long chargedBytes = getEstimatedBytes();
+    long chargedBytes = limitBytesPerS > 0 ? maxRepairBytes : 0;
     availableBytes -= chargedBytes;
     return chargedBytes;
   }
@@ -48,15 +47,5 @@ final class BandwidthBudget {
     if (chargedBytes > 0) {
       availableBytes += chargedBytes - transferredBytes;
     }
-    if (transferredBytes > 0) {
-      meanRepairBytes +=
-          (transferredBytes - meanRepairBytes) * (meanRepairBytes == 0 ? 1 : MEAN_WEIGHT);
-    }
-  }
-
-  private long getEstimatedBytes() {
-    return meanRepairBytes == 0 || limitBytesPerS <= 0
-        ? limitBytesPerS
-        : (long) Math.ceil(meanRepairBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.wimbrel.scheduler;
 
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
@@ -53,15 +54,16 @@ final class Dispatcher {
     this.environment = environment;
     this.settings = settings;
     latestHostEventSequence = hostEventSequence;
+    ClusterConfig config = environment.config();
     long nowNanos = environment.getTimeNanos();
-    for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
+    for (int shardId = 0; shardId < config.shardCount(); shardId++) {
       // A shard that never reported to any scheduler may hold a chunk of any health.
       shards.add(new TrackedShard(shardId, lease.getShardMinimaOrDefault(shardId, 0), nowNanos));
     }
     trace = new TermTrace(environment.events(), lease);
     heap = new UploadHeap(shards.size());
     poller = new ShardPoller(environment.rpcs(), trace, shards, heap);
-    budget = new BandwidthBudget(nowNanos);
+    budget = new BandwidthBudget((long) config.totalPieces() * config.pieceBytes(), nowNanos);
     workers = new WorkerPool(trace, shards, budget, nowNanos);
     requiredHostEvent = new DelayedSequence(hostEventSequence, TrackedShard.MAX_STALENESS_NANOS);
     overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);

@@ -1,5 +1,6 @@
 package io.wimbrel.scheduler;
 
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
 import java.util.function.LongSupplier;
 
@@ -9,7 +10,7 @@ import java.util.function.LongSupplier;
  * @param clock monotonic nanoseconds from any origin
  */
 public record SchedulerEnvironment(
-    int shardCount, LongSupplier clock, SchedulerRpcs rpcs, EventSink events) {
+    ClusterConfig config, LongSupplier clock, SchedulerRpcs rpcs, EventSink events) {
   long getTimeNanos() {
     return clock.getAsLong();
   }

@@ -87,7 +87,7 @@ public final class SchedulerNode implements Node {
   private Scheduler createScheduler() {
     var environment =
         new SchedulerEnvironment(
-            context.config().shardCount(), System::nanoTime, new MetadataRpcs(), context.events());
+            context.config(), System::nanoTime, new MetadataRpcs(), context.events());
     return new Scheduler(
         environment, new SecureRandom().nextLong() | 1, context.listenAddress().toString());
   }

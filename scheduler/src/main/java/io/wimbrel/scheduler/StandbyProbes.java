@@ -23,7 +23,7 @@ final class StandbyProbes {
       return;
     }
     nextProbeNanos = nowNanos + INTERVAL_NANOS;
-    for (int shardId = 0; shardId < environment.shardCount(); shardId++) {
+    for (int shardId = 0; shardId < environment.config().shardCount(); shardId++) {
       if (!pendingShards.get(shardId)) {
         sendProbe(shardId);
       }

@@ -1,5 +1,6 @@
 package io.wimbrel.scheduler;
 
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.repair.ResultCallback;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -87,7 +89,13 @@ final class SchedulerFixture implements SchedulerRpcs {
 
   final Scheduler scheduler =
       new Scheduler(
-          new SchedulerEnvironment(2, () -> timeNanos, this, EventSink.DISABLED), 1, "scheduler:1");
+          new SchedulerEnvironment(
+              ConfigFiles.createStandaloneConfig(Map.of("shard_count", 2, "piece_bytes", 128)),
+              () -> timeNanos,
+              this,
+              EventSink.DISABLED),
+          1,
+          "scheduler:1");
 
   private final ArrayDeque<Runnable> pendingCalls = new ArrayDeque<>();
   private long workerSequence;

@@ -296,6 +296,19 @@ class SchedulerTest {
   }
 
   @Test
+  void bandwidthLimitAssumesFullChunksAfterASmallOne() {
+    fixture.scheduler.updateCluster(
+        0, Settings.newBuilder().setRepairLimitBytesPerS(10_000).build());
+    first.addChunks(500, 20);
+    fixture.advanceTime(1000);
+    long grantId = fixture.pollGrants(1).getFirst().getGrantId();
+    var result = GrantResult.newBuilder().setTerm(1).setGrantId(grantId).setHealth(20);
+
+    // A full repair moves 30 pieces of 128 bytes.
+    assertThat(fixture.pollGrants(100, result.setTransferredBytes(30).build())).hasSize(3);
+  }
+
+  @Test
   void reportsChunkStates() {
     addBacklog();
     fixture.pollGrants(2);

@@ -27,8 +27,7 @@ final class SimulatedScheduler extends SimulatedProcess implements SchedulerRpcs
 
   private Scheduler createScheduler() {
     var environment =
-        new SchedulerEnvironment(
-            cluster.config.shardCount(), this::getClockNanos, this, cluster.checker);
+        new SchedulerEnvironment(cluster.config, this::getClockNanos, this, cluster.checker);
     return new Scheduler(environment, time.getRandom().nextLong() | 1, address);
   }
 
