@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,17 @@ class AuthenticationTest {
                   request -> request.bucket(OTHER_BUCKET).key("../" + BUCKET + "/key")));
       assertS3Error(
           "NoSuchBucket", () -> other.listObjectsV2(request -> request.bucket("missing")));
+    }
+  }
+
+  @Test
+  void acceptsChecksumModeInTheQueryOfARead() throws Exception {
+    gateway.putObject("key", new byte[] {'x'});
+    for (String name : List.of("x-amz-checksum-mode", "X-Amz-Checksum-Mode")) {
+      try (var read =
+          new RawRequest(gateway.endpoint, "GET", BUCKET, "key?" + name + "=ENABLED", Map.of())) {
+        assertThat(read.readResponse()).startsWith("HTTP/1.1 200").endsWith("\r\nx");
+      }
     }
   }
 

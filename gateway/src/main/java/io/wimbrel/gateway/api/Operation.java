@@ -103,13 +103,21 @@ enum Operation {
     return request.address().bucket().isEmpty() ? Scope.SERVICE : Scope.BUCKET;
   }
 
+  /** The AWS SDKs for Go and JavaScript add this to presigned reads by default. */
+  private boolean isPresignedChecksumMode(String name, String value) {
+    return (this == GET_OBJECT || this == HEAD_OBJECT)
+        && name.equalsIgnoreCase("x-amz-checksum-mode")
+        && value.equals("ENABLED");
+  }
+
   private void checkParameter(String name, String value) {
     // "null" is the version id of every object in an unversioned bucket.
     boolean supported =
         name.equals(selectingParameter)
             || optionalParameters.contains(name)
             || COMMON_PARAMETERS.contains(name)
-            || (name.equals("versionId") && value.equals("null"));
+            || (name.equals("versionId") && value.equals("null"))
+            || isPresignedChecksumMode(name, value);
     if (!supported) {
       throw S3Error.NOT_IMPLEMENTED.createException(
           "%s with query parameter '%s' is not supported".formatted(method, name));
