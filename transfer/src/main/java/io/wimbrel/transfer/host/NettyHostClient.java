@@ -204,8 +204,9 @@ public final class NettyHostClient implements InventoryClient {
         host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
   }
 
+  /** Host ids are consecutive, so they spread few hosts more evenly than a hash would. */
   private CallDispatcher getDispatcher(HostRecord host) {
-    return dispatchers.get(Math.floorMod(host.getIdentity().hashCode(), dispatchers.size()));
+    return dispatchers.get(Math.floorMod(host.getStatus().getHostId(), dispatchers.size()));
   }
 
   private <T> CompletableFuture<T> startCall(
