@@ -24,7 +24,7 @@ public final class Worker {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long THROTTLED_POLL_NANOS = Duration.ofMillis(80).toNanos();
-  private static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */

@@ -1,5 +1,7 @@
 package io.wimbrel.worker;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import com.sun.management.OperatingSystemMXBean;
 import io.grpc.MethodDescriptor;
 import io.wimbrel.codec.PieceBuffers;
@@ -29,6 +31,7 @@ import io.wimbrel.transfer.Transfers;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -36,6 +39,14 @@ import java.util.concurrent.TimeUnit;
 public final class WorkerNode implements Node {
   /** A repair within this time makes the transfer warm-up harmful; see journal/start-up.md. */
   private static final int FIRST_REPAIR_TIMEOUT_S = 2;
+
+  /**
+   * The workers of one process share a sample, because reading the load parses several files and
+   * restarts the measurement interval for the whole JVM.
+   */
+  private static final Supplier<WorkerOperations.CpuLoad> CPU_LOAD =
+      Suppliers.memoizeWithExpiration(
+          WorkerNode::readCpuLoad, Duration.ofNanos(Worker.LOAD_SAMPLE_INTERVAL_NANOS / 2));
 
   private final CompletableFuture<Boolean> startsIdle = new CompletableFuture<>();
   private final StateMachineLoop loop = new StateMachineLoop();
@@ -99,22 +110,24 @@ public final class WorkerNode implements Node {
     return new Worker(environment, new SecureRandom().nextLong(), context.name());
   }
 
+  private static WorkerOperations.CpuLoad readCpuLoad() {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    double machineLoad = system.getCpuLoad();
+    // The load is negative or NaN when it is not available.
+    return machineLoad >= 0
+        ? new WorkerOperations.CpuLoad(machineLoad, system.getProcessCpuLoad())
+        : new WorkerOperations.CpuLoad(0, 0);
+  }
+
   @Override
   public void close() {
     resources.close();
   }
 
   private final class Operations implements WorkerOperations {
-    private final OperatingSystemMXBean system =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
     @Override
     public CpuLoad measureCpuLoad() {
-      double machineLoad = system.getCpuLoad();
-      // The load is negative or NaN when it is not available.
-      return machineLoad >= 0
-          ? new CpuLoad(machineLoad, system.getProcessCpuLoad())
-          : new CpuLoad(0, 0);
+      return Objects.requireNonNull(CPU_LOAD.get());
     }
 
     @Override
