@@ -34,7 +34,7 @@ final class HostCommand {
     }
     output.printResult(
         cluster.runQuery(access -> HostControl.registerHosts(access, hosts)),
-        HostCommand::formatHosts);
+        rows -> formatHosts(rows) + "A new host is offline until it answers its first probe.");
   }
 
   @Command(name = "list", description = "List hosts.")
