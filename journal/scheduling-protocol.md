@@ -50,3 +50,7 @@ health 24. That attempt took 24 s and rebuilt 6 pieces; a second one took 2.6 s.
 be granted again, so the fix was in the transfer: it stops using hosts that go offline meanwhile, and
 also rebuilds their pieces. On seeds 2 and 12 the chunk then started after 0.10 and 0.13 s and was safe
 after 4.0 and 2.8 s, with at most 1,405 chunks started at once.
+
+## The bandwidth limit
+
+A grant was first charged the mean of recent repairs. After a few 7-byte files, `repair limit 1` then repaired 98 chunks of 700 kB in under 21 s, and the resulting debt would have stopped all repair for minutes. Since `b92f3a5` a grant is charged as a full chunk and refunded with its outcome. The cost is that a backlog of small chunks does not reach the limit.
