@@ -26,7 +26,8 @@ import java.util.stream.Stream;
 
 /**
  * Writes and reads pieces on random hosts in this process, and prints the CPU time per request of
- * both ends together. Arguments: DIRECTORY HOST_COUNT PIECE_BYTES PIECE_COUNT CONCURRENCY...
+ * both ends together. Requests have client priority, because the flush limit would determine the
+ * rate of background ones. Arguments: DIRECTORY HOST_COUNT PIECE_BYTES PIECE_COUNT CONCURRENCY...
  */
 public final class TransportBenchmark {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -103,12 +104,12 @@ public final class TransportBenchmark {
                     key,
                     1,
                     piece,
-                    HostClient.Priority.BACKGROUND,
+                    HostClient.Priority.CLIENT,
                     HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(_ -> true)
             : client
-                .readPiece(host, key, 0, piece.length, HostClient.Priority.BACKGROUND, TIMEOUT)
+                .readPiece(host, key, 0, piece.length, HostClient.Priority.CLIENT, TIMEOUT)
                 .thenApply(bytes -> Arrays.equals(bytes, piece));
     var _ =
         request.whenComplete((correct, error) -> {
