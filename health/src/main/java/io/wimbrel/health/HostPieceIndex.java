@@ -51,7 +51,7 @@ final class HostPieceIndex implements AutoCloseable {
   /** Oldest first. */
   private final List<IndexRun> runs = new ArrayList<>();
 
-  private IndexDelta delta = new IndexDelta();
+  private final IndexDelta delta = new IndexDelta();
   private @Nullable Compaction compaction;
   private boolean bulkLoading;
   private long nextRunNumber;
@@ -84,7 +84,7 @@ final class HostPieceIndex implements AutoCloseable {
     try {
       loader.run();
       flushDelta();
-      delta = new IndexDelta();
+      delta.releaseMemory();
       compactAllRuns();
     } finally {
       bulkLoading = false;
@@ -237,7 +237,7 @@ final class HostPieceIndex implements AutoCloseable {
       writtenBytes += runs.getLast().getByteCount();
     }
     if (!bulkLoading) {
-      delta = new IndexDelta();
+      delta.releaseMemory();
       scheduleCompaction();
     } else if (runs.size() >= BULK_MAX_RUNS) {
       compactAllRuns();

@@ -45,6 +45,16 @@ final class IndexDelta {
   }
 
   /**
+   * Frees the arrays of an empty delta. Replacing the delta instead would leave them referenced
+   * from the old generation, so young collections would promote them.
+   */
+  void releaseMemory() {
+    pages.clear();
+    lastPage = new long[0];
+    sortBuffers = new long[2][0];
+  }
+
+  /**
    * Returns the entries of listKeys, and of the few other lists that pass the same filter. An exact
    * look-up has rarely taken branches, which would deoptimize this loop during a host event.
    */
