@@ -73,13 +73,15 @@ record MembershipProgress(ReplicaPlacement placement, ClusterSurvey survey) {
     for (Endpoint node : activeNodes) {
       if (group.failedNodes().contains(node) && (lacksTarget || nodes.contains(node))) {
         errors.add(
-            "%s has failed on %s with %d MiB free"
-                .formatted(groupName, node, survey.getDiskUsage(node).getFreeBytes() >> 20));
+            "%s has failed on %s%s"
+                .formatted(
+                    groupName,
+                    node,
+                    disks.hasFailedWithoutSpace(node, groupIndex) ? " (disk full)" : ""));
       }
     }
     if (lacksTarget) {
-      errors.add(
-          "no node can receive the %d bytes of %s".formatted(group.replicaBytes(), groupName));
+      errors.add("no usable node has disk space for " + groupName);
     }
   }
 

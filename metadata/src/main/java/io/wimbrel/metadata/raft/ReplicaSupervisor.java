@@ -15,6 +15,7 @@ import io.wimbrel.protocol.v1.ReplicaRecord;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,6 +89,7 @@ final class ReplicaSupervisor<R> {
           }
         } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
           retireReplica();
+          delay = group.settings().restartDelay();
         } else if (node == null) {
           startNode();
         } else if (file.getRecord().hasPendingRebuild()) {
@@ -223,12 +225,19 @@ final class ReplicaSupervisor<R> {
             .isPresent();
   }
 
+  /** Ends the supervision, unless the record cannot be written. */
   private void retireReplica() {
     LOGGER.info(
         "Retiring the replica of {}, which has moved to {}", group.name(), group.getPlacement());
-    file.updateRecord(record -> record.setRetiredGroupName(group.name()));
-    clearAlerts();
-    requestStop();
+    // Closing the log frees its preallocated space, which a full disk needs for the record.
+    stopNode();
+    try {
+      file.updateRecord(record -> record.setRetiredGroupName(group.name()));
+      clearAlerts();
+      requestStop();
+    } catch (UncheckedIOException e) {
+      reportFailure(new StateMachineDriver.Failure(e.toString(), false));
+    }
   }
 
   private List<Endpoint> listKnownNodes() {

@@ -50,7 +50,7 @@ class MembershipWatchdogTest {
     diskBytes = REPLICA_BYTES / 2;
 
     assertThatThrownBy(() -> observeTransfer(0, 0))
-        .hasMessageContaining("no node can receive the 100 bytes of cluster");
+        .hasMessageContaining("no usable node has disk space for cluster");
   }
 
   @Test
@@ -65,7 +65,7 @@ class MembershipWatchdogTest {
     failedNodes = Set.of(TARGET);
 
     assertThatThrownBy(() -> observeTransfer(20, 10))
-        .hasMessageContaining("cluster has failed on node:2 with 0 MiB free");
+        .hasMessageContaining("cluster has failed on node:2 (disk full)");
   }
 
   /** Passes one survey per STALL_TIMEOUT to a new watchdog. */

@@ -209,6 +209,24 @@ class RaftRuntimeTest {
   }
 
   @Test
+  void movedReplicaStopsAndRetiresOnceItsRecordIsWritable() throws IOException {
+    startGroup();
+    Path recordFile = ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).record();
+    Files.delete(recordFile);
+    Files.createDirectory(recordFile);
+    group.configureNodes(0, 1, 3);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    group.awaitAlert(2, "metadata_replica_failed");
+
+    Files.delete(recordFile);
+    waitUntilAsserted(() -> {
+      assertThat(group.getMember(2).runtime().isRetired(0)).isTrue();
+      assertThat(group.getMember(2).alerts().listAlerts()).isEmpty();
+    });
+  }
+
+  @Test
   void groupMovesToAnotherNodeUnderLoad() {
     startGroup();
     var finished = new AtomicBoolean();
