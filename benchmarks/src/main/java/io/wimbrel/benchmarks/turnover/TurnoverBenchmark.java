@@ -37,8 +37,6 @@ import java.util.stream.IntStream;
  * is the cluster's capacity.
  */
 public final class TurnoverBenchmark {
-  private static final int HOST_COUNT = 120;
-
   /** A chunk has at least 26 live pieces before a step, and so stays recoverable. */
   private static final int HOSTS_PER_STEP = 15;
 
@@ -67,13 +65,14 @@ public final class TurnoverBenchmark {
 
   /** Runs whole turnovers, at least one, until durationS seconds have passed. */
   public static Result runBenchmark(
-      Path directory, int chunkCount, int durationS, Consumer<String> log) {
+      Path directory, int hostCount, int chunkCount, int durationS, Consumer<String> log) {
+    checkRange("--hosts", hostCount, 30, ClusterOptions.MAX_HOSTS_PER_PROCESS);
     checkRange("--chunks", chunkCount, 100, 2_000_000);
     checkRange("--duration-s", durationS, 0, 7 * 86_400);
     // Short retention lets expiry, collection and backups run many times.
     var options =
         new ClusterOptions()
-            .withHostCount(HOST_COUNT)
+            .withHostCount(hostCount)
             .withConfig("piece_bytes", PIECE_BYTES)
             .withConfig("shard_count", 1)
             .withConfig("host_expiry_s", 60)

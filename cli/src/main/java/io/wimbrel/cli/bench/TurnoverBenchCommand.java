@@ -21,6 +21,9 @@ public final class TurnoverBenchCommand implements Callable<Integer> {
 
   @Mixin private OutputOption output = new OutputOption();
 
+  @Option(names = "--hosts", paramLabel = "N", description = "Hosts to replace in each turnover.")
+  private int hostCount = 120;
+
   @Option(names = "--chunks", paramLabel = "N", description = "Chunks to store.")
   private int chunkCount = 45_000;
 
@@ -37,7 +40,7 @@ public final class TurnoverBenchCommand implements Callable<Integer> {
             output,
             directory ->
                 TurnoverBenchmark.runBenchmark(
-                    directory, chunkCount, durationS, output::printProgress),
+                    directory, hostCount, chunkCount, durationS, output::printProgress),
             TurnoverBenchmark.Result::verified);
     output.printResult(result, TurnoverBenchCommand::formatResult);
     return result.verified() ? 0 : 1;
