@@ -24,3 +24,25 @@ The index takes 20 bytes per slot. Epochs and trash times stay on disk, since on
 While 8 host processes loaded about 42,000 pieces/s on a shared 8-core AMD EPYC VM, the log writer took 27% of one process's CPU, `fdatasync` alone 11%, and the network threads 72%. Background writes wait 8 ms after a small batch to share an fsync; client writes do not wait. The effect of that delay by itself was not measured.
 
 Fuzzing for 30 s each found no failure: 1.6 million inputs for the piece format, 1.3 million for the frame decoder, and 10,400 for log recovery. On a real disk, fsync held the recovery fuzzer to 39 inputs/s; a memory file system gave 335.
+
+## Reads of evicted pages
+
+A read of at most 32 KiB ran on the event loop if the process had once cached its pages. After an eviction it waited for the disk, and so did the probes of every host on that loop. The fix had to cost cached reads nothing.
+
+| Option | Assessment |
+| --- | --- |
+| Read threads for every read | Two thread handoffs per read; not built |
+| `mincore` before each read | A second system call and a mapping; not built |
+| Expire the record of cached regions | Only makes a blocked loop rarer; not built |
+| `preadv2` with `RWF_NOWAIT` (chosen, `8c980e2`) | One system call, as before. A short read or an error moves the request to a read thread. |
+
+[We had rejected `preadv2`](piece-path-cost.md) for its system call number and a private JDK field. The C library has the function, so no number is needed. The descriptor still comes from that field, by `--add-opens`: opening each segment again would double the 15,000 descriptors of a 4 TB host. Each segment tests the flag when it opens, because some file systems refuse it, as tmpfs did. `UnloadedRegions` stays for those.
+
+These are CPU times of cached reads, alternating, on an overloaded 8-core VM. They show no slowdown, and are too noisy to show a gain. Reads of evicted pages were not timed.
+
+| Measure | `pread` | `preadv2` |
+| --- | --- | --- |
+| One call, 281 B, six rounds, ns | 1,009–1,232 | 998–1,294 |
+| One call, 4,200 B, ns | 1,573–2,102 | 1,488–1,917 |
+| One call, 281 B, C1 only, ns | 1,107–1,451 | 1,017–1,538 |
+| `TransportBenchmark`, 100 hosts, 281 B, last two rounds of three runs, µs | 5.9–7.3 | 4.8–6.4 |

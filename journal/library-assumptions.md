@@ -54,6 +54,18 @@ SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from 
 
 The gateway implements S3 itself, so its assumptions about S3 are tested with real clients; see [promise-audit.md](promise-audit.md).
 
+## Direct I/O, non-blocking reads and S3 clients
+
+The kernel rows come from excerpts and patches of several Linux versions, not from one release.
+
+| Assumption | Evidence |
+| --- | --- |
+| `fdatasync` on one descriptor covers direct writes through another | `ext4_sync_file` acts on the inode, and flushes the device's cache unless the journal commit does. |
+| Read-ahead during a direct append leaves no stale page | `iomap_dio_complete` invalidates the range after the write, but tolerates a failure. On ext4, 60,712 reads of the newest records during 9,000 mixed appends were correct, as was every record before and after eviction. Other file systems are untested; a stale page would fail authentication. |
+| `RWF_NOWAIT` waits for no disk read | The comment of `generic_file_read_iter`. Depending on the version, it starts read-ahead or returns a short read instead. A host treats every short read as a miss. |
+| **Did not hold:** a new data directory is durable | A host synced the directory but not its entry in the parent. It now syncs every directory that it creates (`8c980e2`). Found by reading. |
+| **Did not hold:** a presigned GET has only documented parameters | The AWS SDK for JavaScript 3.1203 adds `x-amz-checksum-mode`, as does the one for Go (aws-sdk-go-v2, pull request 3530). The gateway refused unknown parameters, and now accepts this one (`0ece42f`). |
+
 ## fsync
 
 After a failed fsync, Linux can mark the pages clean, and a second fsync succeeds ([EDB, "Lost async page write (Linux) and fsync() errors"](https://knowledge.enterprisedb.com/hc/en-us/articles/13522554539164-Lost-async-page-write-Linux-and-fsync-errors)). No I/O error was injected; these rows come from reading.

@@ -100,3 +100,18 @@ Gateways restore the JDK's limits. In three alternating runs of `bench client --
 rose from 1,013, 825 and 1,037 per second to 1,094, 1,007 and 1,134, and GET went from 2,237, 2,402 and
 2,502 to 2,770, 2,368 and 2,567. Restoring them for every role raised GET by 11 to 58% on Zen 3, but time
 to safety comes first.
+
+## Timeouts in a new gateway
+
+One test run on two cores had piece timeouts in a newly started gateway. We ran `short/process-faults.json`
+on two cores of a machine with a load above 60, and logged each timeout and each stall of the piece event loop.
+**The timeouts did not recur:** the restarted gateway had none. But its loop stalled for 1.7, 0.7, 5.8 and 0.7 s
+in a row just after its start, against a request timeout of 10 s. Later stalls reached 2.5 s. Class loading for
+the first connection is the likely cause; we took no profile.
+
+A timeout ran from a call's submission, so such stalls counted against the host, even before the request was
+sent. `HostFaultTest` reproduces that with a blocked loop. A timeout now starts when the loop takes the call, and
+a stall counts for at most 1 s (`649a03c`). Ignoring stalls entirely would let an overloaded loop never time out.
+Delaying readiness until the first host answers was not built: it covers neither later stalls nor pauses.
+
+The scenario passed once before the change and once after it, so this cause of the original failure is unconfirmed.
