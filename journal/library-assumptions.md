@@ -1,6 +1,6 @@
 # Library assumptions
 
-Each assumption that the code makes about a library or the kernel was compared with its source or documentation. Three did not hold. No fault test had found them, because each needs a failed write, a kill inside one library call, or minutes of real packet loss.
+Each assumption that the code makes about a library or the kernel was compared with its source or documentation. Five did not hold. No fault test had found them, because each needs a failed write, a kill inside one library call, a check of the temporary directory, or minutes of real packet loss.
 
 SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from their source jars. RocksDB's C++ code (`563d4b14e0`, version 11.14), the rest of gRPC (`5966d30f15`) and Jetty (`882721af0e4`) were read from repository snapshots, which are not the pinned releases.
 
@@ -10,6 +10,8 @@ SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from 
 | --- | --- | --- | --- |
 | A snapshot that SOFAJRaft publishes is complete, and RocksDB refuses a damaged one | `CopySession.onFinished` closes a buffered stream with `closeQuietly`, which hides a failed last write or fsync. RocksDB's log reader takes a truncated MANIFEST for a crash. | Reproduced from the truncated file on: a MANIFEST cut from 415 to 355 bytes loaded at applied index 2 instead of 3, and at 175 bytes as an empty store. The replica would continue without those entries. | `SnapshotFiles` records and checks each size and the applied index (`5baf185`). |
 | `RocksDBLogStorage.truncateSuffix` is atomic | It makes two synced writes: entries, then configurations. `load` reads every stored configuration, and `ConfigurationManager.add` refuses a later one at the same index. | Reproduced by making only the first write: a log that ended at index 1 reported the voters of the removed entry 2. | `RaftLogStorage.init` loads only configurations that are in the log (`5baf185`). |
+| A snapshot that fails leaves the state intact, so it can be retried | The snapshot flushes the host index, which empties its delta while up to 64 KiB are still in a buffered stream. | Reproduced on a full tmpfs: after a successful retry the index had none of a host's 100 pieces, and that host's outage left health at 3 instead of 2. Such chunks would not be repaired. | The replica stops, and rebuilds cached health at its restart (`5da725d`). |
+| A killed process leaves no files outside its data directory | RocksDB's `NativeLibraryLoader` relies on `deleteOnExit`. | 17 MB per kill | `RocksDbLibrary` (`67ea86c`) |
 | A host learns that a client is gone | `SO_KEEPALIVE` is off by default, and the host closed only unauthenticated connections and stalled writes. | By reading: each client that vanished kept one of the host's 4,096 connections until a restart. | Keepalive and `TCP_USER_TIMEOUT` (`172629a`); not tested under packet loss. |
 
 ## SOFAJRaft
@@ -24,6 +26,9 @@ SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from 
 | The log is truncated only behind a published snapshot | `LocalSnapshotStorage.close` renames with a directory sync. `LogManagerImpl.setSnapshot` truncates to the previous snapshot if the log contains the new one. |
 | `getLastLogId(true)` is a synced position | It passes through the disk thread's queue. |
 | Every change of voters uses joint consensus, after the new ones catch up | `ConfigurationCtx.nextStage` |
+| The state machine must close the reader of a received snapshot, and no other | `SnapshotExecutorImpl.init` closes its reader; `InstallSnapshotDone` never does. `FSMCallerImpl.doSnapshotLoad` does not use the reader afterwards. |
+| A follower that is catching up can answer `EBUSY` | `NodeImpl.handleAppendEntriesRequest`, when its log buffer is full or it is installing a snapshot |
+| Threads can share a cached log entry, and peers still verify it | `Replicator` and the driver read slices of its buffer. The follower calls `isCorrupted` on its own copy. |
 | The inherited `reset` leaves an entry of term 0 | `RocksDBLogStorage.reset`, which `RaftLogStorage` replaces |
 
 `getLastLogIndex` does not check its iterator's status, and RocksDB's default `kPointInTimeRecovery` drops everything after a damaged WAL record. Either can shorten a log silently. That equals a rolled-back disk, which the start-up fence covers for one replica at a time.
@@ -34,6 +39,8 @@ SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from 
 | --- | --- |
 | A checkpoint contains writes made without a WAL | The Java binding passes the default `log_size_for_flush` of 0, which always flushes. In the experiment above, an intact snapshot had the last write. |
 | A checkpoint is durable | `checkpoint_impl.cc` syncs copies and the directory, and returns their errors. |
+| Options that are set through properties take effect | A running store's `OPTIONS` file has `uncache_aggressiveness` and `memtable_op_scan_flush_trigger`. The second applies to forward scans only. |
+| A scan bound may contain zero bytes | `slice.cc` copies the array with its length. |
 | Reads detect damaged blocks | `verify_checksums` and `paranoid_checks` default to true. `DatabaseReader` checks the status after each complete scan. |
 
 ## Netty, gRPC and Jetty

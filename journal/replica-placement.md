@@ -50,10 +50,37 @@ Before [the next full-size run](full-size-verification.md), nodes began to repor
 | The reserve covered only the replicas planned for a node. An outgoing replica also grows, because the transfer retains a snapshot while repairs rewrite the tables. | Outgoing replicas count until they are deleted (`cce995d`). By calculation, the source would have received none of the four. |
 | A peer counted as catching up for only 10 s after an accepted append. That this allowed the truncation is inferred from the logs. | An `EBUSY` answer counts too (`c27f252`). |
 
-Both have unit tests, and neither was run at full size. Moving replicas off the full node did not help: the first such move began 60 s before the disk was full, because the space of the outgoing shard counted as about to be freed. Groups with a failed replica are not balanced, so the node had to be retired. Both remain. fsck found no mismatch afterwards.
+Both have unit tests, and neither was run at full size. Moving replicas off the full node did not help: the first such move began 60 s before the disk was full, because the space of the outgoing shard counted as about to be freed. Groups with a failed replica are not balanced, so the node had to be retired. The first remains; the second is [fixed](#filling-a-disk-on-purpose). fsck found no mismatch afterwards.
 
 With both changes, [four moves of shards with about 30 million chunks](../docs/control-plane-benchmark.md#moving-large-shards-under-load) completed under load. That cluster had no small replicas, so it did not exercise the first change.
 
 ## Received snapshots were retained
 
 In that run, the disk use of a node that had received two shards grew from 13 to 21 GiB in six minutes, and fell to 10 GiB at a restart. SOFAJRaft 1.4.1 never closes the reader of a snapshot that it installs successfully, so its reference count keeps the directory. The hard links then retain every file that compactions replace. This probably helped to fill the disk above, whose node had received four replicas. The driver now closes that reader. `RaftRuntimeTest` waits for the directory's deletion, and fails without the change.
+
+## Filling a disk on purpose
+
+A full node needed a manual retirement, and the commands waited without end. Commit `e09d7e6` replaces a replica that has failed without disk space, and ends the commands after 2 minutes without progress.
+
+| Option | Verdict |
+| --- | --- |
+| Replace every failed replica | Not built. Other errors can end with a retry after 10 s, and a move copies gigabytes. |
+| Let the replacement use a target's reserve, as a retirement does | Not built. One full disk would fill the next. |
+| A fixed timeout for the commands | Not built. One snapshot took 190 s at full size, and a change can move dozens. |
+| Count any change of the received bytes as progress | Only while there is no error, because a transfer that does not fit restarts forever. |
+
+One run on a loaded 8-core machine used 1.5 million chunk records in 3 shards, about 1,100 repairs/s from `bench scheduler workers`, and a fourth node on a tmpfs of 1,200 MiB. The fourth node and the commands had `f1b2fdf` from step 4 on; everything else ran `67ea86c`.
+
+| Step | Result |
+| --- | --- |
+| 1. Add the fourth node | Returned after 13 s and three moves |
+| 2. Fill its disk | Its three groups had other voters within 20 s |
+| 3. Retire the first node | Exited with status 1 after 120 s, naming the failed replica and each group that had no target |
+| 4. Free the disk, restart that node, repeat the command | Returned after 24 s |
+| 5. Fill the disk again, with three members | The replicas of the cluster group and of one shard failed |
+| 6. Add the first node | Both were replaced within 7 s; returned after 19 s |
+| 7. Free the disk | The node deleted them within 6 s, without a restart, and received three shards again |
+
+The first three nodes began with 551 to 552 MiB each, and none exceeded 647 MiB in samples 3 s apart. fsck found no mismatch after 547,000 repairs. No transfer was long enough to be repeated, so this does not replace a run at full size.
+
+**Step 2 found a defect.** A node records a replica's retirement before it deletes the files, and could not write that record. It kept 323 MiB and retried ten times per second. It now closes the log first, which frees about 20 MiB of preallocated space (`f1b2fdf`). In step 6 that deleted both running replicas although the disk was being refilled every 0.4 s. The two failed ones had closed their logs earlier, and waited for step 7. A full node still logs its failure to save the placement four times per second.

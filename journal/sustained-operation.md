@@ -107,3 +107,31 @@ With G1 and the same limit, the leader stayed at 857 to 907 MiB from turnover 4 
 **The Raft log** reached 208 MiB at `b88b559`, because truncation deletes no level-0 file. Moving each file down at once (`890eae4`) gave at most 169 MiB in 8 turnovers; also halving the write-ahead limit (`e66b495`), 164 MiB in 21.
 
 **The benchmark lost a chunk, by its own fault.** It first wiped 20 of 120 hosts per step, on a calculation that assumed uniform placement. But the oldest hosts have received pieces for longest: 8 per chunk on the oldest 20, not 5. In turnover 22, after 5.7 million repairs, one chunk with 26 live pieces had 17 on the wiped hosts, as its record showed. No repair was due at that health. A step now wipes 15 hosts, which every chunk above the threshold survives, and an unavailable chunk fails the run at once.
+
+## Native memory
+
+The leader's resident size was still rising after 24 turnovers. To exclude heap growth, one run of `e5e0eef` used `-Xms448m -Xmx448m -XX:+AlwaysPreTouch -XX:NativeMemoryTracking=summary` and `--chunks 20000`. It had three cores of an overloaded machine, and was stopped after 18 minutes, 5 turnovers and 662,000 repairs, without its final fsck. `jcmd System.native_heap_info` gave glibc's totals, which include RocksDB; RocksDB's own memory properties were not read.
+
+| Shard leader, MiB | Minute 5 | 10 | 14 | 18 |
+| --- | --- | --- | --- | --- |
+| Resident | 709 | 740 | 740 | 768 |
+| Committed by the JVM | 622 | 625 | 624 | 628 |
+| Allocated by `malloc` | 90 | 92 | 83 | 102 |
+| Freed, and retained by `malloc` | 35 | 59 | 69 | 78 |
+| Heap after a full collection | 44 | 45 | 45 | 53 |
+
+Allocated memory moved between 83 and 106 MiB in the samples of every minute. The last heap value has larger byte arrays, not more of them. The followers ended at 714 and 707 MiB resident, no higher than at minute 10. Trimming the native heap returned 36 MiB in the leader and 23 in each follower, so periodic trimming was not enabled.
+
+That run is short, so each native call was also repeated alone, in six rounds, reading `mallinfo2` after each:
+
+| Operation | Calls | Allocated memory |
+| --- | --- | --- |
+| Point read; multi-key read; scan in both directions; store snapshot | 180,000 to 300,000 each | Rose by at most 29 KiB |
+| Writes and a checkpoint | 240 | 12.0 to 13.7 MiB, lowest at the end |
+| Loading a snapshot | 120 | Rose by 2 KiB per load; not traced |
+| Opening and closing the Raft log | 120 | Rose by under 1 KiB per call |
+| Appending 64 KiB to the Raft log, with truncation, in 24 rounds | 12 GiB | 20 to 49 MiB; the log had 120 to 352 MiB of files, and 186 at the end |
+
+Every iterator, slice, batch, snapshot and checkpoint in the store is closed by its creator. **The rise is not a leak, as far as these runs show.** RocksDB's block cache can still grow to its 512 MiB with more data.
+
+One leak was on disk. RocksDB extracts its 17 MB library to the temporary directory and deletes it only at a normal exit, so each killed node left a copy. It is now deleted once loaded (`67ea86c`).
