@@ -77,7 +77,6 @@ final class RepairSlots {
 
   private int countUnusedSlots(long nowNanos) {
     int limit = Math.max(getLimit(), throttle.isActive(nowNanos) ? MIN_THROTTLED_LIMIT : 0);
-    limit = io.wimbrel.codec.Variants.slots > 0 ? io.wimbrel.codec.Variants.slots : limit;
     // Retries mostly wait, so they do not count against the window.
     return Math.clamp(
         freeBytes / maxRepairBytes,

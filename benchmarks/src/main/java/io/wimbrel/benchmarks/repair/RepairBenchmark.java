@@ -107,9 +107,6 @@ public final class RepairBenchmark {
     List<Long> chunksBySecond = List.of();
     double durationS = 0;
     for (int pass = 1; pass <= options.passes(); pass++) {
-      String[] variants = System.getenv().getOrDefault("VARIANTS", "base").split(" ", -1);
-      String variant = variants[(pass - 1) % variants.length];
-      io.wimbrel.codec.Variants.selectVariant(variant);
       if (pass > 1) {
         client.setRepairPaused(true);
         PieceRemover.removePieces(cluster, checker.listRebuiltPieces());
@@ -133,13 +130,10 @@ public final class RepairBenchmark {
                   role,
                   (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1000 / repairCount,
                   Double::sum));
-      var passCpuMs = new TreeMap<>(readCpuSeconds());
-      passCpuMs.replaceAll((role, seconds) -> (seconds - initialCpuSeconds.getOrDefault(role, 0.0)) * 1e6 / options.chunks());
-      log.accept("VARIANT %s rate %.0f cpu %.0f host %.0f metadata %.0f worker %.0f %s".formatted(variant, options.chunks() / passDurationS, passCpuMs.values().stream().mapToDouble(Double::doubleValue).sum(), passCpuMs.get("host"), passCpuMs.get("metadata"), passCpuMs.get("worker"), java.time.Instant.now()));
       durationS += passDurationS;
       passRates.add(options.chunks() / passDurationS);
       log.accept("Reading every chunk from its rebuilt pieces");
-      verified &= pass < options.passes() || checker.verifyFiles();
+      verified &= checker.verifyFiles();
     }
     double totalCpuMs = cpuMsPerChunk.values().stream().mapToDouble(Double::doubleValue).sum();
     return new RepairBenchmarkResult.Round(

@@ -74,7 +74,7 @@ public final class RpcTransport implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("rpc", true));
   // Separate groups keep heartbeats and leases from queueing behind piece transfers.
   private final EventLoopGroup controlGroup = createEventLoopGroup("rpc-io", 8);
-  private final EventLoopGroup pieceGroup = createEventLoopGroup("piece-io", 2);
+  private final EventLoopGroup pieceGroup = createEventLoopGroup("piece-io", 4);
   private final PeriodicTask reconnectTask;
 
   public RpcTransport(Role role, Credentials credentials, NetworkInterceptors interceptors) {

@@ -179,7 +179,7 @@ final class CallDispatcher {
       pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
       if (busy || pacer.getDelayNanos() > 0) {
         flushScheduled = true;
-        var _ = eventLoop.schedule(this::handlePacingTick, Math.max(io.wimbrel.codec.Variants.tick, PACING_TICK_MS), TimeUnit.MILLISECONDS);
+        var _ = eventLoop.schedule(this::handlePacingTick, PACING_TICK_MS, TimeUnit.MILLISECONDS);
       }
     }
     if (!tickScheduled && !timeouts.isEmpty()) {

@@ -204,9 +204,9 @@ public final class NettyHostClient implements InventoryClient {
         host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
   }
 
+  /** Host ids are consecutive, so they spread few hosts more evenly than a hash would. */
   private CallDispatcher getDispatcher(HostRecord host) {
-    int loopCount = Math.min(dispatchers.size(), io.wimbrel.codec.Variants.loops);
-    return dispatchers.get(loopCount > 0 ? host.getStatus().getHostId() % loopCount : Math.floorMod(host.getIdentity().hashCode(), Math.min(2, dispatchers.size())));
+    return dispatchers.get(Math.floorMod(host.getStatus().getHostId(), dispatchers.size()));
   }
 
   private <T> CompletableFuture<T> startCall(
