@@ -46,3 +46,9 @@ These are CPU times of cached reads, alternating, on an overloaded 8-core VM. Th
 | One call, 4,200 B, ns | 1,573–2,102 | 1,488–1,917 |
 | One call, 281 B, C1 only, ns | 1,107–1,451 | 1,017–1,538 |
 | `TransportBenchmark`, 100 hosts, 281 B, last two rounds of three runs, µs | 5.9–7.3 | 4.8–6.4 |
+
+## Reads from the trash
+
+In a scenario with slow hosts, a file was deleted 1.7 s into an 18 s download. Garbage collection trashed its second chunk, and the download was aborted. Tracking downloads in the shard would add a write to each; it was not built. Instead, client reads now find trashed pieces, and background reads still do not.
+
+A client read can therefore report a trashed piece as readable. That is safe: a report applies only to a piece that its chunk references, and collection restores such a piece instead of deleting it.

@@ -92,11 +92,21 @@ public final class PieceService implements RequestHandler {
             }));
   }
 
+  /** A download may outlast its file's deletion. Audits and repairs must not rely on the trash. */
+  public static boolean readsTrash(Frame request) {
+    return !request.background();
+  }
+
   private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
     try {
       PieceRange range =
-          store.openRange(host, request.key(), request.firstArgument(), request.secondArgument());
+          store.openRange(
+              host,
+              request.key(),
+              request.firstArgument(),
+              request.secondArgument(),
+              readsTrash(request));
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
       } else if (!range.isCached()) {

@@ -43,9 +43,9 @@ public final class HostIndex {
   }
 
   /** Returns the sealed length of a readable piece, or -1. */
-  public int getPieceLength(PieceKey key) {
-    PieceTable.Entry entry = findEntry(key);
-    return entry == null || entry.trashed() ? -1 : entry.length();
+  public int getPieceLength(PieceKey key, boolean includeTrash) {
+    PieceTable.Entry entry = findReadableEntry(key, includeTrash);
+    return entry == null ? -1 : entry.length();
   }
 
   synchronized void setCapacityBytes(long bytes) {
@@ -66,7 +66,8 @@ public final class HostIndex {
    */
   synchronized boolean tryReserveBytes(PieceKey key, int length, long fileSystemFreeBytes) {
     largestPieceBytes = Math.max(largestPieceBytes, length);
-    if (length > fileSystemFreeBytes || (length > getFreeBytes() && length > getPieceLength(key))) {
+    if (length > fileSystemFreeBytes
+        || (length > getFreeBytes() && length > getPieceLength(key, false))) {
       return false;
     }
     reservedBytes += length;
@@ -80,6 +81,11 @@ public final class HostIndex {
   synchronized PieceTable.@Nullable Entry findEntry(PieceKey key) {
     PieceTable table = tablesByShard.get(key.shardId());
     return table == null ? null : table.findEntry(key);
+  }
+
+  PieceTable.@Nullable Entry findReadableEntry(PieceKey key, boolean includeTrash) {
+    PieceTable.Entry entry = findEntry(key);
+    return entry == null || (entry.trashed() && !includeTrash) ? null : entry;
   }
 
   synchronized void putEntry(PieceKey key, PieceTable.Entry entry) {

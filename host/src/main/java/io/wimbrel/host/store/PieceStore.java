@@ -140,13 +140,15 @@ public final class PieceStore implements AutoCloseable {
   }
 
   /**
-   * Returns up to length bytes from offset, to be released; null if the piece is absent or trashed.
+   * Returns up to length bytes from offset, to be released; null if the piece is absent, or trashed
+   * and includeTrash is false.
    */
-  public @Nullable PieceRange openRange(HostIndex host, PieceKey key, long offset, long length)
+  public @Nullable PieceRange openRange(
+      HostIndex host, PieceKey key, long offset, long length, boolean includeTrash)
       throws IOException {
     while (!closed) {
-      PieceTable.Entry entry = host.findEntry(key);
-      if (entry == null || entry.trashed()) {
+      PieceTable.Entry entry = host.findReadableEntry(key, includeTrash);
+      if (entry == null) {
         return null;
       }
       // The segment is gone only if compaction has moved the piece since the look-up.

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.host.store.StateChange;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.piece.Frame;
@@ -25,10 +27,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,24 +40,44 @@ class PieceServiceTest implements FrameCodec.Listener {
   private static final int BLOCK_BYTES = 4096;
   private static final PieceKey KEY = new PieceKey(0, 1, 0);
 
-  @TempDir private static Path directory;
+  @TempDir private Path directory;
   @AutoClose private final ResourceStack resources = new ResourceStack();
   @AutoClose private final Socket socket = new Socket();
   private final HostRecord host = HostIdentities.createIdentity();
   private final FrameCodec codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
-  private final PieceStore store =
-      resources.addResource(PieceStore.open(directory, EventSink.DISABLED));
-  private final PieceServer server = resources.addResource(new PieceServer(1));
   private final Map<Long, byte[]> responses = new HashMap<>();
   private final byte[] piece = new byte[20_000];
+  private PieceStore store;
+  private HostIndex hostIndex;
+  private PieceServer server;
   private long lastSequence;
+  private Frame.Type lastStatus;
+
+  @BeforeEach
+  void storePiece() throws IOException {
+    store = resources.addResource(PieceStore.open(directory, EventSink.DISABLED));
+    hostIndex = store.openHost(1, Long.MAX_VALUE);
+    server = resources.addResource(new PieceServer(1));
+    connectToHost();
+    new Random(1).nextBytes(piece);
+    awaitResponse(sendRequest(Frame.Type.WRITE, false, 0, piece));
+  }
+
+  @Test
+  void servesTrashOnlyToClientReadsUntilItExpires() throws IOException {
+    store.changePieces(hostIndex, List.of(KEY), new StateChange.Trash(1, false)).join();
+    assertThat(awaitResponse(sendRead(false))).isEqualTo(piece);
+    awaitResponse(sendRead(true));
+    assertThat(lastStatus).isEqualTo(Frame.Type.NOT_FOUND);
+
+    store.changePieces(hostIndex, List.of(KEY), new StateChange.Expire(0, false)).join();
+    awaitResponse(sendRead(false));
+    assertThat(lastStatus).isEqualTo(Frame.Type.NOT_FOUND);
+  }
 
   @Test
   void readsEvictedPagesOutsideTheEventLoop() throws IOException {
     assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs");
-    connectToHost();
-    new Random(1).nextBytes(piece);
-    awaitResponse(sendRequest(Frame.Type.WRITE, 0, piece));
 
     // A miss starts read-ahead, which can finish within the same system call.
     int deferredCount = 0;
@@ -74,7 +98,7 @@ class PieceServiceTest implements FrameCodec.Listener {
     }
     long readSequence;
     try {
-      readSequence = sendRequest(Frame.Type.READ, piece.length, Frame.NO_PAYLOAD);
+      readSequence = sendRead(false);
       probeHost();
     } finally {
       barrier.complete(null);
@@ -85,7 +109,7 @@ class PieceServiceTest implements FrameCodec.Listener {
   }
 
   /** Rewrites a block with direct I/O, which invalidates its cached page. */
-  private static void evictBlock(long offset) throws IOException {
+  private void evictBlock(long offset) throws IOException {
     ByteBuffer block = ByteBuffer.allocateDirect(2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
     try (var segment =
         FileChannel.open(
@@ -100,7 +124,7 @@ class PieceServiceTest implements FrameCodec.Listener {
 
   private void connectToHost() throws IOException {
     InetAddress address = InetAddress.getLoopbackAddress();
-    var service = new PieceService(server, store, store.openHost(1, Long.MAX_VALUE));
+    var service = new PieceService(server, store, hostIndex);
     PieceServer.Listener listener =
         server.openListener(
             new InetSocketAddress(address, 0), server.getEventLoops(), host, service);
@@ -112,11 +136,16 @@ class PieceServiceTest implements FrameCodec.Listener {
   }
 
   private void probeHost() throws IOException {
-    awaitResponse(sendRequest(Frame.Type.PROBE, 0, Frame.NO_PAYLOAD));
+    awaitResponse(sendRequest(Frame.Type.PROBE, false, 0, Frame.NO_PAYLOAD));
   }
 
-  private long sendRequest(Frame.Type type, int readLength, byte[] payload) throws IOException {
-    var request = new Frame(type, false, ++lastSequence, KEY, 0, readLength, payload.length);
+  private long sendRead(boolean background) throws IOException {
+    return sendRequest(Frame.Type.READ, background, piece.length, Frame.NO_PAYLOAD);
+  }
+
+  private long sendRequest(Frame.Type type, boolean background, int readLength, byte[] payload)
+      throws IOException {
+    var request = new Frame(type, background, ++lastSequence, KEY, 0, readLength, payload.length);
     sendBytes(codec.encodeFrame(Unpooled.buffer(), request, payload));
     return lastSequence;
   }
@@ -140,6 +169,7 @@ class PieceServiceTest implements FrameCodec.Listener {
 
   @Override
   public void handleFrame(Frame frame, byte[] payload) {
+    lastStatus = frame.type();
     responses.put(frame.sequence(), payload);
   }
 }

@@ -108,7 +108,7 @@ class PieceStoreTest {
   /** Returns whether the range was expected in the page cache before it was loaded. */
   private boolean loadSmallRange(long chunkId) throws IOException {
     PieceRange range =
-        fixture.store.openRange(fixture.host, new PieceKey(0, chunkId, 1), 100_000, 5000);
+        fixture.store.openRange(fixture.host, new PieceKey(0, chunkId, 1), 100_000, 5000, false);
     try {
       boolean cached = range.isCached();
       range.loadPages();
@@ -152,7 +152,8 @@ class PieceStoreTest {
         .mapToObj(id -> fixture.writePiece(id, 1))
         .toList()
         .forEach(CompletableFuture::join);
-    PieceRange openRange = fixture.store.openRange(fixture.host, new PieceKey(0, 0, 1), 0, 1000);
+    PieceRange openRange =
+        fixture.store.openRange(fixture.host, new PieceKey(0, 0, 1), 0, 1000, false);
     fixture.changePieces(new StateChange.Trash(2, false), 10);
     fixture.changePieces(
         new StateChange.Drop(), LongStream.range(0, 4000).filter(id -> id % 10 != 0).toArray());
@@ -162,6 +163,10 @@ class PieceStoreTest {
                 < 200_000);
     assertThat(StoreFixture.readRange(openRange)).isEqualTo(createPiece(0, 1));
     openRange.release();
+    PieceRange trashed =
+        fixture.store.openRange(fixture.host, new PieceKey(0, 10, 1), 0, 1000, true);
+    assertThat(StoreFixture.readRange(trashed)).isEqualTo(createPiece(10, 1));
+    trashed.release();
     reopenStore();
     assertThat(fixture.changePieces(new StateChange.Restore(), 10)).isOne();
     for (long id = 0; id < 4000; id++) {

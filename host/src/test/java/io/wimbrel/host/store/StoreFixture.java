@@ -66,7 +66,8 @@ final class StoreFixture implements AutoCloseable {
   }
 
   byte[] readPiece(long chunkId) throws IOException {
-    PieceRange range = store.openRange(host, new PieceKey(0, chunkId, 1), 0, Integer.MAX_VALUE);
+    PieceRange range =
+        store.openRange(host, new PieceKey(0, chunkId, 1), 0, Integer.MAX_VALUE, false);
     try {
       return range == null ? null : readRange(range);
     } finally {

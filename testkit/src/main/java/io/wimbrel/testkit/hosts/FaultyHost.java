@@ -142,7 +142,8 @@ final class FaultyHost implements RequestHandler {
       case READ ->
           Math.min(
                   request.secondArgument(),
-                  index.getPieceLength(request.key()) - request.firstArgument())
+                  index.getPieceLength(request.key(), PieceService.readsTrash(request))
+                      - request.firstArgument())
               - (request.firstArgument() == 0 ? shaping.getOverheadBytes() : 0);
       default -> 0;
     };
@@ -183,7 +184,12 @@ final class FaultyHost implements RequestHandler {
     PieceRange range = null;
     try {
       range =
-          store.openRange(index, request.key(), request.firstArgument(), request.secondArgument());
+          store.openRange(
+              index,
+              request.key(),
+              request.firstArgument(),
+              request.secondArgument(),
+              PieceService.readsTrash(request));
       if (range == null || range.count() == 0) {
         service.handleRequest(exchange);
       } else {

@@ -212,7 +212,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     new PieceKey(0, chunkId, index),
                     chunk.getEpoch(),
                     pieces[index],
-                    HostClient.Priority.CLIENT,
+                    HostClient.Priority.BACKGROUND,
                     HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->
