@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterOptions;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,19 +67,9 @@ class ScenarioIT {
             .withHostCount(10)
             .withProcessCount(Role.METADATA, 1)
             .withProcessCount(Role.SCHEDULER, 1)
-            .withProcessCount(Role.WORKER, 1);
-    Map.of(
-            "data_pieces",
-            2,
-            "total_pieces",
-            6,
-            "min_upload_pieces",
-            4,
-            "repair_threshold",
-            5,
-            "piece_bytes",
-            1024)
-        .forEach(options::withConfig);
+            .withProcessCount(Role.WORKER, 1)
+            .withConfig("piece_bytes", 1024);
+    ConfigFiles.createErasureOverrides(2, 6, 4, 5).forEach(options::withConfig);
     try (var cluster = LocalCluster.startTemporary(directory.resolve("external"), options)) {
       JsonNode report =
           ScenarioRunner.runExternal(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,15 +14,7 @@ class TransferWarmupTest {
   void completesWithAndWithoutSparePieces(int repairThreshold) {
     ClusterConfig config =
         ConfigFiles.createStandaloneConfig(
-            Map.of(
-                "data_pieces",
-                2,
-                "total_pieces",
-                4,
-                "min_upload_pieces",
-                3,
-                "repair_threshold",
-                repairThreshold));
+            ConfigFiles.createErasureOverrides(2, 4, 3, repairThreshold));
     assertThatCode(() -> TransferWarmup.runWarmup(config, CompletableFuture.completedFuture(true)))
         .doesNotThrowAnyException();
   }

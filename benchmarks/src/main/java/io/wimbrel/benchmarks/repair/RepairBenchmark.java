@@ -1,6 +1,7 @@
 package io.wimbrel.benchmarks.repair;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -52,11 +53,13 @@ public final class RepairBenchmark {
     ClusterOptions clusterOptions =
         new ClusterOptions()
             .withHostCount(options.hosts())
-            .withConfig("data_pieces", options.dataPieces())
-            .withConfig("total_pieces", options.totalPieces())
-            .withConfig("min_upload_pieces", options.totalPieces() - options.lostPieces())
-            .withConfig("repair_threshold", options.totalPieces() - 1)
             .withConfig("piece_bytes", options.pieceBytes());
+    ConfigFiles.createErasureOverrides(
+            options.dataPieces(),
+            options.totalPieces(),
+            options.totalPieces() - options.lostPieces(),
+            options.totalPieces() - 1)
+        .forEach(clusterOptions::withConfig);
     log.accept("Measuring the roofline");
     RepairRoofline.Result roofline = RepairRoofline.measureRoofline(options, directory);
     log.accept("Starting a local cluster with " + options.hosts() + " hosts");

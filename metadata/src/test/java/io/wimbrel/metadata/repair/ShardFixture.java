@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -32,16 +31,7 @@ final class ShardFixture implements AutoCloseable {
 
   ShardFixture(Path directory) {
     ClusterConfig config =
-        ConfigFiles.createStandaloneConfig(
-            Map.of(
-                "data_pieces",
-                2,
-                "total_pieces",
-                5,
-                "min_upload_pieces",
-                2,
-                "repair_threshold",
-                4));
+        ConfigFiles.createStandaloneConfig(ConfigFiles.createErasureOverrides(2, 5, 2, 4));
     stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED);
     shard =
         new ShardReplica(

@@ -92,15 +92,7 @@ final class TestShard implements AutoCloseable {
 
   static ClusterConfig createConfig(int totalPieces) {
     return ConfigFiles.createStandaloneConfig(
-        Map.of(
-            "data_pieces",
-            2,
-            "total_pieces",
-            totalPieces,
-            "min_upload_pieces",
-            4,
-            "repair_threshold",
-            5));
+        ConfigFiles.createErasureOverrides(2, totalPieces, 4, 5));
   }
 
   private CompletableFuture<ShardResult> commitCommand(

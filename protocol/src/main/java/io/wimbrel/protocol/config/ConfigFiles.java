@@ -62,6 +62,17 @@ public final class ConfigFiles {
     return createConfig(values);
   }
 
+  /** Returns mutable overrides of the four piece counts, which constrain each other. */
+  public static Map<String, Object> createErasureOverrides(
+      int dataPieces, int totalPieces, int minUploadPieces, int repairThreshold) {
+    var overrides = new HashMap<String, Object>();
+    overrides.put("data_pieces", dataPieces);
+    overrides.put("total_pieces", totalPieces);
+    overrides.put("min_upload_pieces", minUploadPieces);
+    overrides.put("repair_threshold", repairThreshold);
+    return overrides;
+  }
+
   public static void writeConfig(Path file, ClusterConfig config) {
     SecretFiles.writeSecretFile(
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(config));

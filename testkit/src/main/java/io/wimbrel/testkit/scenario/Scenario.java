@@ -7,6 +7,7 @@ import static io.wimbrel.testkit.scenario.Checks.requireRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterOptions;
@@ -269,11 +270,13 @@ public record Scenario(
   /** Returns the keys of the cluster configuration that this scenario sets. */
   Map<String, Object> getConfigOverrides() {
     var overrides = new HashMap<>(config);
-    overrides.put("data_pieces", erasure.dataPieces());
-    overrides.put("total_pieces", erasure.totalPieces());
-    overrides.put("min_upload_pieces", erasure.minUploadPieces());
+    overrides.putAll(
+        ConfigFiles.createErasureOverrides(
+            erasure.dataPieces(),
+            erasure.totalPieces(),
+            erasure.minUploadPieces(),
+            repairThreshold));
     overrides.put("piece_bytes", pieceBytes);
-    overrides.put("repair_threshold", repairThreshold);
     if (cluster.workerMemoryMib() != null) {
       overrides.put("worker_memory_mib", cluster.workerMemoryMib());
     }

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.simulation;
 
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -42,18 +43,8 @@ final class FaultWorkload {
   /** A seed that is a multiple of 4 has only host faults, and must meet the 2 s inversion limit. */
   static SimulationSummary runSeed(long seed, VirtualTime time, Path directory) {
     boolean processFaults = seed % 4 != 0;
-    Map<String, Integer> config =
-        Map.of(
-            "shard_count",
-            time.getRandom().nextInt(1, 4),
-            "data_pieces",
-            3,
-            "total_pieces",
-            9,
-            "min_upload_pieces",
-            MIN_UPLOAD_PIECES,
-            "repair_threshold",
-            7);
+    Map<String, Object> config = ConfigFiles.createErasureOverrides(3, 9, MIN_UPLOAD_PIECES, 7);
+    config.put("shard_count", time.getRandom().nextInt(1, 4));
     try (var cluster =
         new SimulatedCluster(
             time,

@@ -44,7 +44,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** Starts every process but the workers. The overrides are keys of the configuration file. */
   SimulatedCluster(
-      VirtualTime time, Map<String, Integer> overrides, Duration inversionLimit, Path directory) {
+      VirtualTime time, Map<String, ?> overrides, Duration inversionLimit, Path directory) {
     this.time = time;
     config = ConfigFiles.createStandaloneConfig(overrides);
     network = new SimulatedNetwork(time);

@@ -66,21 +66,7 @@ import org.jspecify.annotations.Nullable;
 final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  final ClusterConfig config =
-      ConfigFiles.createStandaloneConfig(
-          Map.of(
-              "shard_count",
-              1,
-              "data_pieces",
-              2,
-              "total_pieces",
-              4,
-              "min_upload_pieces",
-              3,
-              "repair_threshold",
-              3,
-              "piece_bytes",
-              200_000));
+  final ClusterConfig config = createConfig();
   final AtomicLong timeNanos = new AtomicLong();
   final HostControlClient control;
   final MaintenanceContext context;
@@ -378,5 +364,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   private static RequestHeader createHeader() {
     return RequestHeader.newBuilder().setSubscriberId(1).setRequestId(Rpcs.newRequestId()).build();
+  }
+
+  private static ClusterConfig createConfig() {
+    Map<String, Object> overrides = ConfigFiles.createErasureOverrides(2, 4, 3, 3);
+    overrides.putAll(Map.of("shard_count", 1, "piece_bytes", 200_000));
+    return ConfigFiles.createStandaloneConfig(overrides);
   }
 }

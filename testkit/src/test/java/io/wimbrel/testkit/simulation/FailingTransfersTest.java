@@ -2,6 +2,7 @@ package io.wimbrel.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.config.ConfigFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,18 +46,8 @@ class FailingTransfersTest {
   }
 
   private SimulatedCluster createCluster(int chunkCount) {
-    var config =
-        Map.of(
-            "shard_count",
-            1,
-            "data_pieces",
-            3,
-            "total_pieces",
-            9,
-            "min_upload_pieces",
-            4,
-            "repair_threshold",
-            7);
+    Map<String, Object> config = ConfigFiles.createErasureOverrides(3, 9, 4, 7);
+    config.put("shard_count", 1);
     var cluster = new SimulatedCluster(time, config, Duration.ofSeconds(2), directory);
     cluster.group.commitHostChange(() -> cluster.hosts.addHosts(6));
     time.advanceTime(Duration.ofSeconds(10));
