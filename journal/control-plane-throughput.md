@@ -69,6 +69,18 @@ The first change halves its threads' time, but the total is within the noise. Th
 1% of a core per node and delays the first repair of a degraded upload, so it was removed. One
 heartbeat per pair of nodes instead of per group was not tried.
 
+A later profile, of `f1b2fdf` with 60 hosts and 3 shards, found nothing large to remove. These are percent of a
+core from each thread's `schedstat` over 60 s, in one run on a machine that other jobs overloaded.
+
+| Minutes after the start | 1 | 6 | 11, with the first garbage collection pass |
+| --- | --- | --- | --- |
+| The busiest node; the two others | 12.8; 7.9, 8.0 | 7.3; 4.4, 4.3 | 10.9; 8.1, 8.0 |
+| gRPC threads, mean | 4.6 | 2.8 | 4.3 |
+| Compiler threads, mean | 2.2 | 0.5 | 1.3 |
+
+Fewer heartbeats and polls would delay failover and dispatch. The timers that usually find no work, which are host checks,
+leader tasks, suspect reports and local groups, took 0.55% together in a second cluster. Nothing was changed.
+
 ## Full size
 
 **Wrong guess.** With 48 shards, the scheduler divides its heap into refills of 21 chunks, which

@@ -1,6 +1,6 @@
 # Library assumptions
 
-Each assumption that the code makes about a library or the kernel was compared with its source or documentation. Five did not hold. No fault test had found them, because each needs a failed write, a kill inside one library call, a check of the temporary directory, or minutes of real packet loss.
+Each assumption that the code makes about a library or the kernel was compared with its source or documentation. Seven did not hold: the five under Mismatches, and two of [direct I/O and S3 clients](#direct-io-non-blocking-reads-and-s3-clients). No fault test had found the five, because each needs a failed write, a kill inside one library call, a check of the temporary directory, or minutes of real packet loss.
 
 SOFAJRaft 1.4.1, `grpc-stub` 1.85.1 and `netty-transport` 4.2.21 were read from their source jars. RocksDB's C++ code (`563d4b14e0`, version 11.14), the rest of gRPC (`5966d30f15`) and Jetty (`882721af0e4`) were read from repository snapshots, which are not the pinned releases.
 
