@@ -57,3 +57,14 @@ Adoption cannot be tied to the first reconciliation either. A restored cluster b
 A pass used `Gatherers.mapConcurrent(16, …)`, in the belief that it keeps 16 hosts in progress. Its source shows an ordered window: it starts no new task while the oldest one runs. One host that did not answer therefore stopped the pass after 15 more, for its 10 s timeout, and such waits added up. A pool of 16 threads replaced it. `GarbageCollectionTest` blocks one of 40 hosts and expects the other 39 to start.
 
 Adoption had no bound at all. A host could list 65,536 entries for an unavailable chunk and answer each read just before its 25 s timeout, which computes to 19 days. It now has the same 2 minutes as the listing.
+
+## Measured cost
+
+One run of `./wimbrel scenario run docs/examples/silent-loss.json --output-dir DIR` (5,000 hosts, 15 million pieces of 256 bytes, 3 shards, no client reads), on a shared 8-core AMD EPYC VM, before commit 21cb7d6 and so before references were spilled:
+
+| Quantity | Value |
+| --- | --- |
+| First failed audit of 40 hosts that dropped or corrupted 30% of their pieces | all within 58 s |
+| Quarantine of the 20 corrupting hosts | all within 59 s |
+| Audit threads of all metadata nodes, network threads excluded | 2% of a core |
+| Collection pass over one shard of 4.0–6.3 million pieces, otherwise idle | 4.9–8.6 s |

@@ -71,3 +71,14 @@ The old commit stored 1 GiB 3 to 4 times as fast as it had 90 minutes earlier. P
 ## Real clients
 
 The slowest case was boto3's `download_file`, which starts threads and sends a HEAD for each file: about 16,000 files in 252 s, when the run was stopped. `get_object` fetched 100,000 in 360 s, and `put_object` cut the upload from 996 s to 628 s. That changed the test program, not the gateway. The largest gap that the server controls is the latency of a small PUT, which limits rclone's four transfers to 170 files/s. It remains.
+
+These are seconds for files of 4 KiB, with the client commands of `scripts/test-clients`, one run each at commit `70d8fdd`. An 8-core AMD EPYC VM held the client and a warm cluster. Every download was compared with its source.
+
+| Client | Files | Upload | Client CPU | Download | Client CPU |
+| --- | --- | --- | --- | --- | --- |
+| AWS SDK for Java, 8 threads | 100,000 | 135 | 104 | 60 | 95 |
+| rclone | 100,000 | 233 | 209 | 85 | 119 |
+| boto3, 8 threads | 3,000 | 14.4 | 16.0 | 10.7 | 11.7 |
+| AWS CLI | 3,000 | 19.8 | 23.9 | 16.3 | 17.9 |
+
+The Python clients are limited by their own CPU time. Alone, a small PUT takes 5 to 6 ms and a GET about 1.5 ms.
