@@ -12,6 +12,7 @@ CHECKS = [
     s3_checks.enforce_limits,
     s3_checks.assemble_parts,
     s3_checks.paginate_listings,
+    s3_checks.finish_deleted_download,
     s3_checks.isolate_stalled_subscriber,
     cluster_checks.encrypt_stored_data,
     cluster_checks.upload_to_few_hosts,

@@ -156,6 +156,18 @@ def paginate_listings(_, workload):
     require_equal("the keys", [entry["Key"] for entry in reader.list_objects_v2(**request)["Contents"]], keys[:1])
 
 
+def finish_deleted_download(cluster, workload):
+    """The object exceeds all buffers, so most of its pieces are collected before the gateway reads them."""
+    client = workload.clients[0]
+    request = {"Bucket": workload.bucket, "Key": "deleted"}
+    content = random.Random(1).randbytes(64 << 20)
+    client.put_object(**request, Body=content)
+    body = client.get_object(**request)["Body"]
+    client.delete_object(**request)
+    cluster.run_command("gc", "--grace-s", 1)
+    require_equal("the content", body.read(), content)
+
+
 def isolate_stalled_subscriber(cluster, workload):
     """Unread downloads of ten times gateway_memory_mib neither stop the gateway nor block another subscriber."""
     client = create_subscriber_client(cluster, "create", "stalled")
