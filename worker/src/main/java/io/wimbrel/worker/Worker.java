@@ -82,7 +82,7 @@ public final class Worker {
     lease = newLease;
   }
 
-  /** Supplies the number of live hosts, which bounds the repairs that start on no measurement. */
+  /** Supplies the number of live hosts, which limits concurrency until repairs finish. */
   public void updateHostCount(int liveHostCount) {
     hostCount = liveHostCount;
   }

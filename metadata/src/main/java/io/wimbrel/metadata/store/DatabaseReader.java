@@ -60,8 +60,8 @@ abstract class DatabaseReader implements StoreReader {
   }
 
   @Override
-  public void scanRecords(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, boolean forward, RecordVisitor visitor) {
+  public void scanForward(
+      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
     byte[] endKey = getPrefixEnd(prefix);
     long recordCount = 0;
     Database database = retainDatabase();
@@ -74,19 +74,10 @@ abstract class DatabaseReader implements StoreReader {
                 .getRocksDb()
                 .newIterator(
                     upperBound == null ? options : options.setIterateUpperBound(upperBound))) {
-      if (forward) {
-        iterator.seek(startKey);
-      } else {
-        iterator.seekForPrev(startKey);
-      }
-      while (iterator.isValid()) {
+      for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
         recordCount++;
         if (!visitor.visitRecord(iterator.key(), iterator.value())) {
           return;
-        } else if (forward) {
-          iterator.next();
-        } else {
-          iterator.prev();
         }
       }
       // An I/O error also invalidates the iterator, and must not pass for the end of the range.

@@ -68,19 +68,17 @@ public final class StoreBatch implements StoreReader {
   }
 
   @Override
-  public void scanRecords(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, boolean forward, RecordVisitor visitor) {
+  public void scanForward(
+      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
     byte[] endKey = DatabaseReader.getPrefixEnd(prefix);
     NavigableMap<byte[], byte[]> range =
         endKey == null ? writes.tailMap(prefix, true) : writes.subMap(prefix, true, endKey, false);
     // The copy lets the visitor write to this batch.
-    NavigableMap<byte[], byte[]> pending =
-        new TreeMap<>(forward ? range : range.descendingMap()).tailMap(startKey, true);
-    store.scanRecords(
+    NavigableMap<byte[], byte[]> pending = new TreeMap<>(range).tailMap(startKey, true);
+    store.scanForward(
         purpose,
         prefix,
         startKey,
-        forward,
         (key, storedValue) -> {
           boolean overwritten = pending.containsKey(key);
           boolean proceed =

@@ -17,21 +17,8 @@ public interface StoreReader {
   /** Returns one value per key, null where the key is absent. */
   List<byte @Nullable []> getValues(ReadPurpose purpose, List<byte[]> keys);
 
-  /** Visits the keys that start with prefix, from startKey in the given direction. */
-  void scanRecords(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, boolean forward, RecordVisitor visitor);
-
   /** Visits, in ascending order, the keys that start with prefix and are at least startKey. */
-  default void scanForward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, true, visitor);
-  }
-
-  /** Visits, in descending order, the keys that start with prefix and are at most startKey. */
-  default void scanBackward(
-      ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor) {
-    scanRecords(purpose, prefix, startKey, false, visitor);
-  }
+  void scanForward(ReadPurpose purpose, byte[] prefix, byte[] startKey, RecordVisitor visitor);
 
   default void scanPrefix(ReadPurpose purpose, byte[] prefix, RecordVisitor visitor) {
     scanForward(purpose, prefix, prefix, visitor);

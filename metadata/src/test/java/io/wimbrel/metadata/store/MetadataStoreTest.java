@@ -47,7 +47,6 @@ class MetadataStoreTest {
         }
         String prefix = createHexKey(random, 0);
         String start = createHexKey(random, 0);
-        boolean forward = random.nextBoolean();
         int limit = 1 + random.nextInt(20);
         List<Map.Entry<String, String>> actual = new ArrayList<>();
         StoreReader.RecordVisitor visitor =
@@ -55,12 +54,8 @@ class MetadataStoreTest {
               actual.add(Map.entry(HEX.formatHex(recordKey), HEX.formatHex(value)));
               return actual.size() < limit;
             };
-        if (forward) {
-          batch.scanForward(CLIENT, HEX.parseHex(prefix), HEX.parseHex(start), visitor);
-        } else {
-          batch.scanBackward(CLIENT, HEX.parseHex(prefix), HEX.parseHex(start), visitor);
-        }
-        var range = (forward ? model : model.descendingMap()).tailMap(start, true);
+        batch.scanForward(CLIENT, HEX.parseHex(prefix), HEX.parseHex(start), visitor);
+        var range = model.tailMap(start, true);
         var expected = range.entrySet().stream().filter(entry -> entry.getKey().startsWith(prefix));
         assertThat(actual).isEqualTo(expected.limit(limit).toList());
       }

@@ -24,7 +24,7 @@ public final class ClusterSnapshot {
           new Hosts(new Int2ObjectOpenHashMap<>(), List.of(), 0),
           new Subscribers(Map.of(), Map.of(), Map.of()));
 
-  private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted, long liveCount) {
+  private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted, int liveCount) {
     Hosts applyChanges(List<HostRecord> changes) {
       if (changes.isEmpty()) {
         return this;
@@ -36,7 +36,10 @@ public final class ClusterSnapshot {
           merged.values().stream()
               .sorted(Comparator.comparingInt(host -> host.getStatus().getHostId()))
               .toList(),
-          merged.values().stream().filter(host -> HostStatuses.isLive(host.getStatus())).count());
+          (int)
+              merged.values().stream()
+                  .filter(host -> HostStatuses.isLive(host.getStatus()))
+                  .count());
     }
   }
 
@@ -117,7 +120,7 @@ public final class ClusterSnapshot {
 
   /** Returns the number of hosts whose pieces count toward health. */
   public int getLiveHostCount() {
-    return (int) hosts.liveCount();
+    return hosts.liveCount();
   }
 
   public @Nullable HostRecord findHost(int hostId) {
