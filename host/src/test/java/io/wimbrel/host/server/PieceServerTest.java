@@ -46,8 +46,9 @@ class PieceServerTest implements FrameCodec.Listener {
 
   @Test
   void admitsAWriteOnlyOnceMemoryIsFree() throws Exception {
-    try (Socket first = openSocket(port);
-        Socket second = openSocket(port)) {
+    try (var admissionServer = new PieceServer(1, 1500, Duration.ofMinutes(1));
+        Socket first = openSocket(openListener(admissionServer));
+        Socket second = openSocket(first.getPort())) {
       sendWrite(first, 0);
       sendWrite(second, 0);
       Exchange admitted = exchanges.poll(30, TimeUnit.SECONDS);
