@@ -61,6 +61,18 @@ class MultipartApiTest {
   }
 
   @Test
+  void returnsAnEmptyLastPartWithoutContentRange() {
+    String uploadId = createUpload("key");
+    completeUpload(
+        uploadId, uploadPart(uploadId, 1, FIRST_PART), uploadPart(uploadId, 2, new byte[0]));
+
+    var part = gateway.getObject("key", request -> request.partNumber(2));
+
+    assertThat(part.asByteArray()).isEmpty();
+    assertThat(part.response().contentRange()).isNull();
+  }
+
+  @Test
   void rejectsInvalidPartLists() {
     String uploadId = createUpload("key");
     CompletedPart first = uploadPart(uploadId, 1, LAST_PART);

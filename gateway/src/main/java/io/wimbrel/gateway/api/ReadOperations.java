@@ -143,7 +143,10 @@ final class ReadOperations {
     setVersionHeaders(response, file);
     ObjectAttributes.setMetadataHeaders(exchange, file);
     response.setHeader("Accept-Ranges", "bytes");
-    if (range.isPresent()) {
+    if (range.isPresent() && range.get().length() == 0) {
+      // Content-Range cannot describe an empty last part.
+      response.setHeader("Content-Length", "0");
+    } else if (range.isPresent()) {
       response.setStatus(206);
       response.setHeader("Content-Length", Long.toString(range.get().length()));
       response.setHeader(
