@@ -218,10 +218,43 @@ about 6.5 of the 8 cores, and over 90% of its 2,000 worker slots, so latency lim
   24%, apply 23%, one flush of the index delta in cold code 14%, Raft log 4%.
 - An idle node still uses a tenth of a core in its first minutes, over half of it in gRPC threads and a
   fifth in the compiler.
-- Peak resident memory of a metadata node in `bench scheduler` rose from 1.9 to 2.6 GiB, between `e66b495`
-  and `70d8fdd`. The suspect is the more frequent merge of the oldest index run. Returning the merge's
-  buffers to their pool did not help.
-- With 1,000 workers, one run used 191 µs of worker CPU per repair, against 93 µs earlier. Every worker now
-  samples the CPU load twice a second, which 500 workers in one JVM repeat needlessly. Not profiled.
 
-**1,000 workers became slower.** Alternating runs of `bench scheduler --workers 1000` on an 8-core VM gave 25,444 and 25,619 chunks/s at b88b559, and 20,615 at f89f84e, all verified. A second run of f89f84e was stopped near its end, at about 19,000. Worker CPU time per repair rose from 106 to 135 µs. The commits in between were not bisected; the [ramp-up of safe repairs](repair-ramp-up.md), which makes batches smaller, is the suspect.
+## Two regressions
+
+Between b88b559 and f89f84e, `bench scheduler --workers 1000` fell from 25,444 and 25,619 chunks/s to 20,615, and worker CPU time per repair rose from 106 to 135 µs. A second run of f89f84e was stopped near its end, at about 19,000. With the defaults, a metadata node's peak resident memory rose from 1.9 to 2.6 GiB.
+
+The table lists runs of `bench scheduler --workers 1000 --chunks 600000` on an 8-core AMD EPYC VM. The first three rows alternated. Every run verified.
+
+| Build | Chunks/s | Worker CPU, µs | Metadata CPU, µs | Metadata peak, MiB |
+| --- | --- | --- | --- | --- |
+| b88b559 | 18,521; 17,023 | 158; 182 | 177; 196 | 1,003; 1,013 |
+| e5e0eef | 15,943; 14,639 | 187; 222 | 197; 218 | 1,281; 1,351 |
+| e5e0eef with one CPU load sample per process (ff15987) | 19,825; 15,353 | 113; 162 | 187; 236 | 1,333; 1,357 |
+| The same, and the index delta releases its arrays (e997a9c) | 19,683 | 119 | 190 | 971 |
+| All of ff15987, with e997a9c and a log of failed calls | 17,872 | 137 | 216 | 975 |
+
+### Memory
+
+All of the growth was garbage in the old generation, which ended at 492 to 646 MiB instead of 240 to 313, without a full collection. Each flush stored 8 MiB of sort buffers in the `IndexDelta` and then replaced the delta. The dead delta was already tenured, so young collections treated its buffers as live and promoted them. The delta now clears its fields. With the defaults, one run with both changes peaked at 1,474 MiB, at 49,373 chunks/s.
+
+The first suspect, the more frequent merge of the oldest index run, was wrong. Returning that merge's buffers to their pool had not helped.
+
+### Rate
+
+The loss reproduced as 14% in both pairs, and as 8% with a profiler. The profiles show **no single cause**, and the commits were not bisected.
+
+| Work, µs per repair | b88b559 | e5e0eef |
+| --- | --- | --- |
+| RPC event loops of workers, metadata nodes and the scheduler; the increase is unexplained | 78 | 93 |
+| Accepting a commit, which takes the shard's lock once more since 916a28f | 4.1 | 7.4 |
+| Garbage collection in metadata nodes | 3.4 | 5.6 |
+| Scanning a worker's empty list of retries | 0 | 1.8 |
+| Sampling the CPU load | 60 | 62 |
+
+Each of the 500 workers in a JVM sampled the load twice a second, which was 30% of their CPU time. Sharing the sample offsets the loss. It gains nothing for a production process, which has one worker.
+
+Wrong guesses:
+
+- The [ramp-ups](repair-ramp-up.md). By the code of e5e0eef, none limits a worker with 16 slots of 1 MiB and no client reads.
+- The load sample as the cause. b88b559 has the same cost.
+- Relays to a node that is only slow. The profile of e5e0eef had failed calls throughout. In the logged run, they were 45 commit attempts that exceeded 3 s, and 83 calls to followers, because a timeout advances the process's cached leader.

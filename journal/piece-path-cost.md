@@ -78,3 +78,32 @@ From profiles of a second round: just before commit c575629 for 4 KiB, and befor
 | Roofline | 48 | 7.4 |
 
 Without a control plane, warm workers and hosts take 0.18 ms for 4 KiB pieces, which is the whole target. They take 14 ms for 1 MiB pieces and 20 ms for 10-of-30, against targets of 12 and 14. Beyond the control plane, a single pass of 1 MiB pieces also pays 1.4 ms for compilation and 0.4 ms for growing the buffer pool.
+
+## Event loops and slots
+
+Commit fc00844 switches variants between the passes of one cluster; it ran on top of e5e0eef. The table has passes 6 to 20 of one verified 10-of-14 run per piece size, with 40,000 and 500 chunks.
+
+| Variant | 4 KiB: chunks/s | CPU µs | 1 MiB: chunks/s | CPU ms | Kept |
+| --- | --- | --- | --- | --- | --- |
+| A hash of a host's identity selects one of two event loops | 18,939; 18,662; 19,004 | 333; 342; 329 | 281; 294; 316 | 23.1; 21.4; 20.2 | No |
+| The host id selects it (10f0c62); also in the rows below | 19,945; 20,244; 21,321 | 328; 308; 288 | 280; 256; 340 | 22.4; 22.6; 18.1 | Yes |
+| Four event loops | 19,421; 21,973; 20,738 | 323; 282; 306 | 297; 316; 313 | 20.8; 20.0; 19.5 | No |
+| 1,500 slots per worker; 16 for 1 MiB | 21,054; 22,317; 19,462 | 302; 282; 327 | 286; 314; 302 | 21.4; 19.9; 20.4 | No |
+| Four event loops and 28 slots | | | 293; 290; 316 | 22.0; 21.5; 19.5 | No |
+| A pacing tick of 12 ms instead of 4 | 21,369; 19,455; 19,207 | 302; 323; 334 | | | No |
+
+The host id gained 7% with 4 KiB pieces, against one random split of the 20 hosts. **Whole runs did not confirm it.** Second rounds of 55,000 chunks gave 20,072 and 16,838 chunks/s at e5e0eef, and 18,129, 16,012 and 15,454 at ff15987, while the VM became slower. In the only adjacent pair, 16,838 and 16,012, CPU time was 394 and 400 µs, and the newer build repaired 2,000 fewer chunks in its first second. The suspect is the smaller initial window of 09a85a4, which was not measured alone.
+
+New profiles of e5e0eef have no term whose removal would approach the targets:
+
+| Percent of the role's CPU time | 4 KiB, rounds 2 to 4 | 1 MiB, rounds 1 and 2 |
+| --- | --- | --- |
+| Workers: system calls | 11 | 28 |
+| Workers: decryption | 12 | 14 |
+| Workers: decoding | 5 | 12 |
+| Workers: compilation | 10 | 15 |
+| Workers: garbage collection | 9 | 7 |
+| Hosts: system calls | 60 | 81 |
+| Metadata nodes: compilation | 23 | 29 |
+
+The profiles consist of 2 s intervals, so they include some loading and verification. **The speed targets remain missed.**

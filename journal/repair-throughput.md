@@ -130,3 +130,14 @@ chunk's plaintext; and block-aligned log records, which would save the host one 
 With `bench client`, direct I/O for data pieces too raised 1 GiB PUTs from 158 to 356 MiB/s and 16 MiB
 PUTs from 115 to 176. GETs just after them fell from 459 to 258 and from 973 to 454. The loss equals the
 gain, so data pieces stay cached.
+
+## A regression that did not reproduce
+
+On a shared disk, the third round of 10-of-30 had reached [0.45 of the baseline's rate](baseline.md). These runs of `bench repair --chunks 200 --rounds 3`, with one pass, had an 8-core VM and its disk to themselves. They alternated, with other benchmarks between them, and every run verified.
+
+| Commit | Chunks/s, first round | Third round | CPU ms per chunk, third round |
+| --- | --- | --- | --- |
+| f26f674 | 24; 25 | 36; 59 | 127; 69 |
+| ff15987 | 82; 107 | 162; 138 | 35; 39 |
+
+The newer commit was at least 2.3 times as fast in every round of both pairs, so the shared disk is the probable cause.

@@ -82,3 +82,13 @@ These are seconds for files of 4 KiB, with the client commands of `scripts/test-
 | AWS CLI | 3,000 | 19.8 | 23.9 | 16.3 | 17.9 |
 
 The Python clients are limited by their own CPU time. Alone, a small PUT takes 5 to 6 ms and a GET about 1.5 ms.
+
+## A regression that did not reproduce
+
+PUT rates on one VM had been [21 to 28% below those of an earlier commit](baseline.md) on another. Three pairs of `bench client --sizes-kib 4,1024,16384` on one 8-core AMD EPYC VM show no loss. Every run verified.
+
+| PUT/s | b88b559 | e5e0eef | Ratio of medians |
+| --- | --- | --- | --- |
+| 4 KiB | 783; 721; 730 | 806; 705; 763 | 1.04 |
+| 1 MiB | 284; 239; 234 | 288; 254; 286 | 1.20 |
+| 16 MiB | 12.8; 10.7; 14.0 | 14.5; 11.8; 17.1 | 1.13 |
