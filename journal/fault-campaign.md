@@ -65,16 +65,18 @@ A rerun of [seed 1037](seed-1037.json) on commit 5a9366d and an overloaded machi
 
 ## Soaks
 
-A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario generate --seed N --duration-s 3600`. These three passed, the first two on a 4-core AMD EPYC VM and the latest on an 8-core one.
+A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario generate --seed N --duration-s 3600`. These passed, seed 9201 on an 8-core AMD EPYC VM and the others on a 4-core one.
 
 | Seed | Production code | Duration | Piece | Repairs | Longest inversion | Reads per repair |
 | --- | --- | --- | --- | --- | --- | --- |
 | 9001 | 2571f7b | 3,600 s | 512 B | 231,821 | 0.30 s | 2.05 |
 | 9003 | 385e91d | 1,620 s | 140,000 B | 8,099 | 0.17 s | 2.17 |
 | 9201 | f89f84e | 3,600 s | 512 B | 140,042 | 0.31 s | 2.20 |
+| 9401 | e5e0eef | 2,400 s | 2,048 B | 81,932 | 0.85 s | 2.24 |
 
 - Seed 9201 ran once, as generated, on a VM that was 68% idle. It had 832 events and 79,236 client requests, of which 15,477 failed; the events include faults of every gateway, host process or metadata node at once. No read failed while its pieces, gateway and metadata were reachable. No chunk was lost, all 14,996 files read back, `fsck` found no mismatch, and the longest stall was 4.25 s.
 - The [snapshot fix](replica-placement.md) of 46cc8ca came after that soak. It passed seed 9301 with `--duration-s 900`: 38,564 repairs at 2.63 reads each, and all 6,919 files read back. `scripts/audit --seed 9302` ran beside it and found no violation in 58,519 operations.
+- Seed 9401 sampled every process each 20 s. From the first five minutes to the last, peak RSS went from 527 to 581 MiB for metadata nodes and from 385 to 465 MiB for host processes, and stayed within 6% for the other roles. Thread counts were stable. Descriptors grew with the 270 hosts that joined, to at most 1,702. Processes were killed often, so a slow leak would not show. Seed 9402 then passed 540 s on cd8b99e.
 - Seed 9001 had 820 events and 61,422 client requests, of which 14,056 failed during faults. No chunk was lost, all 22,618 files read back, and `fsck` found no mismatch. The history took 891 MB, the nodes 2.0 GB, and the check about 2 minutes with a 1.5 GiB heap.
 - Seed 9003 searched for leaks, so it paused processes instead of killing them, except schedulers. Netty's leak detector reported nothing and thread counts were stable. Peak RSS was 1,747 MiB for a gateway and 1,357 MiB for a worker.
 

@@ -35,6 +35,26 @@ The launcher and jars were deployed as in `docs/deployment.md`, without systemd,
 
 **Not covered.** The simulated disk keeps the data of `O_DIRECT` writes and never tears a 4 KiB block, so it does not model a disk's volatile write cache.
 
+### The final code
+
+The same layout ran with pieces of 100,000 bytes. The second run continued on the data of the first, after another power loss of all servers. The two commits differ in one response header.
+
+| | 27bb01f | 94178a1 |
+| --- | --- | --- |
+| Duration | 440 s | 230 s |
+| Power losses of one host machine; of all four | 5; 1 | 3; 1 |
+| Of one metadata machine; of all three | 1; 1 | 0; 1 |
+| Of a gateway machine; of all nine servers | 1; 1 | 0; 1 |
+| Partitions of 22 to 28 s; pauses of 22 s | 3; 1 | 2; 0 |
+| Successful client actions; operations checked | 25,160; 36,939 | 10,193; 15,189 |
+| Wrong, stale or lost objects | 0 | 0 |
+| Referenced pieces at the end; lost | 50,520; 0 | 70,378; 0 |
+| Scans for lost pieces | 42 | 29 |
+
+All 578,265 log records were valid at the end. The read-back with half of the hosts offline was not repeated.
+
+In the second run, three reads failed after 20 s, and others waited up to 31 s, while one host machine and one metadata machine were partitioned. The gateways reached only 4 or 5 pieces of two chunks. The partition began 3 s after the first hosts returned from a power loss of all four machines. Three of the delayed reads were of versions written in those seconds. The probable cause is that the provider cap relaxed, and put 25 pieces on the machine that returned first; the keys were overwritten before their placement could be listed. Nothing spreads such pieces later, so the permanent loss of that machine would lose the chunk.
+
 ### A leader that its clients cannot reach
 
 On b88b559, a one-way partition dropped what one metadata node sent to the gateways. The node still reached its peers and remained the shard's leader, so no request succeeded for the 30 s of the partition. The history checker had always excused this case. Since e826ce8, calls are relayed through another metadata node. On f89f84e the same fault failed no request, and delayed one by 3.2 s.

@@ -1,12 +1,12 @@
 # Promise audit
 
-A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write, and commit f89f84e passed a [one-hour soak](fault-campaign.md#soaks). `bounded_reads` can still be [exceeded](repair-retries.md#what-remains).
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. On the final code, commit 94178a1, two scenarios with [saturated hosts](#slow-hosts) still violate `bounded_reads`, `no_stall` and the readability part of `durable_upload`.
 
 ## Method
 
 | Source | Independent of the testkit | What ran |
 | --- | --- | --- |
-| Audit | Yes | [`scripts/audit`](../docs/guarantees.md#client-audit): eight boto3 clients on two gateways, through eight fault phases and six single checks on one machine, and through [power losses and partitions](power-loss.md) on ten |
+| Audit | Yes | [`scripts/audit`](../docs/guarantees.md#client-audit): eight boto3 clients on two gateways, through eight fault phases and 14 single checks on one machine, and through [power losses and partitions](power-loss.md) on ten |
 | Once | Yes | Single checks through boto3 and the command line on commit 5a9366d, with a script that is not in the repository |
 | Checker | No | [Generated scenarios and soaks](fault-campaign.md#generated-scenarios-with-large-pieces) on new seeds, for what clients cannot observe |
 
@@ -20,20 +20,22 @@ The audit records each request and response, compares every byte read, and searc
 | 6547da7, `--seed 42` | 43,318 | 63,338 | 0 |
 | 8b639a8, `--seed 43`, five phases | 23,492 | 34,380 | 0 |
 | f89f84e, `--seed 52 --piece-bytes 140000` | 39,114 | 56,201 | 0 |
+| 9cb5d4b, `--seed 63` | 42,193 | 60,866 | 0 |
+| 94178a1, `--seed 64 --piece-bytes 140000` | 37,700 | 55,119 | 0 |
 
-The last run took 680 s on an 8-core AMD EPYC VM. Outside the phase that kills every process, only 17 copies of contended keys failed, with the 503 that a change of the source causes. The last three runs include the single checks.
+The last run took 993 s on a 4-core AMD EPYC VM. Outside the phase that kills every process, only 7 copies of contended keys failed, with the 503 that a change of the source causes. It had all 14 single checks, the run before it 13, and the three before that six.
 
 ## Guarantees
 
-| Promise | Source | Result since commit b88b559 |
+| Promise | Source | Result on 94178a1 |
 | --- | --- | --- |
 | `durable_upload`: nothing confirmed is lost | Audit, checker | Held, also under power loss. With 19 hosts online, an overwrite got 503 and the old version stayed. |
-| `durable_upload`: a file stays readable | Audit, checker | **Violated** twice, and fixed: by a partition between a leader and the gateways, and by a burst above a bucket's concurrency limit. |
+| `durable_upload`: a file stays readable | Audit, checker | **Violated** by `SlowDown` on [saturated hosts](#slow-hosts). Every file read back afterwards. |
 | `exact_read`, and linearizable keys | Audit, checker | Held, including ranges, multipart uploads, copies, metadata replacement, conditional writes and listings. |
 | `safe_replacement` | Checker | Held. |
 | `priority_order` | Checker | Held. |
 | `bounded_queue` | Checker | Held. |
-| `bounded_reads` | Checker | **Violated** by [one scenario](repair-retries.md#what-remains), with 4.9 reads per repair. The runs of this audit made at most 2.69. |
+| `bounded_reads` | Checker | **Violated** on [saturated hosts](#slow-hosts), with 16.4 and 16.5 reads per repair. The other runs made at most 3.58. |
 | No recoverable chunk is lost | Audit, checker | Held. |
 
 ## Other promises
@@ -59,12 +61,66 @@ The last run took 680 s on an 8-core AMD EPYC VM. Outside the phase that kills e
 | Host logs have the documented format | Audit | Held, by an independent parser. |
 | `subscriber delete` requires an empty bucket | Once | Held, also in four races with uploads. |
 | A restore returns deleted files from the trash, after all metadata disks are lost | Audit | Held; every key read back. |
+| Limits of metadata, PUT size, part numbers and sizes, batch deletion, clock skew and presigned URLs give the documented errors | Audit | Held. |
+| Parts can be copied and read by number; completion can be repeated; listings have pages of 1,000 | Audit | Held. |
+| A download outlasts the deletion and collection of its file | Audit | Held since 519cc14. The check fails on 9cb5d4b. |
+| A subscriber with 256 unread downloads does not block another | Audit | Held. |
+| `impact` predicts the health histogram exactly; `explain` names a pause; an unsafe `host remove` changes nothing; a provider gets at most 5 pieces | Audit | Held. |
+| An open upload is repaired, and cannot complete below 20 pieces | Audit | Held. |
+| `repair limit` bounds repair traffic | Audit | Held since b92f3a5. Only downloads are counted. |
+| A corrupt host is quarantined without a client read | Audit | Held. |
 | A truncated backup is refused with its cause and exit status 2 | Once | Held. |
 | `metadata recover` rebuilds from one survivor | Once | Held. |
 | With two survivors, `metadata recover` loses nothing | Checker | Held in one run. |
 | Two bad metadata disks at once stop a group and raise an alert | Soak | Held, [by accident](fault-campaign.md#soaks). |
 
-Not checked here: the published times to safety and other performance figures; 300 million chunks; audit detection rates; quotas, memory bounds and fairness between subscribers; `repair limit`, `explain` and `impact`; clients other than boto3; the demo, dashboard, alert rules and systemd units; upgrades from 0.1.0; and a build from a fresh clone.
+The rows from the audit were repeated on 94178a1; the others are from earlier commits.
+
+Not checked here: the published times to safety and other performance figures; 300 million chunks; audit detection rates; the quota of open uploads; memory bounds; full metadata disks and the timeout of `metadata add`; clients other than boto3; the dashboard, alert rules and systemd units; and upgrades from 0.1.0.
+
+## Slow hosts
+
+These are generated scenarios of 120 s with larger pieces and 152 to 600 chunks. Nine tenths of the hosts have the listed bandwidth, and the rest no limit. Clients request at least 100 Mbit/s. On 9cb5d4b two clusters shared a saturated 4-core VM; on 94178a1 one or two ran on an 8-core VM. Each cell is one run, with its reads per repair.
+
+| Seed | Piece | Mbit/s per host; all limited hosts | 9cb5d4b | 94178a1 |
+| --- | --- | --- | --- | --- |
+| [4001](seed-4001-slow-hosts.json) | 256 KiB | 1.4; 248 | 2.44; **one aborted download** | 2.44 |
+| [4002](seed-4002-slow-hosts.json) | 256 KiB | 0.2; 26 | **7.58; stall of 43 s** | **16.5; stall of 43 s; 23 failed reads** |
+| 4003 | 256 KiB | 0.6; 125 | 2.23 | Not run |
+| 4004 | 128 KiB | 1.7; 441 | 2.27 | Not run |
+| [4005](seed-4005-slow-hosts.json) | 256 KiB | 0.4; 56 | 2.75; **stall of 42 s; 7 failed reads** | **16.4; stall of 43 s; 1 failed read** |
+| [4006](seed-4006-slow-hosts.json) | 64 KiB | 0.7; 108 | 2.24; **3 false violations** | 2.50; **5 false violations** |
+| 4007 | 256 KiB | 0.9; 192 | 2.73 | 2.99 |
+| [4008](seed-4008-slow-hosts.json) | 128 KiB | 0.7; 187 | 2.25; **2 failed reads** | 2.30 |
+| [1007](seed-1007-slow-hosts.json), formerly 4.9 | 256 KiB | 1.1; 239 | Not run | 3.58 |
+
+`scenarios/interrupted-repairs.json` passed on 94178a1 with 2.81. No run had a wrong read, a lost chunk or a failed read-back.
+
+- **4001.** A file was deleted 1.7 s into an 18 s download, and collection trashed its second chunk. [Reads from the trash](host-store.md#reads-from-the-trash) fix that.
+- **4002 and 4005 are not fixed.** A piece takes 5 to 10 s even on an idle host, clients request more than the limited hosts can send, and hosts serve clients first. Only 6 and 5 repairs committed, for 99 and 82 reads. Every failed read that the reports list is a `SlowDown` after 20 s without gateway memory. A third run of 4005, on ac3561e and alone on 4 cores, made 7.9 reads per repair. Reserving a share of each host's bandwidth for repair was not tried.
+- **4008** failed with the same `SlowDown`. No change addressed it, so its later pass proves nothing.
+- **4006 is a defect of the checker, which is not fixed.** In all eight reported reads, the file was deleted during the download, and then both host processes were killed. No piece was reachable, but the checker updates reachability only for committed chunks.
+
+## Ten machines
+
+The [client audit](power-loss.md#the-final-code) found no violation under power losses and partitions. Two distributed scenarios then ran on the same VMs with 94178a1. In both, a metadata and scheduler machine was disconnected and lost power, and later a host machine lost power.
+
+| Scenario | Repairs | Reads per repair | Largest clock error bound | Result |
+| --- | --- | --- | --- | --- |
+| [Seed 9403](seed-9403-distributed.json) | 8,879 | 2.02 | 74 ms | **Failed:** one runner error and 3 `durable_upload` violations |
+| Seed 9404: the same without `hosts_flap`, 150 s | 7,855 | 2.04 | 11 ms | Passed |
+
+In the first run, the runner recorded the host machine's failure 28 s late, probably because a step of `hosts_flap` held the injection lock while it called that machine. It then reported the restart as unexpected and killed the new process. The three violations are acknowledgements of that short-lived process, dated 17 to 42 ms after their commits. That is below the largest clock error bound, so the history cannot show their order. All files read back in both runs.
+
+## Installation
+
+On commit 94178a1:
+
+| Step | Machine | Result |
+| --- | --- | --- |
+| `./wimbrel demo` in a fresh clone, with an empty Maven repository | Restricted to 2 of 8 cores | Passed in 155 s, including the build and 218 MB of downloads |
+| The packaged demo of that clone | The same | Read every file back after 99 s |
+| `./wimbrel demo`; the packaged demo | 2-core AMD EPYC VM with 8 GiB, and a filled Maven repository | Passed in 161 s; 128 s |
 
 ## Defects
 
@@ -85,6 +141,10 @@ The [library assumptions](library-assumptions.md) were compared with the librari
 | A leader that only its peers could reach made its shards unavailable, and the checker excused it | Partition on ten machines | e826ce8, 9757647 |
 | `worker_failing` stayed active while nothing needed repair | Power loss | f711e35 |
 | A resumed gateway refused accumulated reads with `SlowDown` | `contended-keys` with seed 3001 | f89f84e |
+| After repairs of tiny files, `repair limit 1` admitted 65 MiB in 21 s | Audit | b92f3a5 |
+| Collection aborted the download of a deleted file | Seed 4001 | 519cc14 |
+
+Commit 27bb01f raised a stall timeout in `PieceServerTest`. The test is as strict as before: its memory limit and assertions are unchanged, and another test covers the timeout.
 
 An earlier audit, up to commit 6641463, found these by reading:
 
