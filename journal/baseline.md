@@ -100,7 +100,7 @@ No measure in the table regressed against the baseline. `ce8a880` ran on another
 
 ## The baseline against `30aa3a3`
 
-Three alternating runs on one 32-core VM. [Benchmarks](../docs/benchmarks.md) has the method and every run of `30aa3a3`. The baseline's `critical-backlog` had a `duration_s` of 130. With a network namespace for each group and a 520 s timeout, every run completed, and passed or was verified. `bench repair` has the same workload on both commits again.
+Three alternating runs on one 32-core VM. `docs/benchmarks.md` at commit e5e0eef has the method and every run of `30aa3a3`. The baseline's `critical-backlog` had a `duration_s` of 130. With a network namespace for each group and a 520 s timeout, every run completed, and passed or was verified. `bench repair` has the same workload on both commits again.
 
 | Measure | Baseline, each run | `30aa3a3`, median | Ratio | Ranges overlap |
 | --- | --- | --- | --- | --- |
@@ -140,3 +140,43 @@ Three alternating runs on one 32-core VM. [Benchmarks](../docs/benchmarks.md) ha
 - `mass-outage` repaired fewer chunks in its 30 s: 150,000 instead of 179,000 to 221,000. Its time to safety fell from 4.8 to 3.9 s.
 - The PUT medians fell by 21 to 28%, and those of large and range GETs by 14 to 28%. CPU per rebuilt GiB rose from 6.1 to 8.7 s, with much shorter rounds. The causes were not investigated.
 - The regression of read p99 in `critical-backlog` shrank: its median fell from 1,633 to 440 ms.
+
+## The baseline against `94178a1`
+
+The same method, except that `bench repair` ran before the four groups. Every run passed or was verified. The baseline's third run waited 297 s for the host's CPUs, against at most 66 s in the others, and did not reach safety in 130 s.
+
+| Measure | Baseline, each run | `94178a1`, median | Ratio | Ranges overlap |
+| --- | --- | --- | --- | --- |
+| `mass-outage`: time to safety, s | 13.0; 19.4; 21.8 | 3.7 | 0.19 | no |
+| Read p99, ms | 1,294; 1,385; 3,019 | 256 | 0.18 | no |
+| CPU, s | 242; 248; 255 | 183 | 0.74 | no |
+| Chunks repaired | 82,189; 105,339; 40,278 | 163,063 | 1.98 | no |
+| `critical-backlog`: time to safety, s | 93.2; 85.5; not reached | 31.7 | 0.34 | no |
+| Drain, s | 106.6; 97.3; not reached | 37.2 | 0.35 | no |
+| Read p99, ms | 4,272; 4,473; 9,159 | 518 | 0.12 | no |
+| CPU, s | 801; 749; 892 | 302 | 0.38 | no |
+| `bandwidth-bound`: time to safety, s | 43.4; 43.9; 46.1 | 41.4 | 0.94 | no |
+| Drain, s | 51.9; 51.8; 54.0 | 48.4 | 0.93 | no |
+| Read p99, ms | 3,215; 3,482; 3,140 | 1,880 | 0.58 | no |
+| CPU, s | 279; 263; 331 | 180 | 0.65 | no |
+| `bench scheduler`: chunks/s | 57,854; 60,683; 43,863 | 53,005 | 0.92 | yes |
+| `bench health`, 30 million chunks: outage, ms | 819; 403; 702 | 135 | 0.19 | no |
+| One host, ms | 24.1; 16.5; 20.4 | 17.3 | 0.85 | yes |
+| Memory, MiB | 591; 575; 590 | 393 | 0.67 | no |
+| `bench repair`: chunks/s, first round | 32; 83; 78 | 146 | 1.86 | no |
+| Chunks/s, third round | 58; 111; 39 | 60 | 1.04 | yes |
+| CPU s per rebuilt GiB | 15.6; 10.2; 21.1 | 6.7 | 0.43 | no |
+| `bench codec`, GB/s: 10 to 2 | 7.37; 7.88; 4.25 | 7.53 | 1.02 | yes |
+| 10 to 8 | 1.44; 1.68; 0.83 | 2.52 | 1.75 | no |
+| 10 to 20 | 0.69; 0.69; 0.48 | 1.03 | 1.49 | no |
+| `bench client`, requests/s: PUT, 4 KiB | 802; 757; 405 | 837 | 1.11 | no |
+| GET, 4 KiB | 2,276; 2,423; 1,203 | 3,214 | 1.41 | yes |
+| PUT, 1 MiB | 66; 270; 182 | 282 | 1.55 | yes |
+| GET, 1 MiB | 658; 613; 625 | 855 | 1.37 | yes |
+| Range GET in 1 MiB | 2,170; 2,423; 2,284 | 2,910 | 1.27 | no |
+| PUT, 16 MiB | 4.3; 14.7; 14.2 | 4.1 | 0.29 | yes |
+| GET, 16 MiB | 30; 38; 52 | 89 | 2.31 | no |
+| Range GET in 16 MiB | 888; 927; 1,297 | 2,547 | 2.75 | no |
+
+- **The medians of 16 MiB PUTs and of `bench scheduler` are below the baseline's.** Large PUTs ran at one of two rates, about four times apart, on both commits. Disk stalls are the probable cause; no profile was taken.
+- We expected `bench repair` to be steady without the other groups. Its third round was still up to 2.7 times slower than its first, and the two slow rounds used under 3 of their 8 cores. So sharing the disk with the scenarios was not the cause.
