@@ -258,3 +258,18 @@ Wrong guesses:
 - The [ramp-ups](repair-ramp-up.md). By the code of e5e0eef, none limits a worker with 16 slots of 1 MiB and no client reads.
 - The load sample as the cause. b88b559 has the same cost.
 - Relays to a node that is only slow. The profile of e5e0eef had failed calls throughout. In the logged run, they were 45 commit attempts that exceeded 3 s, and 83 calls to followers, because a timeout advances the process's cached leader.
+
+## Earlier results on one VM
+
+| Options | Chunks/s, each run | Second half | Restart |
+| --- | --- | --- | --- |
+| Defaults | 50,200; 49,800; 55,900; 57,200 | 60,700; 56,800; 66,700; 68,200 | 14 to 15 s |
+| `--workers 1000 --chunks 1000000` | 15,200 | 17,700 | 17 s |
+| `--chunks 6000000 --shards 12 --offline-hosts 400 --max-duration-s 40` | 23,100 | 32,400 | 37 s |
+
+Every run was verified. In the last, time to safety was 5.7 s, of which detection took 4.4 s. Restart time follows the
+amount of log to replay, up to 64 MiB per shard, more than the number of chunks.
+
+The first two default runs and the one with 1,000 workers are commit `70d8fdd`; the other two default
+runs are `601aaa3`. The outage is from an earlier build. The VM matters more than these commits: `b88b559`
+gave 47,400 to 59,400 chunks/s on this one, and a build close to it 39,900 on another.

@@ -194,3 +194,13 @@ The cold figures are eight events each on reopened checkpoints. One permit gave 
   the heap growing after long young pauses during the load, with under 2 GiB live. `-Xmx` remains the only bound.
 - Single samples of 184 and 218 ms remain in the repaired and cold runs. They were not traced.
 - The warm outage is unchanged: 28% update loop, 39% tree sweep and 17% reading. Vector decoding was still not tried.
+
+The whole benchmark after this round, as recorded in commit 15a47c7. That VM's disk needed 0.8 to 1.2 s to read the 1.1 GB of a cold outage sequentially.
+
+| Options | Outage to first refill, ms | One host, median, ms | Slowest host, ms | Memory, GiB | Peak, GiB |
+| --- | --- | --- | --- | --- | --- |
+| None | 895; 922; 948; 823 | 75; 86; 90; 72 | 88; 96; 99; 76 | 1.72 | 7.3-9.3 |
+| `JDK_JAVA_OPTIONS=-Xmx1800m` | 997 | 78 | 81 | 1.70 | 1.91 |
+| `--cold-cache` | 1,698; 1,625 | 76; 77 | 94; 218 | 1.73 | 5.9-6.3 |
+| `--repaired-percent 25` (default 10) | 1,007 | 78 | 93 | 1.73 | 8.1 |
+| `--repaired-percent 100` | 1,146; 1,212 | 89; 87 | 105; 184 | 1.82 | 7.4-8.1 |
