@@ -59,6 +59,20 @@ A fault wastes the repairs in progress, so the wasted reads per commit are a rep
 
 `bandwidth-bound`, cut to 55 s, reached safety after 40.8 s in one run, as before.
 
+## Hosts that clients saturate
+
+[Seeds 4002 and 4005](promise-audit.md#slow-hosts) still fail. We suspected the clients' precedence at hosts, and gave both repair policies in `TransferPolicy` the priority `CLIENT`. Each cell is one run. Those of the first and last row shared an overloaded 8-core AMD EPYC VM.
+
+| Build | 4002: commits; reads per repair; longest stall | 4005: the same |
+| --- | --- | --- |
+| e5e0eef, without the limit above | 7; 20.3; 52 s | 62; 6.3; 23 s |
+| 94178a1 | 6; 16.5; 43 s | 5; 16.4; 43 s |
+| 94178a1 with client priority | 15; 6.1; 43 s | 83; 2.8; 35 s |
+
+Client priority raised the commits, but both scenarios still stalled and failed reads, so it was not kept. It would also let repairs read from the trash. Promoting only the requests that have waited several seconds was not tried.
+
+**The limit may reduce repair under this load.** In seed 4005, e5e0eef committed 62 repairs with up to 133 in progress; other runs with the limit committed 5 and 21. Starved repairs keep their slots, so fewer repairs get the chance to use the fast hosts. Four runs meant to test that overloaded their VM and gave no result.
+
 ## What remains
 
 - If a fault ends nearly all repairs of a run, the ratio still exceeds 4: with one read and no commit it is infinite. No design avoids that, because a repair cannot find its pieces without the record.
