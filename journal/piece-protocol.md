@@ -45,3 +45,17 @@ A 1 MiB write cost 3.3–9.2 ms of CPU on two VMs, against about 0.7 ms computed
 ## Short frames
 
 With 5,000 connections a cipher's state is never in the cache, and an AES-GCM tag cost about 1 µs, four times per request. Version 3 uses SipHash-2-4 with a 128-bit tag up to 512 bytes of payload. In profiles of `critical-backlog.json`, tags fell from 6.4% of all samples to 3.1%, at a higher request rate. One tag per flush was not built: the receiver would have to buffer unauthenticated frames.
+
+## Cost per request
+
+`TransportBenchmark`, as recorded in commit 21cb7d6. CPU time covers both ends. Ranges are over the two or three rounds after warm-up, with every request sent at once, on an 8-core AMD EPYC VM with up to 45% CPU steal.
+
+| Hosts | Piece | In flight | Reads/s | CPU per read | Writes/s | CPU per write |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 281 B | 20,000 | 127,000–141,000 | 29–31 µs | 99,000–114,000 | 39–43 µs |
+| 5,000 | 281 B | 2,000 (one round) | 71,000 | 55 µs | 52,000 | 69 µs |
+| 100 | 281 B | 20,000 | 323,000–367,000 | 11 µs | 264,000–382,000 | 12–14 µs |
+
+Commit 94178a1 did not reproduce the first row. One run with 5,000 hosts, 300,000 pieces and client priority was stopped after its second round, which made 46,000 reads/s at 49 µs and 41,000 writes/s at 69 µs. The cause was not investigated.
+
+With background priority, commit 9cb5d4b made a constant 22,000 to 23,000 requests/s at 19 to 23 µs on a loaded machine, which is consistent with the [flush limit](request-batching.md). The benchmark therefore uses client priority.

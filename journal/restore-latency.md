@@ -75,3 +75,15 @@ Those runs suggested a ratio of 1.6 to 1.7. Four pairs of commit f89f84e, altern
 | B | 243 | 39 | 6.3 | 4.4 |
 
 In the last run every role used 1.5 to 1.7 times the CPU time of the run before it, and the drain took 111 s instead of 45. That suggests a slowed VM; steal time was not recorded.
+
+## Commit 94178a1
+
+The same alternation on one 8-core AMD EPYC VM, with a read-back of 100 chunks. The third run without the outage did not fit in the time available. All five passed the checker without a failed request.
+
+| With the outage (ms) | Without (ms) | Ratio | Safety (s) |
+| --- | --- | --- | --- |
+| 102 | 45 | 2.3 | 4.5 |
+| 91 | 54 | 1.7 | 4.1 |
+| 149 | Not run | 2.8 to the preceding run | 4.5 |
+
+The target was met in one of three.
