@@ -73,7 +73,9 @@ A [soak](../docs/scenarios.md) is a long generated scenario: `wimbrel scenario g
 | 9003 | 385e91d | 1,620 s | 140,000 B | 8,099 | 0.17 s | 2.17 |
 | 9201 | f89f84e | 3,600 s | 512 B | 140,042 | 0.31 s | 2.20 |
 | 9401 | e5e0eef | 2,400 s | 2,048 B | 81,932 | 0.85 s | 2.24 |
+| 9502 | 94178a1 | 3,600 s | 64 B | 261,792 | 0.76 s | 2.10 |
 
+- Seed 9502 ran once, as generated, on a VM that was 22% idle. It had 852 events and 126,264 client requests, of which 31,532 failed. No read failed while its pieces, gateway and metadata were reachable. No chunk was lost, all 18,615 files read back, `fsck` found no mismatch, the longest stall was 7.1 s, and no node exceeded 759 MiB. Seed 9501 on 27bb01f was stopped unchecked after 11 minutes, because a fix followed.
 - Seed 9201 ran once, as generated, on a VM that was 68% idle. It had 832 events and 79,236 client requests, of which 15,477 failed; the events include faults of every gateway, host process or metadata node at once. No read failed while its pieces, gateway and metadata were reachable. No chunk was lost, all 14,996 files read back, `fsck` found no mismatch, and the longest stall was 4.25 s.
 - The [snapshot fix](replica-placement.md) of 46cc8ca came after that soak. It passed seed 9301 with `--duration-s 900`: 38,564 repairs at 2.63 reads each, and all 6,919 files read back. `scripts/audit --seed 9302` ran beside it and found no violation in 58,519 operations.
 - Seed 9401 sampled every process each 20 s. From the first five minutes to the last, peak RSS went from 527 to 581 MiB for metadata nodes and from 385 to 465 MiB for host processes, and stayed within 6% for the other roles. Thread counts were stable. Descriptors grew with the 270 hosts that joined, to at most 1,702. Processes were killed often, so a slow leak would not show. Seed 9402 then passed 540 s on cd8b99e.

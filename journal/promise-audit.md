@@ -1,6 +1,6 @@
 # Promise audit
 
-A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. On the final code, commit 94178a1, two scenarios with [saturated hosts](#slow-hosts) still violate `bounded_reads`, `no_stall` and the readability part of `durable_upload`.
+A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. The final code, commit 94178a1, passed a [one-hour soak](fault-campaign.md#soaks), but two scenarios with [saturated hosts](#slow-hosts) still violate `bounded_reads`, `no_stall` and the readability part of `durable_upload`.
 
 ## Method
 
@@ -121,6 +121,7 @@ On commit 94178a1:
 | `./wimbrel demo` in a fresh clone, with an empty Maven repository | Restricted to 2 of 8 cores | Passed in 155 s, including the build and 218 MB of downloads |
 | The packaged demo of that clone | The same | Read every file back after 99 s |
 | `./wimbrel demo`; the packaged demo | 2-core AMD EPYC VM with 8 GiB, and a filled Maven repository | Passed in 161 s; 128 s |
+| `./mvnw -Plint verify` | The same | 785 tests passed in 47 minutes; the browser test was skipped |
 
 ## Defects
 
