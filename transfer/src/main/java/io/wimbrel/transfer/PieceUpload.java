@@ -144,7 +144,9 @@ final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     }
     requestCounts[index]++;
     byte[] piece = plan.sealedPieces()[index];
-    PieceRequest request = beginRequest(index, host, piece.length, !host.isSuspect(), nowNanos);
+    PieceRequest request =
+        beginRequest(
+            index, host, piece.length, placement.isResponseExpected(index, host), nowNanos);
     PieceKey key = new PieceKey(plan.shardId(), plan.chunkId(), index);
     trackResponse(
         request,

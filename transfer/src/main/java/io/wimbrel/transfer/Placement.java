@@ -1,19 +1,29 @@
 package io.wimbrel.transfer;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses distinct hosts for the pieces of one chunk. Not thread-safe. */
+/**
+ * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the provider cap only after a
+ * host within it was tried, and a piece that moves between providers never does. Not thread-safe.
+ */
 final class Placement {
   private static final int MAX_SAMPLE_COUNT = 32;
   private static final int MAX_WINDOW_SAMPLE_COUNT = 8;
+
+  /** A whole provider may be silent, so a piece's later choices put responsive hosts first. */
+  private static final int STRICT_CHOICE_COUNT = 2;
 
   private final PlacementPool pool;
   private final int sealedBytes;
@@ -22,13 +32,19 @@ final class Placement {
   private final IntArrayList excludedHostIds = new IntArrayList(32);
 
   /** One entry for each live or planned piece. */
-  private final IntArrayList providerIds = new IntArrayList(32);
+  private final List<TrackedHost> countedHosts = new ArrayList<>(32);
+
+  private final ListMultimap<Integer, TrackedHost> choicesByPiece = ArrayListMultimap.create();
+
+  /** By piece index, the suspect host that was chosen to meet the cap. */
+  private final Int2ObjectMap<TrackedHost> trialHosts = new Int2ObjectArrayMap<>();
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
   private @Nullable ThreadLocal<PlacementWindow> windows;
   private long maxReuseNanos;
   private long overwritableMask;
   private long deferredMask;
+  private long misplacedMask;
 
   /**
    * Creates an empty placement.
@@ -58,11 +74,11 @@ final class Placement {
 
   /** Counts a piece on host toward the provider cap. */
   void addProviderPiece(TrackedHost host) {
-    providerIds.add(host.getProviderId());
+    countedHosts.add(host);
   }
 
   void removeProviderPiece(TrackedHost host) {
-    providerIds.rem(host.getProviderId());
+    countedHosts.remove(host);
   }
 
   /** Lets an excluded host replace its own unreadable piece when no other host is eligible. */
@@ -71,9 +87,15 @@ final class Placement {
     overwritableMask |= 1L << pieceIndex;
   }
 
-  /** Marks a piece whose replacement does not raise health, and so gets a host last. */
-  void deferPiece(int pieceIndex) {
+  /**
+   * Marks a live piece, which gets a host last because its move does not raise health. Unless
+   * source is draining, the move only serves the provider cap.
+   */
+  void movePiece(int pieceIndex, TrackedHost source) {
     deferredMask |= 1L << pieceIndex;
+    if (!source.getRecord().getStatus().getDraining()) {
+      misplacedMask |= 1L << pieceIndex;
+    }
   }
 
   /** Returns the indexes of pieceMask in the order in which they should get hosts. */
@@ -104,7 +126,25 @@ final class Placement {
 
   /** Returns a host that holds no other piece of the chunk, or null when none remains. */
   @Nullable TrackedHost chooseHost(int pieceIndex, long nowNanos) {
+    List<TrackedHost> choices = choicesByPiece.get(pieceIndex);
+    boolean strict = choices.size() < STRICT_CHOICE_COUNT;
+    // Only one copy of a piece is recorded, so a hedge does not compete with its overdue request.
+    boolean hedging = strict && !choices.isEmpty() && countedHosts.remove(choices.getLast());
     TrackedHost host = findHost(nowNanos);
+    if (host != null && !isBelowCap(host)) {
+      boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
+      TrackedHost suspect =
+          strict && !trialHosts.containsKey(pieceIndex)
+              ? scanProviders(other -> other.isSuspect() && isBelowCap(other))
+              : null;
+      if (suspect != null) {
+        trialHosts.put(pieceIndex, suspect);
+      }
+      host = suspect != null || misplaced ? suspect : host;
+    }
+    if (hedging && (host == null || host.getProviderId() != choices.getLast().getProviderId())) {
+      addProviderPiece(choices.getLast());
+    }
     if (host == null && PieceMasks.containsIndex(overwritableMask, pieceIndex)) {
       overwritableMask &= ~(1L << pieceIndex);
       host = overwriteHosts.get(pieceIndex);
@@ -112,8 +152,14 @@ final class Placement {
     if (host != null) {
       excludeHost(host.getHostId());
       addProviderPiece(host);
+      choices.add(host);
     }
     return host;
+  }
+
+  /** Returns whether the piece's request to a chosen host is awaited before another is sent. */
+  boolean isResponseExpected(int pieceIndex, TrackedHost host) {
+    return !host.isSuspect() || host.equals(trialHosts.get(pieceIndex));
   }
 
   private @Nullable TrackedHost findHost(long nowNanos) {
@@ -125,10 +171,10 @@ final class Placement {
       host = sampleHosts(nowNanos);
     }
     if (host == null) {
-      host = scanProviders(true, nowNanos);
+      host = scanProviders(other -> other.isPreferredTarget(nowNanos));
     }
     // Local observations only rank hosts: an isolated process must not conclude that none exists.
-    return host != null ? host : scanProviders(false, nowNanos);
+    return host != null ? host : scanProviders(_ -> true);
   }
 
   private @Nullable TrackedHost sampleWindow(PlacementWindow window, long nowNanos) {
@@ -147,7 +193,11 @@ final class Placement {
   }
 
   private boolean isPreferred(TrackedHost host, long nowNanos) {
-    return isEligible(host, true, nowNanos) && countProviderPieces(host) < pool.getProviderCap();
+    return isEligible(host) && host.isPreferredTarget(nowNanos) && isBelowCap(host);
+  }
+
+  private boolean isBelowCap(TrackedHost host) {
+    return countProviderPieces(host) < pool.getProviderCap();
   }
 
   private @Nullable TrackedHost sampleHosts(long nowNanos) {
@@ -171,7 +221,7 @@ final class Placement {
   }
 
   /** Returns an eligible host of the provider with the fewest pieces, ignoring the cap. */
-  private @Nullable TrackedHost scanProviders(boolean preferredOnly, long nowNanos) {
+  private @Nullable TrackedHost scanProviders(Predicate<TrackedHost> filter) {
     List<List<TrackedHost>> providers = pool.getHostsByProvider();
     int offset = ThreadLocalRandom.current().nextInt(1 << 30);
     TrackedHost best = null;
@@ -182,7 +232,7 @@ final class Placement {
       int hostOffset = offset / providers.size();
       for (int index = 0; index < hosts.size() && pieceCount < bestPieceCount; index++) {
         TrackedHost host = hosts.get((hostOffset + index) % hosts.size());
-        if (isEligible(host, preferredOnly, nowNanos)) {
+        if (isEligible(host) && filter.test(host)) {
           best = host;
           bestPieceCount = pieceCount;
         }
@@ -191,18 +241,17 @@ final class Placement {
     return best;
   }
 
-  private boolean isEligible(TrackedHost host, boolean preferredOnly, long nowNanos) {
+  private boolean isEligible(TrackedHost host) {
     // The pool is from the start of the transfer, so the status is checked again.
     return HostStatuses.acceptsPieces(host.getRecord().getStatus())
-        && !excludedHostIds.contains(host.getHostId())
-        && (!preferredOnly || host.isPreferredTarget(nowNanos));
+        && !excludedHostIds.contains(host.getHostId());
   }
 
   private int countProviderPieces(TrackedHost host) {
     int providerId = host.getProviderId();
     int pieceCount = 0;
-    for (int index = 0; index < providerIds.size(); index++) {
-      if (providerIds.getInt(index) == providerId) {
+    for (TrackedHost counted : countedHosts) {
+      if (counted.getProviderId() == providerId) {
         pieceCount++;
       }
     }

@@ -202,7 +202,7 @@ final class RepairAttempt {
       if (!containsIndex(targetMask, index)) {
         placement.addProviderPiece(host);
       } else if (containsIndex(liveMask, index)) {
-        placement.deferPiece(index);
+        placement.movePiece(index, host);
       } else if (containsIndex(unreadableMask, index)
           && HostStatuses.acceptsPieces(host.getRecord().getStatus())) {
         placement.allowOverwrite(index, host);

@@ -32,6 +32,51 @@ class PlacementTest {
   }
 
   @Test
+  void keepsProviderCapWhenMostHostsAreOnlySuspected() {
+    addHosts(300, hostId -> "provider-" + hostId % 6, _ -> 1000);
+    suspectHostsOutside("provider-0");
+    assertThat(countPiecesByProvider()).containsExactly(5L, 5L, 5L, 5L, 5L, 5L);
+  }
+
+  @Test
+  void exceedsProviderCapAfterOneSuspectWasAwaited() {
+    addHosts(300, hostId -> "provider-" + hostId % 6, _ -> 1000);
+    suspectHostsOutside("provider-0");
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+    IntStream.range(0, 5).forEach(index -> placement.chooseHost(index, System.nanoTime()));
+
+    TrackedHost trialHost = placement.chooseHost(5, System.nanoTime());
+    assertThat(trialHost.isSuspect()).isTrue();
+    assertThat(placement.isResponseExpected(5, trialHost)).isTrue();
+    assertThat(placement.chooseHost(5, System.nanoTime()).isSuspect()).isFalse();
+  }
+
+  @Test
+  void sendsFirstHedgeToTheOnlyProviderBelowTheCap() {
+    addHosts(300, hostId -> "provider-" + hostId % 6, _ -> 1000);
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+    List<Integer> providerIds =
+        IntStream.range(0, 60)
+            .mapToObj(
+                choice -> placement.chooseHost(choice % 30, System.nanoTime()).getProviderId())
+            .toList();
+    assertThat(providerIds.subList(30, 60)).isEqualTo(providerIds.subList(0, 30));
+  }
+
+  @Test
+  void neverMovesMisplacedPieceToProviderAtTheCap() {
+    addHosts(300, hostId -> hostId <= 15 ? "small" : "large", _ -> 1000);
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+    IntStream.rangeClosed(1, 14).forEach(placement::excludeHost);
+    IntStream.rangeClosed(16, 30).mapToObj(table::findHost).forEach(placement::addProviderPiece);
+    placement.movePiece(0, table.findHost(31));
+    placement.movePiece(1, table.findHost(32));
+
+    assertThat(placement.chooseHost(0, System.nanoTime()).getHostId()).isEqualTo(15);
+    assertThat(placement.chooseHost(1, System.nanoTime())).isNull();
+  }
+
+  @Test
   void neverChoosesAHostTwice() {
     addHosts(30, _ -> "provider", hostId -> hostId == 1 ? 1L << 50 : 0);
     Placement placement = table.createPlacement(PIECE_BYTES, 4);
@@ -84,6 +129,12 @@ class PlacementTest {
                 TransferFixture.createHostRecord(
                     hostId, provider.apply(hostId), freeBytes.applyAsLong(hostId)))
             .toList());
+  }
+
+  private void suspectHostsOutside(String provider) {
+    table.listHosts().stream()
+        .filter(host -> !host.getRecord().getProvider().equals(provider))
+        .forEach(TrackedHost::markSuspect);
   }
 
   private Collection<Long> countPiecesByProvider() {
