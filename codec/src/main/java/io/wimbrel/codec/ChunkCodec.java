@@ -2,6 +2,7 @@ package io.wimbrel.codec;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import javax.crypto.SecretKey;
 
@@ -60,22 +61,58 @@ public final class ChunkCodec {
   }
 
   /**
-   * Adds the pieces in targetMask to pieces, computed from the data_pieces pieces in sourceMask,
-   * and compares each with its upload-time checksum.
+   * Computes the pieces in targetMask from the data_pieces pieces in sourceMask, and verifies them
+   * against the upload-time checksums. A target that is also a source is only verified.
    */
   public void rebuildPieces(byte[][] pieces, long sourceMask, long targetMask)
       throws ChecksumMismatchException {
+    computePieces(pieces, sourceMask, targetMask & ~sourceMask);
+    verifyChecksums(pieces, targetMask & scheme.getAllPiecesMask());
+    long unverifiedMask = targetMask & ~scheme.getAllPiecesMask();
+    while (unverifiedMask != 0) {
+      long basisMask = PieceMasks.addLowestIndexes(0, unverifiedMask, scheme.dataPieces());
+      verifyBasis(pieces, PieceMasks.addLowestIndexes(basisMask, sourceMask, scheme.dataPieces()));
+      unverifiedMask &= ~basisMask;
+    }
+  }
+
+  /** Compares the pieces in pieceMask, all below total_pieces, with their upload-time checksums. */
+  public void verifyChecksums(byte[][] pieces, long pieceMask) throws ChecksumMismatchException {
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      int entryOffset = Objects.checkIndex(index, scheme.totalPieces()) * Integer.BYTES;
+      int expected = ByteBuffer.wrap(pieces[index]).getInt(format.getContentOffset() + entryOffset);
+      int actual = computeChecksum(pieces[index]);
+      if (actual != expected) {
+        throw new ChecksumMismatchException(chunkId, index, expected, actual);
+      }
+    }
+  }
+
+  /**
+   * Verifies the data_pieces pieces in basisMask, of which some have no upload-time checksum. It
+   * converts them to data_pieces pieces that have one. The conversion is a bijection, so any error
+   * in the basis, in any number of its pieces, changes a piece whose checksum is compared.
+   */
+  private void verifyBasis(byte[][] pieces, long basisMask) throws ChecksumMismatchException {
+    long uploadMask = scheme.getAllPiecesMask();
+    long checkedMask =
+        PieceMasks.addLowestIndexes(basisMask & uploadMask, uploadMask, scheme.dataPieces());
+    byte[][] converted = pieces.clone();
+    computePieces(converted, basisMask, checkedMask & ~basisMask);
+    verifyChecksums(converted, checkedMask);
+    for (int index : PieceMasks.toIndexes(checkedMask & ~basisMask)) {
+      PieceBuffers.releaseBuffer(converted[index]);
+    }
+  }
+
+  /** Adds the pieces in targetMask, each with the checksum table of the first source. */
+  private void computePieces(byte[][] pieces, long sourceMask, long targetMask) {
     allocatePieces(pieces, targetMask);
     code.computePieces(
         pieces, sourceMask, targetMask, format.getPayloadOffset(), format.payloadBytes());
     byte[] source = pieces[Long.numberOfTrailingZeros(sourceMask)];
     int tableOffset = format.getContentOffset();
     for (int index : PieceMasks.toIndexes(targetMask)) {
-      int expected = ByteBuffer.wrap(source).getInt(tableOffset + index * Integer.BYTES);
-      int actual = computeChecksum(pieces[index]);
-      if (actual != expected) {
-        throw new ChecksumMismatchException(chunkId, index, expected, actual);
-      }
       System.arraycopy(
           source, tableOffset, pieces[index], tableOffset, format.checksumTableBytes());
     }

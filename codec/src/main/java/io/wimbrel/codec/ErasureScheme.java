@@ -13,6 +13,15 @@ public record ErasureScheme(int dataPieces, int totalPieces) {
     }
   }
 
+  /**
+   * Returns the exclusive upper bound of piece indexes. Repairs use those from totalPieces on, so
+   * that pieces on offline hosts keep their indexes; see journal/returned-pieces.md.
+   */
+  public int getMaxPieces() {
+    return Math.min(MAX_TOTAL_PIECES, totalPieces + Math.ceilDiv(totalPieces, 3));
+  }
+
+  /** Returns the mask of the pieces that an upload creates. */
   public long getAllPiecesMask() {
     return (1L << totalPieces) - 1;
   }

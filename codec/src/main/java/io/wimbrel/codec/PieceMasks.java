@@ -15,6 +15,15 @@ public final class PieceMasks {
     return indexes;
   }
 
+  /** Adds indexes of candidateMask to initialMask, lowest first, until it has maxCount. */
+  public static long addLowestIndexes(long initialMask, long candidateMask, int maxCount) {
+    long mask = initialMask;
+    while (Long.bitCount(mask) < maxCount && (candidateMask & ~mask) != 0) {
+      mask |= Long.lowestOneBit(candidateMask & ~mask);
+    }
+    return mask;
+  }
+
   public static boolean containsIndex(long mask, int pieceIndex) {
     return ((mask >>> pieceIndex) & 1) != 0;
   }

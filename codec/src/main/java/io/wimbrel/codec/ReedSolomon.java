@@ -9,7 +9,7 @@ public final class ReedSolomon {
   private final ErasureScheme scheme;
   private final CodingKernel kernel;
 
-  private ReedSolomon(ErasureScheme scheme, CodingKernel kernel) {
+  ReedSolomon(ErasureScheme scheme, CodingKernel kernel) {
     this.scheme = scheme;
     this.kernel = kernel;
   }
@@ -33,7 +33,7 @@ public final class ReedSolomon {
       byte[][] pieces, long sourceMask, long targetMask, int offset, int length) {
     if (Long.bitCount(sourceMask) != scheme.dataPieces()
         || (sourceMask & targetMask) != 0
-        || ((sourceMask | targetMask) & ~scheme.getAllPiecesMask()) != 0) {
+        || (sourceMask | targetMask) >>> scheme.getMaxPieces() != 0) {
       throw new IllegalArgumentException(
           "sourceMask must select data_pieces pieces of %s outside targetMask, but sourceMask was %#x and targetMask was %#x"
               .formatted(scheme, sourceMask, targetMask));

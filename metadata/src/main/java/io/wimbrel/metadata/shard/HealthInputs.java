@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.HostState;
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.Collection;
@@ -12,11 +13,10 @@ final class HealthInputs {
   private HealthInputs() {}
 
   static ChunkPieces toChunkPieces(ChunkRecord record) {
-    int[] hostIds = new int[record.getHostIdsCount()];
-    for (int pieceIndex = 0; pieceIndex < hostIds.length; pieceIndex++) {
-      hostIds[pieceIndex] = record.getHostIds(pieceIndex);
-    }
-    return new ChunkPieces(hostIds, record.getUnreadableMask(), record.getVerifiedMask());
+    return new ChunkPieces(
+        new ChunkLocations(record).toHostIds(),
+        record.getUnreadableMask(),
+        record.getVerifiedMask());
   }
 
   static List<HostState> toHostStates(Collection<HostStatus> statuses) {

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -162,12 +163,9 @@ final class PieceCommands {
         .scanMarkedChunks(
             0,
             (chunkIndex, record) -> {
-              long verifiedMask = record.getVerifiedMask();
-              for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-                if (hostIds.contains(record.getHostIds(pieceIndex))) {
-                  verifiedMask &= ~(1L << pieceIndex);
-                }
-              }
+              long verifiedMask =
+                  record.getVerifiedMask()
+                      & ~new ChunkLocations(record).selectPieces(hostIds::contains);
               updateMarks(
                   chunkIndex, record, record.toBuilder().setVerifiedMask(verifiedMask).build());
               return true;
