@@ -34,6 +34,7 @@ public final class ShardHealth implements AutoCloseable {
   private final HealthTree tree;
   private final DirectoryHeap heap;
   private final ChunkExclusions exclusions;
+  private final UnavailableChunks unavailable;
   private final WorstFirstSearch search;
   private long checkpointLogIndex;
 
@@ -45,6 +46,7 @@ public final class ShardHealth implements AutoCloseable {
     heap = new DirectoryHeap(nodes, options.heapCapacity());
     tree = new HealthTree(nodes, chunks, heap::updateEntry);
     exclusions = new ChunkExclusions(chunks, tree);
+    unavailable = new UnavailableChunks(chunks, exclusions, options.dataPieces());
     search = new WorstFirstSearch(nodes, chunks);
   }
 
@@ -140,6 +142,7 @@ public final class ShardHealth implements AutoCloseable {
     checkCurrentPieces(chunkIndex, pieces);
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
+    unavailable.setReadable(chunkIndex, false);
     for (int i = 0; i < options.totalPieces(); i++) {
       appendIndexEntry(pieces.getListKey(i), chunkIndex, true);
     }
@@ -194,9 +197,10 @@ public final class ShardHealth implements AutoCloseable {
    * healthy first.
    */
   public synchronized List<ChunkHealth> popWorstChunks(int maxCount, int maxHealth) {
-    var popped = new ArrayList<ChunkHealth>();
+    var popped = new ArrayList<>(unavailable.listSchedulableChunks(maxCount, maxHealth));
+    popped.forEach(chunk -> exclusions.setMarked(chunk.chunkIndex(), true));
     heap.popEntries(
-        maxCount,
+        maxCount - popped.size(),
         maxHealth,
         node -> {
           int chunkIndex = tree.findWorstSchedulableChunk(node);
@@ -215,9 +219,29 @@ public final class ShardHealth implements AutoCloseable {
     return exclusions.isMarked(chunkIndex);
   }
 
-  /** Clears every mark. Forced unavailability stays. */
+  /** Clears every mark, and every {@link #setReadable} flag. Forced unavailability stays. */
   public synchronized void clearMarks() {
     exclusions.clearMarks();
+    unavailable.clearReadable();
+  }
+
+  /**
+   * States whether a chunk with fewer than dataPieces live pieces can be read from offline hosts.
+   * Such a chunk needs repair, at its true health. Ignores other chunks. Like a mark, the flag is
+   * local to this instance.
+   */
+  public synchronized void setReadable(int chunkIndex, boolean readable) {
+    unavailable.setReadable(chunkIndex, readable);
+  }
+
+  /** Lists the chunks that need repair only because of {@link #setReadable}. */
+  public synchronized List<ChunkHealth> listReadableChunks() {
+    return unavailable.listReadableChunks();
+  }
+
+  /** Lists all chunks with fewer than dataPieces live pieces, least healthy first. */
+  public synchronized int[] listUnavailableIndexes() {
+    return unavailable.listChunkIndexes();
   }
 
   /** Makes a chunk unavailable whatever its health, or reverts that. Ignores an absent chunk. */
@@ -227,13 +251,15 @@ public final class ShardHealth implements AutoCloseable {
 
   /** Returns whether the chunk exists and needs repair, marked or not. */
   public synchronized boolean needsRepair(int chunkIndex) {
-    return chunks.needsRepair(chunks.getState(chunkIndex))
-        && !exclusions.isForcedUnavailable(chunkIndex);
+    return unavailable.isReadable(chunkIndex)
+        || (chunks.needsRepair(chunks.getState(chunkIndex))
+            && !exclusions.isForcedUnavailable(chunkIndex));
   }
 
   /** Returns the lowest health of a schedulable chunk, or {@link #NO_HEALTH}. */
   public synchronized int getSchedulableMinimum() {
-    return tree.getSchedulableMinimum();
+    List<ChunkHealth> readable = unavailable.listSchedulableChunks(1, NO_HEALTH);
+    return readable.isEmpty() ? tree.getSchedulableMinimum() : readable.getFirst().health();
   }
 
   /** Returns the lowest health of a chunk that needs repair, or {@link #NO_HEALTH}. */
@@ -255,6 +281,7 @@ public final class ShardHealth implements AutoCloseable {
   /** Returns the count by health of the chunks that need repair, marked or not. */
   public synchronized long[] getRepairHistogram() {
     long[] histogram = chunks.getHistogram(true);
+    unavailable.listReadableChunks().forEach(chunk -> histogram[chunk.health()]++);
     for (ChunkHealth chunk : exclusions.listRecoverableForcedChunks()) {
       if (chunks.needsRepair(chunks.getState(chunk.chunkIndex()))) {
         histogram[chunk.health()]--;

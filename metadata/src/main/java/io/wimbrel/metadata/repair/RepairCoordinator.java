@@ -202,6 +202,8 @@ public final class RepairCoordinator {
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
     return shard.callLocked(health -> {
       Leadership current = requireLeadership(health);
+      // A chunk that depends on offline hosts is unavailable again until they serve another read.
+      request.getRetriesList().forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
       IntStream waitingIndexes =
           request.getRetriesList().stream()
               .mapToInt(RepairRetry::getChunkIndex)

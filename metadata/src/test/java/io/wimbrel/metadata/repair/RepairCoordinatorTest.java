@@ -73,6 +73,40 @@ class RepairCoordinatorTest {
   }
 
   @Test
+  void readableChunkComesFirstAndAcceptsItsCommit() {
+    fixture.putFile("readable", 1, 1, 2);
+    fixture.putFile("degraded", 1, 3, 4);
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    setFirstChunkReadable();
+
+    assertThat(pollShard(0).getReport().getSchedulableMinimum()).isOne();
+    assertThat(pollShard(5).getRefill().getHealthsList()).containsExactly(1, 2);
+    assertThat(pollShard(5).getReport().getSchedulableMinimum()).isEqualTo(Healths.NONE);
+    assertThat(pollShard(0).getReport().getOverallMinimum()).isOne();
+    assertThat(beginRepair(1).hasRecord()).isTrue();
+    assertThat(commitAttempt(createReplacement(4, 5)).getHealths(0)).isEqualTo(2);
+  }
+
+  @Test
+  void failedAttemptMakesAReadableChunkUnavailableAgain() {
+    fixture.putFile("readable", 1, 1, 2);
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    setFirstChunkReadable();
+
+    var retry = RepairRetry.newBuilder().setRecord(beginRepair(1).getRecord());
+
+    assertThat(retryRepair(retry, true).hasRecord()).isFalse();
+    assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
+  }
+
+  private void setFirstChunkReadable() {
+    fixture.shard.callLocked(health -> {
+      health.setReadable(0, true);
+      return true;
+    });
+  }
+
+  @Test
   void returnedPiecesCancelQueuedAndGrantedRepairsWithoutARead() {
     fixture.putFile("a", 1, 1, 2, 3, 4, 5);
     fixture.updateHosts(status -> status.setOnline(false), 1);
