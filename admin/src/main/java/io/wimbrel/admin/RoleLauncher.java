@@ -14,6 +14,7 @@ public final class RoleLauncher {
   private RoleLauncher() {}
 
   public static Node startNode(NodeContext context) {
+    context.metadata().getPlacementCache().requireAcceptedFeatureLevel();
     new JvmMemoryMetrics().bindTo(context.metrics());
     new ProcessorMetrics().bindTo(context.metrics());
     return switch (context.role()) {

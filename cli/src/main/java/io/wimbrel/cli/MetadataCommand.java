@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
+import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
 import io.wimbrel.metadata.placement.MembershipClient;
 import io.wimbrel.metadata.raft.GroupRecovery;
 import io.wimbrel.metadata.raft.GroupRecovery.Outcome;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +40,15 @@ final class MetadataCommand {
 
   record BackupResult(String file, long sizeBytes) {}
 
-  @Command(name = "status", description = "List the replicas on every metadata node.")
+  record StatusResult(
+      List<ReplicaListing.Row> replicas,
+      List<Endpoint> unreachableNodes,
+      int featureLevel,
+      Map<String, Integer> supportedFeatureLevels) {}
+
+  @Command(
+      name = "status",
+      description = "List the replicas on every metadata node, and the feature level.")
   int listReplicas(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
@@ -62,7 +72,16 @@ final class MetadataCommand {
         Thread.sleep(100);
         latest = ReplicaListing.queryReplicas(context);
       }
-      output.printResult(latest, MetadataCommand::formatReplicas);
+      var levels =
+          FeatureLevelSurvey.queryNodes(
+              context.transport(), context.metadata().getPlacement().nodes());
+      output.printResult(
+          new StatusResult(
+              latest.replicas(),
+              latest.unreachableNodes(),
+              levels.committedLevel(),
+              levels.supportedLevels()),
+          MetadataCommand::formatStatus);
       return waitS == null || latest.hasCaughtUp(first) ? 0 : 1;
     }
   }
@@ -222,7 +241,7 @@ final class MetadataCommand {
             });
   }
 
-  private static String formatReplicas(ReplicaListing listing) {
+  private static String formatStatus(StatusResult listing) {
     var text =
         new StringBuilder(
             TextFormat.formatTable(
@@ -239,6 +258,22 @@ final class MetadataCommand {
     listing
         .unreachableNodes()
         .forEach(node -> text.append("No answer from ").append(node).append(".\n"));
-    return text.toString();
+    return text + formatFeatureLevels(listing.featureLevel(), listing.supportedFeatureLevels());
+  }
+
+  private static String formatFeatureLevels(
+      int committedLevel, Map<String, Integer> supportedLevels) {
+    if (supportedLevels.isEmpty()) {
+      return "The feature level is unknown.";
+    }
+    String summary = "The feature level is " + committedLevel + ".\n";
+    return Collections.max(supportedLevels.values()) == committedLevel
+        ? summary
+        : summary
+            + "It rises once every metadata node answers and every process supports a higher one.\n"
+            + TextFormat.formatTable(
+                List.of("PROCESS", "SUPPORTED LEVEL"),
+                List.copyOf(supportedLevels.entrySet()),
+                entry -> List.of(entry.getKey(), entry.getValue()));
   }
 }

@@ -1,11 +1,17 @@
 package io.wimbrel.metadata;
 
+import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
+import io.wimbrel.metadata.cluster.FeatureLevelGuard;
+import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
+import io.wimbrel.metadata.cluster.FeatureLevelUpdater;
 import io.wimbrel.metadata.cluster.HostExpiry;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
@@ -18,6 +24,7 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardReplicas;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
@@ -26,6 +33,7 @@ import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.RelayService;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
@@ -36,6 +44,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +76,7 @@ public final class MetadataNode implements Node {
   private final ShardRepairService repairService;
   private final Maintenance maintenance;
   private final FailureDetector detector;
+  private final FeatureLevelGuard featureLevelGuard;
 
   private MetadataNode(NodeContext context, ResourceStack resources) {
     this.context = context;
@@ -81,6 +91,9 @@ public final class MetadataNode implements Node {
     raft = new RaftRuntime(context, alerts);
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
     shards = resources.addResource(new ShardReplicas(context, view));
+    featureLevelGuard =
+        new FeatureLevelGuard(
+            () -> Math.max(view.getSnapshot().getFeatureLevel(), shards.getHighestFeatureLevel()));
     detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
     repairService =
         new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
@@ -101,13 +114,13 @@ public final class MetadataNode implements Node {
 
   private void startServices() {
     groups.openGroups(raft::hostsGroup);
-    raft.getServices().forEach(services::addService);
-    shards.createServices().forEach(services::addService);
-    services.addService(repairService);
-    services.addService(
-        new RelayService(context.transport(), context.metadata().getPlacementCache()));
-    services.addService(maintenance.createService());
-    services.addService(
+    raft.getServices().forEach(this::addService);
+    shards.createServices().forEach(this::addService);
+    addService(featureLevelGuard);
+    addService(repairService);
+    addService(new RelayService(context.transport(), context.metadata().getPlacementCache()));
+    addService(maintenance.createService());
+    addService(
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
     var server =
         context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
@@ -172,12 +185,38 @@ public final class MetadataNode implements Node {
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
     groupServices.addResource(HostExpiry.start(context, replica));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    var featureLevels =
+        new FeatureLevelUpdater(
+            replica,
+            () -> FeatureLevelSurvey.queryNodes(context.transport(), listMembers(replica)),
+            System::nanoTime);
+    groupServices.addResource(
+        PeriodicTask.start(
+            "feature-level", FeatureLevelUpdater.CHECK_INTERVAL, featureLevels::updateLevel));
+    Runnable firstRegistrationCheck =
+        () -> {
+          backups.requireNoBackups();
+          featureLevels.updateLevel();
+        };
     var service =
-        new ClusterRpcService(
-                replica, balancer, detector::reportSuspects, backups::requireNoBackups)
-            .bindService();
-    services.addService(service);
+        addService(
+            new ClusterRpcService(
+                replica, balancer, detector::reportSuspects, firstRegistrationCheck));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
+  }
+
+  private List<Endpoint> listMembers(ClusterReplica replica) {
+    context
+        .metadata()
+        .getPlacementCache()
+        .offerPlacement(ReplicaPlacement.fromRecord(replica.getPlacement()));
+    return context.metadata().getPlacement().nodes();
+  }
+
+  private ServerServiceDefinition addService(BindableService service) {
+    ServerServiceDefinition definition = ServerInterceptors.intercept(service, featureLevelGuard);
+    services.addService(definition);
+    return definition;
   }
 
   private static void validateLayout(NodeContext context) {

@@ -11,7 +11,9 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
+import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.SnapshotBlock;
 import java.io.IOException;
@@ -43,8 +45,9 @@ public final class MetadataBackup {
     }
   }
 
-  static BackupManifest createManifest(ClusterConfig config, Instant startTime) {
+  static BackupManifest createManifest(ClusterConfig config, Instant startTime, int featureLevel) {
     return BackupManifest.newBuilder()
+        .setFeatureLevel(featureLevel)
         .setCreatedAtMs(startTime.toEpochMilli())
         .putRequiredConfig("shard_count", config.shardCount())
         .putRequiredConfig("data_pieces", config.dataPieces())
@@ -62,7 +65,7 @@ public final class MetadataBackup {
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       var writer =
           new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
-      writer.writeRecord(createManifest(context.config(), startTime));
+      writer.writeRecord(createManifest(context.config(), startTime, fetchFeatureLevel(context)));
       // The cluster group comes last, so that it has every host and subscriber that a shard names.
       for (int groupIndex = context.config().shardCount(); groupIndex >= 0; groupIndex--) {
         copyGroup(context, groupIndex, writer);
@@ -77,6 +80,17 @@ public final class MetadataBackup {
     } finally {
       Files.deleteIfExists(partialFile);
     }
+  }
+
+  private static int fetchFeatureLevel(NodeContext context) {
+    var request =
+        PollClusterRequest.newBuilder()
+            .setReturnImmediately(true)
+            .setOmitHosts(true)
+            .setOmitSubscribers(true);
+    return Rpcs.await(context.metadata().pollCluster(request.build()))
+        .getVersion()
+        .getFeatureLevel();
   }
 
   /** Retries until the first block arrives; a later failure fails the backup. */

@@ -4,6 +4,7 @@ import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
 import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +38,8 @@ public final class MetadataRestore {
       var reader = new BackupReader(input, masterKey);
       var manifest = BackupManifest.parseFrom(reader.readRecord());
       Instant startTime = Instant.ofEpochMilli(manifest.getCreatedAtMs());
-      MetadataBackup.createManifest(config, startTime)
+      FeatureLevels.requireSupportedLevel("it", manifest.getFeatureLevel());
+      MetadataBackup.createManifest(config, startTime, manifest.getFeatureLevel())
           .getRequiredConfigMap()
           .forEach((key, value) -> {
             if (manifest.getRequiredConfigOrThrow(key) != value) {

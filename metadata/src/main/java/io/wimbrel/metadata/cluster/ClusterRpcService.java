@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 
 /** Serves the cluster group's RPCs on its leader. */
 public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   private final ClusterReplica replica;
   private final PlacementBalancer balancer;

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterStateMachine
     implements ReplicatedStateMachine<StatusOr<Message>>, AutoCloseable {
 
+  /** The version of the store at feature level 1. */
   private static final int FORMAT_VERSION = 2;
 
   private final MetadataStore store;
@@ -107,6 +108,8 @@ public final class ClusterStateMachine
       case EXPIRE_HOSTS -> HostCommands.expireHosts(tables, command.getExpireHosts(), logIndex);
       case UPDATE_SETTINGS -> updateSettings(command.getUpdateSettings(), logIndex);
       case REPLACE_LEASE -> replaceLease(command.getReplaceLease(), logIndex);
+      case RAISE_FEATURE_LEVEL ->
+          tables.raiseFeatureLevel(command.getRaiseFeatureLevel(), logIndex);
       case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
     };
   }
@@ -142,6 +145,10 @@ public final class ClusterStateMachine
 
   synchronized PlacementRecord getPlacement() {
     return tables.getPlacement();
+  }
+
+  synchronized int getFeatureLevel() {
+    return store.getFeatureLevel();
   }
 
   synchronized SchedulerLease getLease() {

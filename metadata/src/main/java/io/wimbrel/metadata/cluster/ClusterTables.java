@@ -43,6 +43,7 @@ final class ClusterTables {
   /** The ids that a restore skips: 28 days of new hosts at the worst churn. */
   private static final int RESTORE_ID_GAP = 100_000;
 
+  private final MetadataStore store;
   private final StoreBatch batch;
   private final NavigableMap<Integer, HostRecord> hosts = new TreeMap<>();
   private final Map<ByteString, HostRecord> hostsByIdentity = new HashMap<>();
@@ -59,6 +60,7 @@ final class ClusterTables {
   private long subscriberTableVersion;
 
   ClusterTables(MetadataStore store) {
+    this.store = store;
     batch = store.createBatch();
     store.scanPrefix(ReadPurpose.RECOVERY, new byte[0], this::loadRecord);
   }
@@ -85,6 +87,18 @@ final class ClusterTables {
 
   ClusterVersion getVersion() {
     return version.build();
+  }
+
+  int getFeatureLevel() {
+    return store.getFeatureLevel();
+  }
+
+  ClusterVersion raiseFeatureLevel(int newLevel, long logIndex) {
+    if (newLevel > getFeatureLevel()) {
+      store.raiseFeatureLevel(newLevel);
+      version.setVersion(logIndex).setFeatureLevel(newLevel);
+    }
+    return getVersion();
   }
 
   Settings getSettings() {

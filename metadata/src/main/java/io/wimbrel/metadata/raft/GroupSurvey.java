@@ -29,7 +29,7 @@ record GroupSurvey(
     Set<Endpoint> timedOutNodes,
     Map<Endpoint, ReplicaStatus> replicas,
     long placementVersion) {
-  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks the nodes in parallel. Reported log positions are synced. */
   static GroupSurvey queryNodes(

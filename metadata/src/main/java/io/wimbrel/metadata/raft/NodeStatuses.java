@@ -1,20 +1,16 @@
 package io.wimbrel.metadata.raft;
 
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.NodeResponses;
 import io.wimbrel.protocol.rpc.RpcTransport;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * The answers of metadata nodes to one status request.
@@ -26,23 +22,14 @@ record NodeStatuses(Map<Endpoint, RaftStatus> statuses, Set<Endpoint> timedOutNo
   /** Asks the nodes in parallel. */
   static NodeStatuses queryNodes(
       RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
-    Map<Endpoint, CompletableFuture<RaftStatus>> calls = new LinkedHashMap<>();
-    for (Endpoint node : nodes) {
-      calls.put(
-          node,
-          GroupSurvey.callNode(transport, node, RaftServiceGrpc.getGetRaftStatusMethod(), request));
-    }
-    var answers = new NodeStatuses(new LinkedHashMap<>(), new HashSet<>());
-    calls.forEach((node, call) -> {
-      try {
-        answers.statuses.put(node, Rpcs.await(call));
-      } catch (StatusRuntimeException e) {
-        if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
-          answers.timedOutNodes.add(node);
-        }
-      }
-    });
-    return answers;
+    var answers =
+        NodeResponses.callNodes(
+            transport,
+            nodes,
+            RaftServiceGrpc.getGetRaftStatusMethod(),
+            request,
+            GroupSurvey.RPC_TIMEOUT);
+    return new NodeStatuses(answers.responses(), answers.timedOutNodes());
   }
 
   GroupSurvey selectGroup(int groupIndex) {

@@ -32,6 +32,7 @@ final class ApplyContext {
   /** Cached health as of the last committed batch. Commands change it only by deferred updates. */
   final ShardHealth health;
 
+  private final MetadataStore store;
   private final EventSink events;
 
   /** The trace of the current entry. Suppliers run only when tracing is enabled. */
@@ -53,7 +54,7 @@ final class ApplyContext {
 
   ApplyContext(
       ClusterConfig config, ShardStorage storage, List<ShardListener> listeners, EventSink events) {
-    MetadataStore store = storage.getStore();
+    store = storage.getStore();
     health = storage.getHealth();
     this.events = events;
 
@@ -71,6 +72,11 @@ final class ApplyContext {
           .setWriteEpoch(FIRST_EPOCH)
           .setMinimumEpoch(FIRST_EPOCH);
     }
+  }
+
+  /** Returns the feature level as of the current command. It is equal on all replicas. */
+  int getFeatureLevel() {
+    return store.getFeatureLevel();
   }
 
   void putRow(byte[] key, MessageLite row) {

@@ -5,10 +5,12 @@ import io.grpc.Status;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import io.wimbrel.protocol.config.FeatureLevels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /**
  * Combines concurrent commands into one log entry. It has no thread or timer: a command is proposed
@@ -22,11 +24,6 @@ final class ProposalBatcher {
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
 
   private static final long MAX_QUEUED_BYTES = 64 << 20;
-  private static final ByteString ENTRY_HEADER =
-      ShardLogEntry.newBuilder()
-          .setFormatVersion(ShardStorage.FORMAT_VERSION)
-          .build()
-          .toByteString();
 
   /**
    * encodedCommand is a serialized entry with one command; concatenating such entries merges them.
@@ -34,11 +31,14 @@ final class ProposalBatcher {
   private record Proposal(ByteString encodedCommand, CompletableFuture<CommandResult> result) {}
 
   private final ReplicatedLog<ShardResult> log;
+  private final IntSupplier featureLevel;
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private long queuedBytes;
   private int inFlightCount;
 
-  ProposalBatcher(ReplicatedLog<ShardResult> log) {
+  /** Each entry has the format version of featureLevel, and raises the shard to that level. */
+  ProposalBatcher(ReplicatedLog<ShardResult> log, IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.log = log;
   }
 
@@ -70,7 +70,7 @@ final class ProposalBatcher {
     ByteString commands =
         ByteString.copyFrom(batch.stream().map(Proposal::encodedCommand).toList());
     var _ =
-        CompletableFuture.completedFuture(ENTRY_HEADER.concat(commands).toByteArray())
+        CompletableFuture.completedFuture(encodeHeader().concat(commands).toByteArray())
             .thenCompose(log::proposeCommand)
             .whenComplete((result, error) -> {
               synchronized (this) {
@@ -85,6 +85,14 @@ final class ProposalBatcher {
                 }
               }
             });
+  }
+
+  private ByteString encodeHeader() {
+    return ShardLogEntry.newBuilder()
+        .setFormatVersion(
+            FeatureLevels.toFormatVersion(featureLevel.getAsInt(), ShardStorage.FORMAT_VERSION))
+        .build()
+        .toByteString();
   }
 
   private synchronized List<Proposal> takeBatch() {

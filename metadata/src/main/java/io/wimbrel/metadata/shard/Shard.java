@@ -37,6 +37,9 @@ public interface Shard {
 
   int getShardId();
 
+  /** Returns the applied feature level, whose commands may be proposed. Needs no lock. */
+  int getFeatureLevel();
+
   /** Returns true between startLeading and stopLeading, while the log also reports leadership. */
   boolean isLeader();
 

@@ -15,6 +15,7 @@ import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
@@ -47,6 +48,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -69,6 +71,7 @@ public final class ShardReplica implements Shard {
   private static final int MAX_EXPIRIES_PER_CALL = 1000;
 
   private final AtomicLong fileReadCount = new AtomicLong();
+  private final AtomicInteger clusterFeatureLevel = new AtomicInteger(FeatureLevels.LEVEL_1);
   private final ShardStateMachine stateMachine;
   private final ReplicatedLog<ShardResult> log;
   private final ClusterSource cluster;
@@ -81,7 +84,7 @@ public final class ShardReplica implements Shard {
   /** The newest host update proposed, which concurrent callers share. Guarded by this. */
   private CompletableFuture<Void> hostUpdate = CompletableFuture.completedFuture(null);
 
-  private long hostUpdateSequence;
+  private ClusterSnapshot hostUpdateSnapshot = ClusterSnapshot.EMPTY;
 
   public ShardReplica(
       ShardStateMachine stateMachine,
@@ -92,7 +95,13 @@ public final class ShardReplica implements Shard {
     this.log = log;
     this.cluster = cluster;
     this.clock = clock;
-    batcher = new ProposalBatcher(log);
+    batcher =
+        new ProposalBatcher(log, () -> Math.max(getFeatureLevel(), clusterFeatureLevel.get()));
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return stateMachine.getStore().getFeatureLevel();
   }
 
   @Override
@@ -406,21 +415,24 @@ public final class ShardReplica implements Shard {
     return cluster.fetchSnapshot(unmatched).thenCompose(this::synchronizeHosts);
   }
 
-  /** Completes once this shard has applied the host events of snapshot. */
+  /** Completes once this shard has applied the host events and the feature level of snapshot. */
   public CompletableFuture<Void> synchronizeHosts(ClusterSnapshot snapshot) {
-
+    clusterFeatureLevel.accumulateAndGet(snapshot.getFeatureLevel(), Math::max);
     long eventSequence = snapshot.getHostEventSequence();
-    if (eventSequence <= getHostTable().getEventSequence()) {
+    if (eventSequence <= getHostTable().getEventSequence()
+        && snapshot.getFeatureLevel() <= getFeatureLevel()) {
       return CompletableFuture.completedFuture(null);
     }
     var command = new CompletableFuture<UpdateHostStatuses.Builder>();
     CompletableFuture<Void> update = command.thenCompose(this::proposeHostUpdate);
     synchronized (this) {
-      if (!hostUpdate.isDone() && eventSequence <= hostUpdateSequence) {
+      if (!hostUpdate.isDone()
+          && eventSequence <= hostUpdateSnapshot.getHostEventSequence()
+          && snapshot.getFeatureLevel() <= hostUpdateSnapshot.getFeatureLevel()) {
         return hostUpdate;
       }
       hostUpdate = update;
-      hostUpdateSequence = eventSequence;
+      hostUpdateSnapshot = snapshot;
     }
     command.complete(getHostTable().computeUpdate(snapshot));
     return update;
@@ -428,10 +440,12 @@ public final class ShardReplica implements Shard {
 
   /**
    * Replicates statuses, which must hold, once, every host that changed after the applied sequence
-   * and up to eventSequence. A sequence that is not ahead is ignored.
+   * and up to eventSequence. A sequence that is not ahead is ignored. It is for a shard without a
+   * cluster group, which runs at the highest feature level.
    */
   public CompletableFuture<Void> proposeHostStatuses(
       long eventSequence, List<HostStatus> statuses) {
+    clusterFeatureLevel.set(FeatureLevels.getSupportedLevel());
     return proposeHostUpdate(
         UpdateHostStatuses.newBuilder().setEventSequence(eventSequence).addAllStatuses(statuses));
   }

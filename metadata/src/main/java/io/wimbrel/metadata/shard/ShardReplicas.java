@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
@@ -96,6 +97,14 @@ public final class ShardReplicas implements AutoCloseable {
                     .build());
       }
     }
+  }
+
+  /** Returns the highest feature level that a replica on this node has applied. */
+  public int getHighestFeatureLevel() {
+    return replicas.values().stream()
+        .mapToInt(Shard::getFeatureLevel)
+        .max()
+        .orElse(FeatureLevels.LEVEL_1);
   }
 
   public ShardReplica getShard(int shardId) {

@@ -10,6 +10,7 @@ import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,12 +93,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private static ShardLogEntry parseEntry(Entry entry) {
     try {
       ShardLogEntry parsed = ShardLogEntry.parseFrom(entry.command().duplicate());
-      if (parsed.getFormatVersion() < 1
-          || parsed.getFormatVersion() > ShardStorage.FORMAT_VERSION) {
+      if (parsed.getFormatVersion() < 1) {
         throw new IllegalStateException(
-            "format_version of log entry %d must be from 1 to %d, but was %d"
-                .formatted(
-                    entry.logIndex(), ShardStorage.FORMAT_VERSION, parsed.getFormatVersion()));
+            "format_version of log entry %d must be positive, but was %d"
+                .formatted(entry.logIndex(), parsed.getFormatVersion()));
       }
       return parsed;
     } catch (InvalidProtocolBufferException e) {
@@ -106,6 +105,9 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   private ShardResult applyEntry(ShardLogEntry entry, long logIndex) {
+    getStore()
+        .raiseFeatureLevel(
+            FeatureLevels.fromFormatVersion(entry.getFormatVersion(), ShardStorage.FORMAT_VERSION));
     ReadPurpose repairPurpose = leading ? ReadPurpose.REPAIR : ReadPurpose.REPAIR_REPLICATION;
     List<CommandResult> results = new ArrayList<>(entry.getCommandsCount());
     for (ShardCommand command : entry.getCommandsList()) {

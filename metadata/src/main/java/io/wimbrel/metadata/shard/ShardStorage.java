@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * caller serializes calls, except to {@link #getStore}.
  */
 final class ShardStorage implements AutoCloseable {
-  /** The version of the keys, rows and log entries. */
+  /** The version of the keys, rows and log entries at feature level 1. */
   static final int FORMAT_VERSION = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStorage.class);

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.store;
 
 import io.grpc.Status;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
   private final int formatVersion;
   private long generation;
   private volatile Database database;
+  private volatile int featureLevel;
   private volatile boolean closed;
 
   private MetadataStore(Path directory, int formatVersion) throws IOException, RocksDBException {
@@ -55,17 +57,31 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
       }
     }
     database = openDatabase(current);
+    featureLevel = readFeatureLevel(database);
   }
 
   /**
-   * Opens or creates a store. formatVersion is the version of the caller's keys and values; the
-   * caller must read every earlier version too.
+   * Opens or creates a store. formatVersion is the version of the caller's keys and values at
+   * feature level 1; the caller must read every earlier version, and those of all supported levels.
    */
   public static MetadataStore open(Path directory, int formatVersion) {
     try {
       return new MetadataStore(directory, formatVersion);
     } catch (IOException | RocksDBException e) {
       throw new StoreException("opening the metadata store in " + directory, e);
+    }
+  }
+
+  /** Returns the feature level of the records, including those of the uncommitted batch. */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Raises the level. The next batch stores it, after which older builds reject the store. */
+  public void raiseFeatureLevel(int newLevel) {
+    if (newLevel > featureLevel) {
+      FeatureLevels.requireSupportedLevel("the log of " + directory, newLevel);
+      featureLevel = newLevel;
     }
   }
 
@@ -127,6 +143,7 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
       DurableFiles.renamePath(staging, next);
       generation++;
       database = openDatabase(next);
+      featureLevel = readFeatureLevel(database);
     } catch (RocksDBException e) {
       throw new IOException("loading " + snapshotDirectory + " failed: " + e.getMessage(), e);
     }
@@ -147,7 +164,8 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
     Database current = retainDatabase();
     try (var batch = new WriteBatch()) {
       var header = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
-      batch.put(HEADER_KEY, header.putLong(appliedIndex).putInt(formatVersion).array());
+      int version = FeatureLevels.toFormatVersion(featureLevel, formatVersion);
+      batch.put(HEADER_KEY, header.putLong(appliedIndex).putInt(version).array());
       for (var write : writes.entrySet()) {
         if (write.getValue() == StoreBatch.TOMBSTONE) {
           batch.delete(write.getKey());
@@ -187,16 +205,17 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
   private Database openDatabase(Path path) throws RocksDBException {
     var opened = new Database(path);
     try {
-      byte[] header = opened.getRocksDb().get(HEADER_KEY);
-      int version = header == null ? formatVersion : ByteBuffer.wrap(header).getInt(Long.BYTES);
-      if (version > formatVersion) {
-        throw new RocksDBException(
-            "format version must be at most %d, but was %d".formatted(formatVersion, version));
-      }
+      FeatureLevels.requireSupportedLevel("the metadata in " + directory, readFeatureLevel(opened));
       return opened;
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IllegalArgumentException e) {
       opened.releaseReference();
       throw e;
     }
+  }
+
+  private int readFeatureLevel(Database source) throws RocksDBException {
+    byte[] header = source.getRocksDb().get(HEADER_KEY);
+    int version = header == null ? formatVersion : ByteBuffer.wrap(header).getInt(Long.BYTES);
+    return FeatureLevels.fromFormatVersion(version, formatVersion);
   }
 }

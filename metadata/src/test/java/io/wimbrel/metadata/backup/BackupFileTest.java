@@ -8,6 +8,7 @@ import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.security.Secrets;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -68,6 +69,13 @@ class BackupFileTest {
   }
 
   @Test
+  void rejectsUnsupportedFeatureLevel() throws IOException {
+    int futureLevel = FeatureLevels.getSupportedLevel() + 1;
+    assertRejected(
+        createBackup("1.sst", futureLevel), CONFIG, MASTER_KEY, "has feature level " + futureLevel);
+  }
+
+  @Test
   void schedulesOneBackupPerIntervalDespiteFileFromTheFuture() throws IOException {
     var backups = new BackupDirectory(directory);
     Duration interval = Duration.ofHours(1);
@@ -110,9 +118,13 @@ class BackupFileTest {
   }
 
   private static byte[] createBackup(String fileName) throws IOException {
+    return createBackup(fileName, FeatureLevels.getSupportedLevel());
+  }
+
+  private static byte[] createBackup(String fileName, int featureLevel) throws IOException {
     var output = new ByteArrayOutputStream();
     var writer = new BackupWriter(output, MASTER_KEY);
-    writer.writeRecord(MetadataBackup.createManifest(CONFIG, START_TIME));
+    writer.writeRecord(MetadataBackup.createManifest(CONFIG, START_TIME, featureLevel));
     for (int groupIndex = 1; groupIndex >= 0; groupIndex--) {
       for (String data : List.of("group ", Integer.toString(groupIndex))) {
         writer.writeRecord(

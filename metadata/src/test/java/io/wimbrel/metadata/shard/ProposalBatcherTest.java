@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.PutFilesRequest;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
   private final List<ShardLogEntry> entries = new ArrayList<>();
   private final List<CompletableFuture<ShardResult>> entryResults = new ArrayList<>();
-  private final ProposalBatcher batcher = new ProposalBatcher(this);
+  private final ProposalBatcher batcher =
+      new ProposalBatcher(this, FeatureLevels::getSupportedLevel);
 
   @Test
   void combinesCommandsQueuedBehindFullPipelineAndRoutesResults() {

@@ -8,6 +8,7 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
@@ -64,6 +65,7 @@ final class TestShard implements AutoCloseable {
   final ShardStateMachine stateMachine;
   final ShardReplica replica;
   ClusterSnapshot cluster = ClusterSnapshot.EMPTY;
+  int clusterFeatureLevel = FeatureLevels.getSupportedLevel();
   Instant time = Instant.EPOCH;
   private long lastChunkId;
 
@@ -82,7 +84,12 @@ final class TestShard implements AutoCloseable {
 
   /** Returns a leader that knows hosts 1 to HOST_COUNT, all online. */
   static TestShard createLeader(Path directory) {
+    return createLeader(directory, FeatureLevels.getSupportedLevel());
+  }
+
+  static TestShard createLeader(Path directory, int featureLevel) {
     var shard = new TestShard(directory);
+    shard.clusterFeatureLevel = featureLevel;
     shard.stateMachine.startLeading(1);
     shard.updateHosts(
         status -> status.setOnline(true).setBootId(1),
@@ -139,7 +146,10 @@ final class TestShard implements AutoCloseable {
     var update =
         ClusterUpdate.newBuilder()
             .setVersion(
-                ClusterVersion.newBuilder().setVersion(sequence).setHostEventSequence(sequence));
+                ClusterVersion.newBuilder()
+                    .setVersion(sequence)
+                    .setHostEventSequence(sequence)
+                    .setFeatureLevel(clusterFeatureLevel));
     for (int hostId : hostIds) {
       update.addHosts(
           HostRecord.newBuilder()

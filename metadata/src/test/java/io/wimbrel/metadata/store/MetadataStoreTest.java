@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,12 +136,14 @@ class MetadataStoreTest {
     writeValue(store, "value", 1);
     store.close();
     assertThatThrownBy(() -> store.getValue(CLIENT, KEY)).hasMessageContaining("UNAVAILABLE");
-    try (var upgraded = MetadataStore.open(directory.resolve("store"), 2)) {
+    int futureVersion = FeatureLevels.getSupportedLevel() + 1;
+    try (var upgraded = MetadataStore.open(directory.resolve("store"), futureVersion)) {
       assertThat(upgraded.getValue(CLIENT, KEY)).asString(UTF_8).isEqualTo("value");
       writeValue(upgraded, "upgraded", 2);
     }
     assertThatThrownBy(this::openStore)
-        .hasMessageContaining("format version must be at most 1, but was 2");
+        .hasMessageContaining(
+            "has feature level %d, but this build supports at most", futureVersion);
   }
 
   private MetadataStore openStore() {

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.cluster;
 
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -103,6 +104,11 @@ public final class ClusterSnapshot {
   /** Returns the version that last deleted host records, or 0. */
   public long getHostExpiryVersion() {
     return version.getHostExpiryVersion();
+  }
+
+  /** Returns the committed feature level. */
+  public int getFeatureLevel() {
+    return Math.max(FeatureLevels.LEVEL_1, version.getFeatureLevel());
   }
 
   public long getVersion() {

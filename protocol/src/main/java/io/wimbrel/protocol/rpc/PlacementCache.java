@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.PlacementRequest;
@@ -76,7 +77,21 @@ public final class PlacementCache {
     return PlacementRequest.newBuilder().setKnownVersion(getPlacement().version()).build();
   }
 
-  /** Completes with whether node answered. */
+  /**
+   * Throws if the cluster rejects this build's feature level. Blocks until one known node accepts
+   * it or none is left, for at most 3 s.
+   */
+  public void requireAcceptedFeatureLevel() {
+    var accepted = new CompletableFuture<Boolean>();
+    var calls =
+        listKnownNodes().stream()
+            .map(node ->
+                fetchPlacement(node).thenApply(answered -> answered && accepted.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    Rpcs.await(CompletableFuture.anyOf(accepted, CompletableFuture.allOf(calls)));
+  }
+
+  /** Completes with whether node answered. Fails if node rejects this build's feature level. */
   public CompletableFuture<Boolean> fetchPlacement(Endpoint node) {
     return CompletableFuture.completedFuture(node)
         .thenCompose(_ ->
@@ -86,6 +101,11 @@ public final class PlacementCache {
                 createRequest(),
                 FETCH_TIMEOUT))
         .thenAccept(record -> offerPlacement(ReplicaPlacement.fromRecord(record)))
-        .handle((_, error) -> error == null);
+        .handle((_, error) -> {
+          if (error != null && Rpcs.getStatus(error).getCode() == Status.Code.FAILED_PRECONDITION) {
+            throw Rpcs.getStatus(error).asRuntimeException();
+          }
+          return error == null;
+        });
   }
 }

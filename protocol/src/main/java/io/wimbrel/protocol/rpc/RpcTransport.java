@@ -25,6 +25,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Credentials;
@@ -48,6 +49,10 @@ public final class RpcTransport implements AutoCloseable {
   /** The request header that holds the caller's {@link Role}, in lower case. */
   public static final Metadata.Key<String> CALLER_ROLE =
       Metadata.Key.of("wimbrel-role", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The request header that holds the caller's highest feature level. Level 1 omits it. */
+  public static final Metadata.Key<String> CALLER_FEATURE_LEVEL =
+      Metadata.Key.of("wimbrel-feature-level", Metadata.ASCII_STRING_MARSHALLER);
 
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
@@ -81,6 +86,7 @@ public final class RpcTransport implements AutoCloseable {
     this.credentials = credentials;
     this.interceptors = interceptors;
     headers.put(CALLER_ROLE, role.toString());
+    headers.put(CALLER_FEATURE_LEVEL, Integer.toString(FeatureLevels.getSupportedLevel()));
     reconnectTask =
         PeriodicTask.start("rpc-reconnect", Duration.ofMillis(500), this::reconnectChannels);
   }

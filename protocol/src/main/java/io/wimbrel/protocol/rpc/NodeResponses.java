@@ -1,0 +1,48 @@
+package io.wimbrel.protocol.rpc;
+
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Role;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The responses of metadata nodes to one request.
+ *
+ * @param responses in the order in which the nodes were listed
+ * @param timedOutNodes the nodes that neither answered nor refused the connection
+ */
+public record NodeResponses<R>(Map<Endpoint, R> responses, Set<Endpoint> timedOutNodes) {
+  /** Calls the nodes in parallel, and blocks until every call has ended. */
+  public static <Q, R> NodeResponses<R> callNodes(
+      RpcTransport transport,
+      Collection<Endpoint> nodes,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout) {
+    Map<Endpoint, CompletableFuture<R>> calls = new LinkedHashMap<>();
+    for (Endpoint node : nodes) {
+      calls.put(
+          node,
+          Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, timeout));
+    }
+    var result = new NodeResponses<R>(new LinkedHashMap<>(), new HashSet<>());
+    calls.forEach((node, call) -> {
+      try {
+        result.responses.put(node, Rpcs.await(call));
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          result.timedOutNodes.add(node);
+        }
+      }
+    });
+    return result;
+  }
+}
