@@ -40,10 +40,11 @@ public final class HostServerCommand implements Callable<Integer> {
       description = "The failure domain of these hosts; by default the HOST of --address.")
   private @Nullable String provider;
 
+  /** The default holds the planned 1.2 TB before the host is low on space. */
   @Option(
       names = "--capacity-mib",
       description = "The capacity of each host. The free disk space also limits it.")
-  private int capacityMib = 1 << 20;
+  private int capacityMib = 1_300_000;
 
   @Override
   public Integer call() throws InterruptedException {

@@ -13,18 +13,14 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.host.store.DiskReadQueue;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The event loops, read threads and request memory that the hosts of one process share. */
 public final class PieceServer implements AutoCloseable {
-  static final int READ_THREAD_COUNT = 4;
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
   private static final int KEEPALIVE_SECONDS = 60;
 
@@ -36,33 +32,10 @@ public final class PieceServer implements AutoCloseable {
     }
   }
 
-  private record ReadTask(boolean background, long sequence, Runnable action)
-      implements Runnable, Comparable<ReadTask> {
-    @Override
-    public void run() {
-      action.run();
-    }
-
-    @Override
-    public int compareTo(ReadTask other) {
-      return background == other.background
-          ? Long.compare(sequence, other.sequence)
-          : Boolean.compare(background, other.background);
-    }
-  }
-
   private final EventLoopGroup eventLoops;
   private final RequestMemory memory;
   private final Duration stallTimeout;
-  private final AtomicLong readSequence = new AtomicLong();
-  private final ExecutorService readThreads =
-      new ThreadPoolExecutor(
-          READ_THREAD_COUNT,
-          READ_THREAD_COUNT,
-          0,
-          TimeUnit.SECONDS,
-          new PriorityBlockingQueue<>(),
-          new DefaultThreadFactory("piece-read"));
+  private final DiskReadQueue reads = new DiskReadQueue();
 
   /** Gives unanswered requests a quarter of the heap, up to 128 MiB. */
   public PieceServer(int eventLoopCount) {
@@ -130,14 +103,13 @@ public final class PieceServer implements AutoCloseable {
     return new Listener(((InetSocketAddress) binding.channel().localAddress()).getPort(), channels);
   }
 
-  /** Runs a blocking disk read; client reads start before background reads. */
-  void executeRead(boolean background, Runnable action) {
-    readThreads.execute(new ReadTask(background, readSequence.incrementAndGet(), action));
+  void executeRead(int rank, Runnable action) {
+    reads.executeRead(rank, action);
   }
 
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
-    readThreads.close();
+    reads.close();
   }
 }

@@ -9,6 +9,7 @@ import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.PieceWrite;
 import io.wimbrel.host.store.StateChange;
 import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
@@ -42,12 +43,7 @@ public final class PieceService implements RequestHandler {
   public void handleRequest(Exchange exchange) {
     Frame request = exchange.getRequest();
     switch (request.type()) {
-      case PROBE ->
-          exchange.sendResponse(
-              store.isFull(host) ? Frame.Type.FULL : Frame.Type.OK,
-              bootId,
-              store.getFreeBytes(host),
-              Frame.NO_PAYLOAD);
+      case PROBE -> answerProbe(exchange);
       case READ -> readPiece(exchange);
       case WRITE -> writePiece(exchange, () -> {});
       case LIST -> {
@@ -81,7 +77,7 @@ public final class PieceService implements RequestHandler {
             request.key(),
             request.firstArgument(),
             ByteBuffer.wrap(exchange.getPayload()),
-            request.background(),
+            getRank(request),
             request.secondArgument() != 0,
             status -> {
               PieceBuffers.releaseBuffer(exchange.getPayload());
@@ -95,6 +91,25 @@ public final class PieceService implements RequestHandler {
   /** A download may outlast its file's deletion. Audits and repairs must not rely on the trash. */
   public static boolean readsTrash(Frame request) {
     return !request.background();
+  }
+
+  private static int getRank(Frame request) {
+    return request.background() ? 1 : 0;
+  }
+
+  private void answerProbe(Exchange exchange) {
+    HostSpace space = store.getSpace(host);
+    exchange.sendResponse(
+        store.isFull(host) ? Frame.Type.FULL : Frame.Type.OK,
+        bootId,
+        space.freeBytes(),
+        // Clients that do not request the payload reject it.
+        exchange.getRequest().firstArgument() == 0
+            ? Frame.NO_PAYLOAD
+            : ByteBuffer.allocate(Frame.PROBE_PAYLOAD_BYTES)
+                .putLong(space.storedBytes())
+                .putLong(space.trashBytes())
+                .array());
   }
 
   private void readPiece(Exchange exchange) {
@@ -133,7 +148,7 @@ public final class PieceService implements RequestHandler {
   }
 
   private void scheduleLoad(Exchange exchange, PieceRange range) {
-    server.executeRead(exchange.getRequest().background(), () -> loadAndSendRange(exchange, range));
+    server.executeRead(getRank(exchange.getRequest()), () -> loadAndSendRange(exchange, range));
   }
 
   private static void loadAndSendRange(Exchange exchange, PieceRange range) {

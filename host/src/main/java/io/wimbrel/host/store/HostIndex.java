@@ -1,5 +1,6 @@
 package io.wimbrel.host.store;
 
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -52,8 +53,10 @@ public final class HostIndex {
     capacityBytes = bytes;
   }
 
-  synchronized long getFreeBytes() {
-    return Math.max(0, capacityBytes - pieceBytes - trashBytes - reservedBytes);
+  synchronized HostSpace getSpace(long fileSystemFreeBytes) {
+    long freeBytes =
+        Math.min(fileSystemFreeBytes, capacityBytes - pieceBytes - trashBytes - reservedBytes);
+    return new HostSpace(pieceBytes, trashBytes, Math.max(0, freeBytes));
   }
 
   /** Returns the length of the largest piece that was stored or offered. */
@@ -64,10 +67,14 @@ public final class HostIndex {
   /**
    * An overwrite needs no capacity, so that a full host's pieces can be adopted after a restore.
    */
-  synchronized boolean tryReserveBytes(PieceKey key, int length, long fileSystemFreeBytes) {
+  synchronized boolean tryReserveBytes(PieceWrite write, long fileSystemFreeBytes) {
+    int length = write.payload().remaining();
     largestPieceBytes = Math.max(largestPieceBytes, length);
-    if (length > fileSystemFreeBytes
-        || (length > getFreeBytes() && length > getPieceLength(key, false))) {
+    HostSpace space = getSpace(fileSystemFreeBytes);
+    boolean fits =
+        length <= space.freeBytes()
+            && (write.rank() != RankedQueue.CLIENT_RANK || space.acceptsUploads());
+    if (length > fileSystemFreeBytes || (!fits && length > getPieceLength(write.key(), false))) {
       return false;
     }
     reservedBytes += length;

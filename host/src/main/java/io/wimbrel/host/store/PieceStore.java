@@ -1,9 +1,13 @@
 package io.wimbrel.host.store;
 
+import static io.wimbrel.host.store.RankedQueue.CLIENT_RANK;
+import static io.wimbrel.host.store.RankedQueue.MAINTENANCE_RANK;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
@@ -47,8 +51,7 @@ public final class PieceStore implements AutoCloseable {
   private final LogIndex index;
   private final LogWriter writer;
   private final LogCompactor compactor;
-  private final Queue<PieceWrite> clientWrites = new ConcurrentLinkedQueue<>();
-  private final Queue<PieceWrite> backgroundWrites = new ConcurrentLinkedQueue<>();
+  private final RankedQueue<PieceWrite> writes = new RankedQueue<>();
   private final Queue<Runnable> stateChanges = new ConcurrentLinkedQueue<>();
   private final AtomicLong fileSystemFreeBytes = new AtomicLong();
   private final Thread writerThread = new Thread(this::runWriter, "piece-log-writer");
@@ -114,26 +117,24 @@ public final class PieceStore implements AutoCloseable {
     return index.hasPieces();
   }
 
-  public long getFreeBytes(HostIndex host) {
-    return Math.clamp(fileSystemFreeBytes.get(), 0, host.getFreeBytes());
+  public HostSpace getSpace(HostIndex host) {
+    return host.getSpace(fileSystemFreeBytes.get());
   }
 
   /** Returns whether the host would refuse the largest piece that it has been offered. */
   public boolean isFull(HostIndex host) {
-    return closed || getFreeBytes(host) < host.getLargestPieceBytes();
+    return closed || getSpace(host).freeBytes() < host.getLargestPieceBytes();
   }
 
   /** Queues a write. The caller bounds the bytes in progress. */
   public void writePiece(PieceWrite write) {
     if (closed) {
       write.callback().accept(Frame.Type.STORAGE_ERROR);
-    } else if (!write
-        .host()
-        .tryReserveBytes(write.key(), write.payload().remaining(), fileSystemFreeBytes.get())) {
+    } else if (!write.host().tryReserveBytes(write, fileSystemFreeBytes.get())) {
       write.callback().accept(Frame.Type.FULL);
     } else {
-      (write.background() ? backgroundWrites : clientWrites).add(write);
-      if (!write.background() || !delayingWrites) {
+      writes.addRequest(write.rank(), write);
+      if (write.rank() == CLIENT_RANK || !delayingWrites) {
         LockSupport.unpark(writerThread);
       }
     }
@@ -224,9 +225,8 @@ public final class PieceStore implements AutoCloseable {
     long deadlineNanos =
         System.nanoTime() + (afterBatch ? BACKGROUND_DELAY_NANOS : HOUSEKEEPING_NANOS);
     while (!closed
-        && clientWrites.isEmpty()
+        && !writes.hasRequest(afterBatch ? CLIENT_RANK : MAINTENANCE_RANK)
         && stateChanges.isEmpty()
-        && (afterBatch || backgroundWrites.isEmpty())
         && deadlineNanos - System.nanoTime() > 0) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
@@ -236,14 +236,11 @@ public final class PieceStore implements AutoCloseable {
   private int writeBatch() {
     List<PieceWrite> batch = new ArrayList<>();
     int batchBytes = 0;
-    for (Queue<PieceWrite> queue : List.of(clientWrites, backgroundWrites)) {
-      // Every batch takes at least one background write, so uploads cannot starve repair.
-      for (PieceWrite write = queue.poll();
-          write != null;
-          write = batchBytes < MAX_BATCH_BYTES ? queue.poll() : null) {
-        batch.add(write);
-        batchBytes += RecordHeader.getRecordBytes(write.payload().remaining());
-      }
+    for (PieceWrite write = writes.pollRequest(MAINTENANCE_RANK);
+        write != null;
+        write = batchBytes < MAX_BATCH_BYTES ? writes.pollRequest(MAINTENANCE_RANK) : null) {
+      batch.add(write);
+      batchBytes += RecordHeader.getRecordBytes(write.payload().remaining());
     }
     if (!batch.isEmpty()) {
       fileSystemFreeBytes.addAndGet(-batchBytes);

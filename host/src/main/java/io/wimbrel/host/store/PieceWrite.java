@@ -7,13 +7,13 @@ import java.util.function.Consumer;
 
 /**
  * A request to store a piece. The callback runs on the writer thread, with OK once the piece is
- * synced, or with FULL, STALE_EPOCH or STORAGE_ERROR.
+ * synced, or with FULL, STALE_EPOCH or STORAGE_ERROR. A lower rank is more urgent.
  */
 public record PieceWrite(
     HostIndex host,
     PieceKey key,
     long epoch,
     ByteBuffer payload,
-    boolean background,
+    int rank,
     boolean uncached,
     Consumer<Frame.Type> callback) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.wimbrel.host.store.DiskReadQueue;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.StateChange;
@@ -93,8 +94,8 @@ class PieceServiceTest implements FrameCodec.Listener {
   /** Verifies a read, and returns whether a probe overtook it while the read threads were busy. */
   private boolean isReadDeferred() throws IOException {
     var barrier = new CompletableFuture<Void>();
-    for (int index = 0; index < PieceServer.READ_THREAD_COUNT; index++) {
-      server.executeRead(false, barrier::join);
+    for (int index = 0; index < DiskReadQueue.THREAD_COUNT; index++) {
+      server.executeRead(0, barrier::join);
     }
     long readSequence;
     try {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -188,6 +189,18 @@ class PieceStoreTest {
     assertThat(fixture.writePiece(id, 1).join()).isEqualTo(Frame.Type.OK);
     reopenStore();
     assertThat(fixture.host.getUsage().pieceCount()).isEqualTo(id + 1);
+  }
+
+  @Test
+  void reservesTheLastFivePercentForRepair() {
+    fixture.host = fixture.store.openHost(43, 2000);
+    assertThat(fixture.writePiece(1, 1, new byte[1900], false).join()).isEqualTo(Frame.Type.OK);
+    fixture.changePieces(new StateChange.Trash(2, false), 1);
+    assertThat(fixture.writePiece(2, 1, new byte[100], false).join()).isEqualTo(Frame.Type.FULL);
+    fixture.rank = 12;
+    assertThat(fixture.writePiece(2, 1, new byte[100], false).join()).isEqualTo(Frame.Type.OK);
+    assertThat(fixture.writePiece(3, 1, new byte[1], false).join()).isEqualTo(Frame.Type.FULL);
+    assertThat(fixture.store.getSpace(fixture.host)).isEqualTo(new HostSpace(100, 1900, 0));
   }
 
   @Test

@@ -23,6 +23,7 @@ final class StoreFixture implements AutoCloseable {
   private final int segmentBytes;
   PieceStore store;
   HostIndex host;
+  int rank = RankedQueue.CLIENT_RANK;
 
   StoreFixture(Path directory, int segmentBytes) {
     this.directory = directory;
@@ -59,7 +60,7 @@ final class StoreFixture implements AutoCloseable {
             new PieceKey(0, chunkId, 1),
             epoch,
             ByteBuffer.wrap(piece),
-            false,
+            rank,
             uncached,
             status::complete));
     return status;

@@ -22,6 +22,9 @@ public record Frame(
   /** The largest piece_bytes, with room for the piece header and tags. */
   public static final int MAX_PIECE_BYTES = (8 << 20) + (64 << 10);
 
+  /** The stored and the trash bytes, which the answer to a probe may carry. */
+  public static final int PROBE_PAYLOAD_BYTES = 16;
+
   public static final int MAX_SHARD_ID = 0xFFFF;
   public static final PieceKey NO_KEY = new PieceKey(0, 0, 0);
   public static final byte[] NO_PAYLOAD = {};
@@ -49,7 +52,7 @@ public record Frame(
     OK(128, MAX_LIST_BYTES),
     DATA(129, MAX_PIECE_BYTES),
     NOT_FOUND(130, 0),
-    FULL(131, 0),
+    FULL(131, PROBE_PAYLOAD_BYTES),
     STALE_EPOCH(132, 0),
     STORAGE_ERROR(133, 0);
 

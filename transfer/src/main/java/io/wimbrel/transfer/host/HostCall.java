@@ -78,7 +78,10 @@ final class HostCall<T> extends CompletableFuture<T> {
     return switch (request.type()) {
       case READ ->
           response.type() != Frame.Type.OK && response.payloadLength() <= request.secondArgument();
-      case PROBE, WRITE -> response.type() != Frame.Type.DATA && response.payloadLength() == 0;
+      case PROBE ->
+          response.type() != Frame.Type.DATA
+              && response.payloadLength() <= Frame.PROBE_PAYLOAD_BYTES;
+      case WRITE -> response.type() != Frame.Type.DATA && response.payloadLength() == 0;
       default -> response.type() != Frame.Type.DATA;
     };
   }

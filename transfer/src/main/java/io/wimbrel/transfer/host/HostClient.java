@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.host;
 
 import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.time.Duration;
@@ -26,7 +27,16 @@ public interface HostClient extends AutoCloseable {
   }
 
   /** A host's answer to a probe. */
-  record ProbeResult(long bootId, long freeBytes, boolean full) {}
+  record ProbeResult(long bootId, HostSpace space, boolean full) {
+    /** Creates the answer of a host that reports only its free bytes. */
+    public ProbeResult(long bootId, long freeBytes, boolean full) {
+      this(bootId, new HostSpace(0, 0, freeBytes), full);
+    }
+
+    public long freeBytes() {
+      return space.freeBytes();
+    }
+  }
 
   CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout);
 

@@ -8,12 +8,15 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,17 +62,16 @@ public final class NettyHostClient implements InventoryClient {
 
   @Override
   public CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout) {
-    var request = new Frame(Frame.Type.PROBE, false, 0, Frame.NO_KEY, 0, 0, 0);
-    return startCall(
-        host,
-        request,
-        Frame.NO_PAYLOAD,
-        timeout,
-        (response, _) ->
-            new ProbeResult(
-                response.firstArgument(),
-                Math.max(0, response.secondArgument()),
-                response.type() == Frame.Type.FULL));
+    var request = new Frame(Frame.Type.PROBE, false, 0, Frame.NO_KEY, 1, 0, 0);
+    return startCall(host, request, Frame.NO_PAYLOAD, timeout, NettyHostClient::decodeProbeResult);
+  }
+
+  private static ProbeResult decodeProbeResult(Frame response, byte[] payload) {
+    ByteBuffer usage = ByteBuffer.wrap(Arrays.copyOf(payload, Frame.PROBE_PAYLOAD_BYTES));
+    return new ProbeResult(
+        response.firstArgument(),
+        new HostSpace(usage.getLong(), usage.getLong(), Math.max(0, response.secondArgument())),
+        response.type() == Frame.Type.FULL);
   }
 
   @Override

@@ -1,0 +1,33 @@
+package io.wimbrel.protocol.piece;
+
+/** A host's space in sealed bytes, with the thresholds that hosts and shards share. */
+public record HostSpace(long storedBytes, long trashBytes, long freeBytes) {
+  private static final int RESERVE_DIVISOR = 20;
+
+  /** Returns the free bytes that only repair may use: 5% of the space that the host really has. */
+  public long getReserveBytes() {
+    return (storedBytes + trashBytes + freeBytes) / RESERVE_DIVISOR;
+  }
+
+  public boolean acceptsUploads() {
+    return freeBytes > getReserveBytes();
+  }
+
+  /** Returns whether the host is about to refuse uploads, or already does. */
+  public boolean isLow() {
+    return freeBytes < 2 * getReserveBytes();
+  }
+
+  /** Returns whether repair has used half of its reserve. */
+  public boolean isCritical() {
+    return freeBytes < getReserveBytes() / 2;
+  }
+
+  /** Bounds each value, so that an untrusted host gains nothing by reporting more. */
+  public HostSpace limitTo(long capacityBytes) {
+    return new HostSpace(
+        Math.clamp(storedBytes, 0, capacityBytes),
+        Math.clamp(trashBytes, 0, capacityBytes),
+        Math.clamp(freeBytes, 0, capacityBytes));
+  }
+}
