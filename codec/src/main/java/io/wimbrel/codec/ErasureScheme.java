@@ -18,6 +18,10 @@ public record ErasureScheme(int dataPieces, int totalPieces) {
    * that pieces on offline hosts keep their indexes; see journal/returned-pieces.md.
    */
   public int getMaxPieces() {
+    return computeMaxPieces(totalPieces);
+  }
+
+  public static int computeMaxPieces(int totalPieces) {
     return Math.min(MAX_TOTAL_PIECES, totalPieces + Math.ceilDiv(totalPieces, 3));
   }
 

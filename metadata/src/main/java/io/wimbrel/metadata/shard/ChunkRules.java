@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -16,10 +17,8 @@ public final class ChunkRules {
   /** Returns record with the piece's marks set by report, if the piece is still on that host. */
   public static ChunkRecord applyReport(HostTable hosts, ChunkRecord record, PieceReport report) {
     int pieceIndex = report.getPieceIndex();
-    if (pieceIndex < 0
-        || pieceIndex >= record.getHostIdsCount()
-        || report.getHostId() == 0
-        || record.getHostIds(pieceIndex) != report.getHostId()) {
+    if (report.getHostId() == ChunkLocations.NO_HOST
+        || new ChunkLocations(record).getHostId(pieceIndex) != report.getHostId()) {
       return record;
     }
     long bit = 1L << pieceIndex;
@@ -34,21 +33,42 @@ public final class ChunkRules {
         .build();
   }
 
-  /** Applies the replacements that meet their conditions, and returns the mask of their pieces. */
-  public static long replacePieces(
-      HostTable hosts, ChunkRecord.Builder record, List<PieceReplacement> replacements) {
+  /**
+   * Applies, in order, the replacements that meet their conditions, and returns the mask of their
+   * pieces.
+   *
+   * @param maxPieces the exclusive upper bound of piece indexes
+   */
+  static long replacePieces(
+      HostTable hosts,
+      ChunkRecord.Builder record,
+      List<PieceReplacement> replacements,
+      int totalPieces,
+      int maxPieces) {
     long pieceMask = 0;
     for (PieceReplacement replacement : replacements) {
-      if (isReplaceable(hosts, record, replacement)) {
-        StoredPiece piece = replacement.getPiece();
-        pieceMask |= 1L << piece.getPieceIndex();
-        record
-            .setHostIds(piece.getPieceIndex(), piece.getHostId())
-            .setUnreadableMask(record.getUnreadableMask() & ~pieceMask)
-            .setVerifiedMask(record.getVerifiedMask() & ~pieceMask);
+      int pieceIndex = replacement.getPiece().getPieceIndex();
+      int hostId = replacement.getPiece().getHostId();
+      if (pieceIndex >= 0
+          && pieceIndex < maxPieces
+          && new ChunkLocations(record).getHostId(pieceIndex) == replacement.getReplacedHostId()
+          && (hostId == ChunkLocations.NO_HOST
+              ? isSurplus(hosts, record, pieceIndex, totalPieces)
+              : isReplaceable(hosts, record, replacement))) {
+        pieceMask |= 1L << pieceIndex;
+        ChunkLocations.setHostId(record, pieceIndex, hostId);
       }
     }
     return pieceMask;
+  }
+
+  /** Returns whether the piece exists, and totalPieces others are live and not draining. */
+  private static boolean isSurplus(
+      HostTable hosts, ChunkRecord.Builder builder, int pieceIndex, int totalPieces) {
+    ChunkRecord record = builder.build();
+    long keptMask = hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record);
+    return new ChunkLocations(record).getHostId(pieceIndex) != ChunkLocations.NO_HOST
+        && Long.bitCount(keptMask & ~(1L << pieceIndex)) >= totalPieces;
   }
 
   private static boolean isReplaceable(
@@ -56,10 +76,7 @@ public final class ChunkRules {
     StoredPiece piece = replacement.getPiece();
     int pieceIndex = piece.getPieceIndex();
     int replacedHostId = replacement.getReplacedHostId();
-    if (pieceIndex < 0
-        || pieceIndex >= record.getHostIdsCount()
-        || record.getHostIds(pieceIndex) != replacedHostId
-        || !hosts.isConfirmedLive(piece)) {
+    if (!hosts.isConfirmedLive(piece)) {
       return false;
     }
     if (hosts.isPieceLive(record, pieceIndex)
@@ -67,11 +84,7 @@ public final class ChunkRules {
             || !HostTable.isDraining(hosts.getStatus(replacedHostId)))) {
       return false;
     }
-    for (int otherIndex = 0; otherIndex < record.getHostIdsCount(); otherIndex++) {
-      if (record.getHostIds(otherIndex) == piece.getHostId() && otherIndex != pieceIndex) {
-        return false;
-      }
-    }
-    return true;
+    int heldIndex = new ChunkLocations(record).findPieceIndex(piece.getHostId());
+    return heldIndex < 0 || heldIndex == pieceIndex;
   }
 }

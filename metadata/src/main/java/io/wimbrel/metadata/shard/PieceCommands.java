@@ -64,13 +64,20 @@ final class PieceCommands {
       ChunkRecord.Builder builder = record.toBuilder();
       long pieceMask =
           context.acceptsEpoch(commit.getEpoch())
-              ? ChunkRules.replacePieces(context.hosts, builder, commit.getReplacementsList())
+              ? ChunkRules.replacePieces(
+                  context.hosts,
+                  builder,
+                  commit.getReplacementsList(),
+                  context.counters.getTotalPieces(),
+                  context.counters.getTotalPieces())
               : 0;
       if (pieceMask != 0) {
         ChunkRecord repaired = builder.build();
         chunks.updateChunk(chunkIndex, record, repaired);
         untracedReplacements.add(new ShardChanges.Replacement(chunkIndex, repaired, pieceMask));
-        context.counters.setRepairedChunks(context.counters.getRepairedChunks() + 1);
+        if (new ChunkLocations(repaired).hasAnyHost(pieceMask)) {
+          context.counters.setRepairedChunks(context.counters.getRepairedChunks() + 1);
+        }
         record = repaired;
       }
       records.put(chunkIndex, record);

@@ -38,10 +38,19 @@ public record ChunkLocations(ChunkRecordOrBuilder record) {
         : NO_HOST;
   }
 
+  /** Returns whether an index of pieceMask has a host. */
+  public boolean hasAnyHost(long pieceMask) {
+    return (selectPieces(_ -> true) & pieceMask) != 0;
+  }
+
   /** Returns the index of the piece on hostId, or -1. */
   public int findPieceIndex(int hostId) {
-    long mask = selectPieces(candidate -> candidate == hostId);
-    return mask == 0 ? -1 : Long.numberOfTrailingZeros(mask);
+    for (int pieceIndex = 0; pieceIndex < getIndexCount(); pieceIndex++) {
+      if (record.getHostIds(pieceIndex) == hostId) {
+        return pieceIndex;
+      }
+    }
+    return -1;
   }
 
   /** Returns the mask of the indexes that have a host whose id satisfies hostFilter. */

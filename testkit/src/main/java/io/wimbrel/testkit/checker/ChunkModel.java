@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -31,10 +32,10 @@ final class ChunkModel {
   /** The number of the last bulk update that visited the chunk. */
   int updateNumber;
 
-  /** Live pieces according to the committed metadata. */
+  /** Live pieces according to the committed metadata; at most total_pieces. */
   int recordedHealth;
 
-  /** Committed, valid, unmarked pieces on hosts that answer. */
+  /** Committed, valid, unmarked pieces on hosts that answer; at most total_pieces. */
   int actualHealth;
 
   /** Committed, valid pieces on hosts that answer or whose process is only interrupted. */
@@ -60,7 +61,7 @@ final class ChunkModel {
     this.shardId = shardId;
     this.id = id;
     copies = new PieceCopies(totalPieces);
-    locations = new ShardHost[totalPieces];
+    locations = new ShardHost[ErasureScheme.computeMaxPieces(totalPieces)];
   }
 
   /** Returns 0 if the piece has no committed host. */
@@ -118,7 +119,7 @@ final class ChunkModel {
     return Times.ORIGIN;
   }
 
-  void setLocation(int piece, ShardHost location) {
+  void setLocation(int piece, @Nullable ShardHost location) {
     locations[piece] = location;
     unreadableMask &= ~(1L << piece);
     verifiedMask &= ~(1L << piece);
@@ -159,6 +160,8 @@ final class ChunkModel {
         }
       }
     }
+    recordedHealth = Math.min(recordedHealth, parameters.getTotalPieces());
+    actualHealth = Math.min(actualHealth, parameters.getTotalPieces());
     needsRepair =
         committed
             && recordedHealth >= parameters.getDataPieces()

@@ -119,6 +119,9 @@ final class GrantCheck implements EventHandler {
         continue;
       }
       lastCommitTimes.put(chunk, time);
+      if (replacement.countNewPieces() == 0) {
+        continue;
+      }
       GrantState grant = lastBegunGrants.get(chunk);
       if (grant == null) {
         findings.addViolation(

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksRemoved;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -29,9 +30,7 @@ final class MetadataReplay implements EventHandler {
       case PIECES_REPLACED -> {
         for (Replacement replacement :
             Replacement.listReplacements(shard, change.getPiecesReplaced())) {
-          ChunkModel chunk = replacement.chunk();
-          updateCommittedChunk(
-              chunk, () -> setLocations(shard, chunk, replacement.newHostIds()::getInt));
+          updateCommittedChunk(replacement.chunk(), () -> replacePieces(shard, replacement));
         }
       }
       default -> {}
@@ -58,12 +57,16 @@ final class MetadataReplay implements EventHandler {
             chunk,
             added.getChunkIndexes(index));
       }
-      int offset = index * chunk.locations.length;
+      int offset = index * model.parameters.getTotalPieces();
       model.updateChunk(
           chunk,
           () -> {
             chunk.committed = true;
-            setLocations(shard, chunk, piece -> added.getHostIds(offset + piece));
+            setLocations(
+                shard,
+                chunk,
+                model.parameters.getTotalPieces(),
+                piece -> added.getHostIds(offset + piece));
           });
     }
   }
@@ -90,9 +93,18 @@ final class MetadataReplay implements EventHandler {
     }
   }
 
+  private void replacePieces(ShardModel shard, Replacement replacement) {
+    ChunkModel chunk = replacement.chunk();
+    setLocations(shard, chunk, chunk.locations.length, replacement.newHostIds()::getInt);
+    for (int piece : PieceMasks.toIndexes(replacement.releasedMask())) {
+      chunk.setLocation(piece, null);
+    }
+  }
+
   /** Host id 0 leaves a piece unchanged. */
-  private void setLocations(ShardModel shard, ChunkModel chunk, IntUnaryOperator hostIdByPiece) {
-    for (int piece = 0; piece < chunk.locations.length; piece++) {
+  private void setLocations(
+      ShardModel shard, ChunkModel chunk, int pieceCount, IntUnaryOperator hostIdByPiece) {
+    for (int piece = 0; piece < pieceCount; piece++) {
       int hostId = hostIdByPiece.applyAsInt(piece);
       if (hostId != 0) {
         ShardHost host = shard.hosts.get(hostId);

@@ -61,11 +61,11 @@ final class ReadCountCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    repairCount +=
-        Replacement.listReplacements(shard, change.getPiecesReplaced()).stream()
-            .filter(replacement -> !adoptions.mayBeAdoption(replacement))
-            .count();
-    replacedPieceCount += change.getPiecesReplaced().getHostIdsCount();
+    for (Replacement replacement :
+        Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+      repairCount += replacement.isCollection() || adoptions.mayBeAdoption(replacement) ? 0 : 1;
+      replacedPieceCount += replacement.countNewPieces();
+    }
   }
 
   @Override

@@ -7,22 +7,35 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One committed repair.
+ * One committed change of the locations of a chunk.
  *
- * @param newHostIds the new host of each piece, or 0 where the piece is unchanged
+ * @param newHostIds the new host of each piece, or 0 where it has none
+ * @param releasedMask the pieces that left the record without a successor
  */
-record Replacement(ChunkModel chunk, IntList newHostIds) {
+record Replacement(ChunkModel chunk, IntList newHostIds, long releasedMask) {
   static List<Replacement> listReplacements(ShardModel shard, PiecesReplaced replaced) {
     var replacements = new ArrayList<Replacement>();
     int hostIndex = 0;
     for (int index = 0; index < replaced.getChunkIdsCount(); index++) {
       ChunkModel chunk = shard.getChunk(replaced.getChunkIds(index));
       int[] hostIds = new int[chunk.locations.length];
+      long releasedMask = 0;
       for (long mask = replaced.getPieceMasks(index); mask != 0; mask &= mask - 1) {
-        hostIds[Long.numberOfTrailingZeros(mask)] = replaced.getHostIds(hostIndex++);
+        int hostId = replaced.getHostIds(hostIndex++);
+        hostIds[Long.numberOfTrailingZeros(mask)] = hostId;
+        releasedMask |= hostId == 0 ? Long.lowestOneBit(mask) : 0;
       }
-      replacements.add(new Replacement(chunk, IntArrayList.wrap(hostIds)));
+      replacements.add(new Replacement(chunk, IntArrayList.wrap(hostIds), releasedMask));
     }
     return replacements;
+  }
+
+  int countNewPieces() {
+    return (int) newHostIds.intStream().filter(hostId -> hostId != 0).count();
+  }
+
+  /** Returns whether it only releases pieces of a chunk that is not started, as collection does. */
+  boolean isCollection() {
+    return chunk.activeGrantCount == 0 && countNewPieces() == 0;
   }
 }

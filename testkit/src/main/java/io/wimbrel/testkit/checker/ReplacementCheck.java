@@ -44,11 +44,36 @@ final class ReplacementCheck implements EventHandler {
   public void handleChange(ShardModel shard, ShardChange change, long time) {
     for (Replacement replacement :
         Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+      if (replacement.releasedMask() != 0) {
+        checkRelease(replacement);
+      }
       for (int piece = 0; piece < replacement.newHostIds().size(); piece++) {
         if (replacement.newHostIds().getInt(piece) != 0) {
           checkPiece(replacement.chunk(), replacement.newHostIds(), piece);
         }
       }
+    }
+  }
+
+  private void checkRelease(Replacement replacement) {
+    findings.countChecks(Rule.SAFE_REPLACEMENT, 1);
+    ChunkModel chunk = replacement.chunk();
+    int remainingCount = 0;
+    for (int piece = 0; piece < chunk.locations.length; piece++) {
+      ShardHost location = chunk.locations[piece];
+      boolean kept =
+          location != null
+              && chunk.isRecordedLive(piece)
+              && !location.status.getDraining()
+              && !ChunkModel.hasBit(replacement.releasedMask(), piece);
+      remainingCount += kept || replacement.newHostIds().getInt(piece) != 0 ? 1 : 0;
+    }
+    if (remainingCount < model.parameters.getTotalPieces()) {
+      findings.addViolation(
+          Rule.SAFE_REPLACEMENT,
+          "a release left %s with %d live pieces on hosts that are not draining",
+          chunk,
+          remainingCount);
     }
   }
 

@@ -41,7 +41,8 @@ final class StallCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    if (change.hasPiecesReplaced()) {
+    if (!Replacement.listReplacements(shard, change.getPiecesReplaced()).stream()
+        .allMatch(Replacement::isCollection)) {
       resetStall(time);
     }
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
+import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.ChunksAdded;
@@ -42,7 +43,7 @@ final class HealthModel {
 
     private ModelChunk(int shardId, int[] hostIds) {
       this.shardId = shardId;
-      this.hostIds = hostIds;
+      this.hostIds = Arrays.copyOf(hostIds, ErasureScheme.computeMaxPieces(hostIds.length));
       knownSinceNanos = new long[hostIds.length + 1];
     }
   }
@@ -147,12 +148,14 @@ final class HealthModel {
     // After sorting, element n is the time from which n of these pieces have been missing.
     lossTimes.add(0);
     lossTimes.sort(null);
-    int thresholdLossCount = config.totalPieces() - config.repairThreshold();
+    int thresholdLossCount = chunk.hostIds.length - config.repairThreshold();
     if (thresholdLossCount < lossTimes.size()) {
       neededNanos = Math.min(neededNanos, lossTimes.getLong(thresholdLossCount));
     }
-    for (int lossCount = 0; lossCount < lossTimes.size(); lossCount++) {
-      int health = config.totalPieces() - lossCount;
+    for (int lossCount = chunk.hostIds.length - config.totalPieces();
+        lossCount < lossTimes.size();
+        lossCount++) {
+      int health = chunk.hostIds.length - lossCount;
       chunk.knownSinceNanos[health] =
           Math.max(
               chunk.knownSinceNanos[health], Math.max(neededNanos, lossTimes.getLong(lossCount)));
@@ -170,7 +173,7 @@ final class HealthModel {
     minimumHealth = Math.min(minimumHealth, health);
     boolean degraded =
         health >= config.dataPieces() && (health <= config.repairThreshold() || draining);
-    setWaitingHealth(chunk, degraded ? health : Healths.NONE);
+    setWaitingHealth(chunk, degraded ? Math.min(health, config.totalPieces()) : Healths.NONE);
   }
 
   private void setWaitingHealth(ModelChunk chunk, int health) {

@@ -68,6 +68,32 @@ final class SafeReplacementTest {
   }
 
   @Test
+  void acceptsReleaseAndCollectionOfSurplusPiece() {
+    addPiecesBeforeHostsReturn();
+    history.commitReplacement(1, 1, List.of(0));
+    history.changePieces(HostPiecesChanged.Change.TRASHED, 1, 1);
+
+    assertEquals(500, history.assertViolations().repairBytes());
+  }
+
+  @Test
+  void rejectsReleaseBelowTotalPieces() {
+    addPiecesBeforeHostsReturn();
+    history.commitOnline(6, 10, false);
+    history.commitReplacement(1, 1, List.of(0));
+
+    history.assertViolations(Rule.SAFE_REPLACEMENT);
+  }
+
+  @Test
+  void rejectsCollectionOfRecordedSurplusPiece() {
+    addPiecesBeforeHostsReturn();
+    history.changePieces(HostPiecesChanged.Change.TRASHED, 1, 1);
+
+    history.assertViolations(Rule.SAFE_REPLACEMENT);
+  }
+
+  @Test
   void rejectsSecondPieceOnOneHost() {
     beginRepair();
     history.changePiece(HostPiecesChanged.Change.STORED, 1, 0, 30);
@@ -95,6 +121,15 @@ final class SafeReplacementTest {
     history.addChunk(1, 30);
     history.killProcesses("old", "host-0").run();
     assertEquals(30, history.assertViolations().undetectedBadPieces());
+  }
+
+  private void addPiecesBeforeHostsReturn() {
+    beginRepair();
+    for (int piece = 30; piece < 35; piece++) {
+      history.changePiece(HostPiecesChanged.Change.STORED, 1, piece, piece + 1);
+    }
+    history.commitReplacement(1, 0b11111L << 30, List.of(31, 32, 33, 34, 35));
+    history.commitOnline(1, 5, true);
   }
 
   private void beginRepair() {

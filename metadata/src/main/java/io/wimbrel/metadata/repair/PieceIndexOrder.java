@@ -1,0 +1,70 @@
+package io.wimbrel.metadata.repair;
+
+import static io.wimbrel.codec.PieceMasks.containsIndex;
+
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.BegunRepairOrBuilder;
+import io.wimbrel.protocol.v1.HostStatus;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntFunction;
+
+/**
+ * Orders the piece indexes that a repair may build. Building an index erases its location, so the
+ * indexes whose pieces are most likely to become live again come last.
+ *
+ * @param maxPieces the exclusive upper bound of indexes
+ * @param lostSequence a host that has not been live since this event is not expected to return
+ */
+public record PieceIndexOrder(
+    int dataPieces, int maxPieces, IntFunction<HostStatus> statuses, long lostSequence) {
+  /** The host may overwrite its own piece, and may be the only target. */
+  private static final long OVERWRITABLE_RANK = Long.MIN_VALUE;
+
+  private static final long DRAINING_RANK = OVERWRITABLE_RANK + 1;
+
+  /** A read of a range whose data piece is missing must download data_pieces whole pieces. */
+  private static final long LOST_DATA_RANK = DRAINING_RANK + 1;
+
+  /** Plus the host's event sequence. A host's record expires only when no chunk names the host. */
+  private static final long LOST_RANK = LOST_DATA_RANK + 1;
+
+  /** The rank of a piece that may return is higher: its host's event sequence. */
+  private static final long VACANT_RANK = -1;
+
+  /** Adds preferred_indexes to repair, which has its record and masks. */
+  public BegunRepair.Builder addPreferredIndexes(BegunRepair.Builder repair) {
+    long keptMask = repair.getLiveMask() & ~repair.getDrainingMask();
+    int[] indexes = PieceMasks.toIndexes(((1L << maxPieces) - 1) & ~keptMask);
+    long[] ranks = new long[maxPieces];
+    for (int pieceIndex : indexes) {
+      ranks[pieceIndex] = computeRank(repair, pieceIndex);
+    }
+    IntArrays.stableSort(indexes, (left, right) -> Long.compare(ranks[left], ranks[right]));
+    for (int pieceIndex : indexes) {
+      repair.addPreferredIndexes(pieceIndex);
+    }
+    return repair;
+  }
+
+  private long computeRank(BegunRepairOrBuilder repair, int pieceIndex) {
+    int hostId = new ChunkLocations(repair.getRecord()).getHostId(pieceIndex);
+    if (hostId == ChunkLocations.NO_HOST) {
+      return pieceIndex < dataPieces ? LOST_DATA_RANK : VACANT_RANK;
+    }
+    if (containsIndex(repair.getDrainingMask(), pieceIndex)) {
+      return DRAINING_RANK;
+    }
+    HostStatus host = statuses.apply(hostId);
+    boolean unreadable = containsIndex(repair.getRecord().getUnreadableMask(), pieceIndex);
+    if (unreadable && HostStatuses.acceptsPieces(host)) {
+      return OVERWRITABLE_RANK;
+    }
+    if (unreadable || host.getRemoved() || host.getEventSequence() <= lostSequence) {
+      return pieceIndex < dataPieces ? LOST_DATA_RANK : LOST_RANK + host.getEventSequence();
+    }
+    return host.getEventSequence();
+  }
+}
