@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.metadata.cluster.v1.ExpireHosts;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -94,6 +95,9 @@ final class HostCommands {
       }
       if (change.hasFreeBytes()) {
         updated.setFreeBytes(change.getFreeBytes());
+      }
+      if (change.hasStoredBytes() && tables.getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+        updated.setStoredBytes(change.getStoredBytes()).setTrashBytes(change.getTrashBytes());
       }
       if (change.hasProbeLatencyMs()) {
         updated.setProbeLatencyMs(change.getProbeLatencyMs());

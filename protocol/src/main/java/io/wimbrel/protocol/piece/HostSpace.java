@@ -1,8 +1,21 @@
 package io.wimbrel.protocol.piece;
 
+import io.wimbrel.protocol.v1.HostRecord;
+
 /** A host's space in sealed bytes, with the thresholds that hosts and shards share. */
 public record HostSpace(long storedBytes, long trashBytes, long freeBytes) {
   private static final int RESERVE_DIVISOR = 20;
+
+  public static HostSpace of(HostRecord host) {
+    return new HostSpace(host.getStoredBytes(), host.getTrashBytes(), host.getFreeBytes());
+  }
+
+  /** Returns whether any value differs from that of other by more than toleranceBytes. */
+  public boolean differsFrom(HostSpace other, long toleranceBytes) {
+    return Math.abs(storedBytes - other.storedBytes) > toleranceBytes
+        || Math.abs(trashBytes - other.trashBytes) > toleranceBytes
+        || Math.abs(freeBytes - other.freeBytes) > toleranceBytes;
+  }
 
   /** Returns the free bytes that only repair may use: 5% of the space that the host really has. */
   public long getReserveBytes() {
