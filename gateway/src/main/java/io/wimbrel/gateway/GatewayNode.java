@@ -1,5 +1,6 @@
 package io.wimbrel.gateway;
 
+import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
@@ -45,8 +46,8 @@ public final class GatewayNode implements Node {
             transfers.getReader(),
             transfers.getWriter(),
             config.dataPieces() * config.pieceBytes(),
-            (long) config.gatewayMemoryMib() << 20,
-            GatewayLimits.DEFAULT.admissionTimeout());
+            computeMemoryBytes(config.gatewayMemoryMib(), Runtime.getRuntime().maxMemory()),
+            GatewayLimits.DEFAULT.admissionTimeout(), ReadRetryPolicy.createDefault(config.dataPieces()));
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),
@@ -61,6 +62,11 @@ public final class GatewayNode implements Node {
             address.isLoopback() ? null : context.credentials().createSslContext(),
             handler,
             Duration.ofSeconds(config.gatewayDrainS())));
+  }
+
+  /** By default half of the heap remains for listings, chunk records and garbage collection. */
+  private static long computeMemoryBytes(int configuredMib, long heapBytes) {
+    return configuredMib == 0 ? heapBytes / 2 : (long) configuredMib << 20;
   }
 
   @Override

@@ -91,7 +91,8 @@ class FailureHandlingTest {
 
   @Test
   void abortsConnectionInsteadOfMixingVersions() throws IOException {
-    byte[] content = createContent(1_000_000);
+    // The spare memory holds the records of 8,192 chunks.
+    byte[] content = createContent(9000 * 640);
     gateway.putObject("key", content);
     gateway.chunks.readInterceptor =
         () -> {

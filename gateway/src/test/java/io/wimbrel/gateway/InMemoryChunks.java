@@ -19,6 +19,7 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
   final AtomicInteger remainingWrites = new AtomicInteger(Integer.MAX_VALUE);
   final AtomicLong peakWriteBytes = new AtomicLong();
   final AtomicInteger startedReadCount = new AtomicInteger();
+  final AtomicInteger cancelledReadCount = new AtomicInteger();
   volatile boolean degraded;
   volatile CompletableFuture<Void> readBarrier = CompletableFuture.completedFuture(null);
   volatile Runnable readInterceptor = () -> {};
@@ -45,14 +46,16 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
     Objects.checkFromIndexSize(offset, length, record.getLength());
     CompletableFuture<?> memory =
         degraded ? reconstructionMemory.get() : CompletableFuture.completedFuture(null);
-    return memory
+    CompletableFuture<byte[]> read = memory
         .thenRun(startedReadCount::incrementAndGet)
         .thenCombineAsync(
             readBarrier,
             (_, _) -> {
               System.arraycopy(plaintextById.get(record.getChunkId()), offset, output, 0, length);
-              return output;
-            });
+return output;
+});
+var _ = read.whenComplete((_, _) -> cancelledReadCount.addAndGet(read.isCancelled() ? 1 : 0));
+return read;
   }
 
   @Override

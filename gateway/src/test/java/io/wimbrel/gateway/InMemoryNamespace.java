@@ -58,6 +58,12 @@ final class InMemoryNamespace implements ShardCaller {
   private final List<String> calledMethods = new ArrayList<>();
   private long lastVersion;
   private int returnedChunkCount;
+  private int remainingFailureCount;
+  volatile int livePieceCount;
+
+  synchronized void failNextCalls(int count) {
+ remainingFailureCount = count;
+}
 
   synchronized int getReturnedChunkCount() {
     return returnedChunkCount;
@@ -75,6 +81,10 @@ final class InMemoryNamespace implements ShardCaller {
   @SuppressWarnings("unchecked")
   public synchronized <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q message) {
     calledMethods.add(method.getBareMethodName());
+if (remainingFailureCount > 0) {
+remainingFailureCount--;
+throw Status.UNAVAILABLE.withDescription("no leader").asRuntimeException();
+}
     return (R) handleRequest(method.getBareMethodName(), message);
   }
 
@@ -166,7 +176,7 @@ final class InMemoryNamespace implements ShardCaller {
           && response.getChunksCount() < request.getMaxChunks()) {
         response.addChunks(
             FileChunk.newBuilder()
-                .setFileOffset(offset)
+                .setFileOffset(offset).setLiveMask((1L << livePieceCount) - 1)
                 .setRecord(
                     ChunkRecord.newBuilder()
                         .setChunkId(chunk.getChunkId())

@@ -131,7 +131,7 @@ class LimitsTest {
   }
 
   @Test
-  void abortsStalledDownloadsThatExhaustMemory() throws IOException {
+  void reclaimsMemoryOfStalledDownloads() throws IOException {
     startGateway(new GatewayLimits(100, 100, LONG_TIMEOUT, SHORT_TIMEOUT));
     gateway.putObject("large", new byte[32 * CHUNK_BYTES]);
     for (int index = 0; index < 10; index++) {
@@ -184,11 +184,13 @@ class LimitsTest {
     // An eighth of the memory is for metadata, and its spare half holds two pages of 1,024 records.
     gateway = resources.addResource(new GatewayFixture(16, MEMORY_BYTES, null));
     String content = HexFormat.of().formatHex(createContent(20_000));
-    gateway.putObject("key", content.getBytes(StandardCharsets.UTF_8));
+for (int index = 0; index < downloadCount; index++) {
+    gateway.putObject("key-" + index, content.getBytes(StandardCharsets.UTF_8));
+}
     gateway.chunks.readBarrier = new CompletableFuture<>();
     List<RawRequest> downloads = new ArrayList<>();
     for (int index = 0; index < downloadCount; index++) {
-      downloads.add(sendHeaders("GET", BUCKET, "key", 0));
+      downloads.add(sendHeaders("GET", BUCKET, "key-" + index, 0));
     }
     await().until(() -> gateway.chunks.startedReadCount.get() == downloadCount * 32);
     int recordCount = gateway.namespace.getReturnedChunkCount();
@@ -208,7 +210,7 @@ class LimitsTest {
       reads.add(
           resources.addResource(
               new RawRequest(
-                  gateway.endpoint, "GET", BUCKET, "key", Map.of("Range", "bytes=5-7"))));
+                  gateway.endpoint, "GET", BUCKET, "key", Map.of("Range", "bytes=%d-%d".formatted(index, index + 2)))));
     }
     await()
         .during(Duration.ofMillis(200))

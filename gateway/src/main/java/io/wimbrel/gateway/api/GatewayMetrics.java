@@ -1,5 +1,7 @@
 package io.wimbrel.gateway.api;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.wimbrel.gateway.storage.ObjectStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,12 +29,13 @@ final class GatewayMetrics {
   private final Map<Labels, Timer> timers = new ConcurrentHashMap<>();
 
   GatewayMetrics(
-      MeterRegistry registry, Supplier<Number> activeRequests, Supplier<Number> reservedBytes) {
+      MeterRegistry registry, Supplier<Number> activeRequests, ObjectStore store) {
     this.registry = registry;
     uploadedBytes = registry.counter("wimbrel.gateway.uploaded.bytes");
     downloadedBytes = registry.counter("wimbrel.gateway.downloaded.bytes");
     Gauge.builder("wimbrel.gateway.active.requests", activeRequests).register(registry);
-    Gauge.builder("wimbrel.gateway.reserved.memory.bytes", reservedBytes).register(registry);
+    Gauge.builder("wimbrel.gateway.reserved.memory.bytes", store::getReservedBytes).register(registry);
+FunctionCounter.builder("wimbrel.gateway.shared.bytes", store, ObjectStore::getSharedBytes).register(registry);
   }
 
   void addUploadedBytes(long bytes) {

@@ -70,26 +70,13 @@ final class ReadOperations {
       return;
     }
     Optional<ByteRange> range = selectRange(exchange.request(), file);
-    try (ReadPipeline pipeline =
-        exchange
-            .store()
-            .openRange(
-                exchange.requester(), located, range.orElse(new ByteRange(0, file.getSize())))) {
-      // The first block precedes the headers, so that its failure is still an S3 error.
-      ByteBuffer block = pipeline.hasNextBlock() ? pipeline.readBlock() : ByteBuffer.allocate(0);
+    ByteRange bodyRange = range.orElse(new ByteRange(0, file.getSize()));
+try (ReadPipeline pipeline = exchange.store().openRange(exchange.requester(), located, bodyRange)) {
+      // The first chunk precedes the headers, so that its failure is still an S3 error.
+      pipeline.awaitBytes();
       setObjectHeaders(exchange, file, range);
-      sendBlock(exchange, block, !pipeline.hasNextBlock());
-      while (pipeline.hasNextBlock()) {
-        block = pipeline.readBlock();
-        sendBlock(exchange, block, !pipeline.hasNextBlock());
-      }
-      pipeline.releaseBlock();
+      exchange.response().sendBody(pipeline, metrics::addDownloadedBytes);
     }
-  }
-
-  private void sendBlock(Exchange exchange, ByteBuffer block, boolean last) throws IOException {
-    metrics.addDownloadedBytes(block.remaining());
-    exchange.response().writeBody(block, last);
   }
 
   /** Returns false after preparing a Not Modified response. */

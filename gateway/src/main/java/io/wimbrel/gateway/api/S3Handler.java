@@ -55,7 +55,7 @@ public final class S3Handler extends Handler.Abstract {
     authenticator = new Authenticator(subscribers);
     authorizer = new BucketAuthorizer(subscribers);
     slots = new RequestSlots(limits);
-    metrics = new GatewayMetrics(registry, slots::getActiveCount, store::getReservedBytes);
+    metrics = new GatewayMetrics(registry, slots::getActiveCount, store);
     reads = new ReadOperations(metrics);
     writes = new WriteOperations(authorizer, metrics);
   }

@@ -1,5 +1,14 @@
 package io.wimbrel.gateway.http;
 
+import java.util.function.LongConsumer;
+import io.wimbrel.protocol.rpc.Rpcs;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Connection;
+import org.eclipse.jetty.io.RetainableByteBuffer;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,7 +20,7 @@ import org.eclipse.jetty.server.Request;
 
 /**
  * Transfers one request's bodies, and measures how long they wait for the client. Time spent
- * waiting for the cluster does not count. Any thread may call {@link #abortIfStalled}.
+ * waiting for the cluster does not count. Any thread may call {@link #reclaimMemoryIfStalled}.
  */
 public final class ClientConnection {
   /**
@@ -20,9 +29,16 @@ public final class ClientConnection {
    */
   private static final int PROGRESS_BYTES = 256 << 10;
 
+  /** The largest buffer that Jetty pools, and all that a stalled download has to keep. */
+  private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
+
+  private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final Request request;
   private final EndPoint endPoint;
   private final Duration stallTimeout;
+  private @Nullable ResponseBody responseBody;
+  private boolean nextRequestReceived;
   private boolean waiting;
   private long waitStartNanos;
   private long waitedNanos;
@@ -56,21 +72,96 @@ public final class ClientConnection {
       int count = Math.min(bytes.remaining(), PROGRESS_BYTES);
       ByteBuffer slice = bytes.slice(bytes.position(), count);
       bytes.position(bytes.position() + count);
-      beginWait();
-      try {
-        Content.Sink.write(response, last && !bytes.hasRemaining(), slice);
-      } finally {
-        endWait(count);
-      }
+      writeSlice(response, slice, last && !bytes.hasRemaining());
     } while (bytes.hasRemaining());
   }
 
-  /** Closes the connection and returns true if the client is below the minimum progress. */
-  public boolean abortIfStalled() {
+  /** Copies body through a small buffer, so that no blocked write refers to its memory. */
+  void writeBody(Content.Sink response, ResponseBody body, LongConsumer byteCounter) throws IOException {
+    synchronized (this) {
+      responseBody = body;
+    }
+    while (body.getRemainingBytes() > 0) {
+      int count = Math.min(body.awaitBytes(), OUTPUT_BUFFER_BYTES);
+      RetainableByteBuffer buffer =
+          request.getComponents().getByteBufferPool().acquire(count, !request.isSecure());
+      try {
+        ByteBuffer bytes = buffer.getByteBuffer().clear();
+        body.copyBytes(bytes, count);
+byteCounter.accept(count);
+        writeSlice(response, bytes.flip(), body.getRemainingBytes() == 0);
+      } finally {
+        buffer.release();
+      }
+    }
+  }
+
+  private void writeSlice(Content.Sink response, ByteBuffer slice, boolean last) throws IOException {
+    int count = slice.remaining();
+    beginWait();
+    try {
+      Content.Sink.write(response, last, slice);
+    } finally {
+      endWait(count);
+    }
+  }
+
+  /**
+   * Waits for future on the request's thread, and throws if the client disconnects. Otherwise an
+   * overloaded gateway would spend its bandwidth on requests whose clients have timed out.
+   */
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    checkConnected();
+    while (!future.isDone()) {
+      Rpcs.await(
+          future
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, DISCONNECT_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+      checkConnected();
+    }
+    return Rpcs.await(future);
+  }
+
+  /** A request with a body detects a disconnection when it reads that body. */
+  private void checkConnected() {
+    if (System.nanoTime() - request.getHeadersNanoTime() >= stallTimeout.toNanos()
+        && request.getLength() <= 0
+        && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
+        && !nextRequestReceived
+        && isInputClosed()) {
+      throw S3Error.REQUEST_TIMEOUT.createException("client closed the connection");
+    }
+  }
+
+  /** Jetty does not read while it handles a request, so it cannot report the end of the input. */
+  private boolean isInputClosed() {
+    ByteBuffer input = BufferUtil.allocate(1);
+    try {
+      int count = endPoint.fill(input);
+      if (count > 0) {
+        // Returns the first byte of a pipelined request to the HTTP parser's buffer.
+        nextRequestReceived = true;
+        ((Connection.UpgradeTo) endPoint.getConnection()).onUpgradeTo(input);
+      }
+      return count < 0;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /**
+   * Returns whether it released the memory of a client below the minimum progress. A download
+   * discards its buffers and continues later; any other request loses its connection.
+   */
+  public boolean reclaimMemoryIfStalled() {
     synchronized (this) {
       if (!waiting || waitedNanos + System.nanoTime() - waitStartNanos < stallTimeout.toNanos()) {
         return false;
       }
+      if (responseBody != null) {
+ // The request's thread cannot access responseBody before endWait, which needs this lock.
+ return responseBody.releaseMemory();
+}
       waiting = false;
     }
     endPoint.close(

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.http;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -39,9 +40,10 @@ public final class S3Response {
     return '"' + etag + '"';
   }
 
-  public void writeBody(ByteBuffer bytes, boolean last) throws IOException {
-    connection.writeBytes(response, bytes, last);
-  }
+  /** Sends body, and passes the length of each write to byteCounter. */
+  public void sendBody(ResponseBody body, LongConsumer byteCounter) throws IOException {
+ connection.writeBody(response, body, byteCounter);
+}
 
   /** Sends document and ends the response. */
   public void sendXml(XmlWriter document) throws IOException {
@@ -110,6 +112,6 @@ public final class S3Response {
         setHeader("Content-Length", Integer.toString(text.length));
       }
     }
-    writeBody(bytes, last);
+    connection.writeBytes(response, bytes, last);
   }
 }

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import java.util.ArrayList;
 import io.wimbrel.gateway.http.ByteRange;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -10,14 +11,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the chunk records of a range of one object version, page by page. A read survives an
- * overwrite only to the end of its page, so pages are large while the budget has spare memory.
+ * Fetches the chunk records of a range of one object version. A read survives an overwrite as far
+ * as it has records, so it fetches them all before its first byte, while the budget has spare memory.
  */
 final class ChunkLocator implements AutoCloseable {
   /** Needs no reservation, because it is smaller than a connection's input buffer. */
   private static final int SMALL_PAGE_CHUNKS = 32;
 
   private static final int LARGE_PAGE_CHUNKS = 1024;
+
+  /** The records of one read then take about as much memory as one default chunk. */
+  private static final int MAX_RESERVED_PAGES = 16;
 
   /** A parsed record takes 360 bytes of heap with 30 pieces, and 560 with 64. */
   private static final long RECORD_BYTES = 512;
@@ -27,8 +31,9 @@ final class ChunkLocator implements AutoCloseable {
   private final Requester requester;
   private final FileInfo file;
   private final long endOffset;
-  private final Deque<FileChunk> page = new ArrayDeque<>();
-  private MemoryBudget.@Nullable Reservation pageMemory;
+  private final Deque<FileChunk> chunks = new ArrayDeque<>();
+  private final List<MemoryBudget.Reservation> pageReservations = new ArrayList<>();
+  private boolean initialized;
 
   ChunkLocator(
       MemoryBudget budget,
@@ -41,11 +46,9 @@ final class ChunkLocator implements AutoCloseable {
     this.requester = requester;
     file = firstPage.getInfo();
     endOffset = range.getEnd();
-    List<FileChunk> chunks = firstPage.getChunksList();
-    // An incomplete page is replaced before the first byte, when an overwrite only restarts a GET.
-    if (!chunks.isEmpty() && getChunkEnd(chunks.getLast()) >= endOffset) {
-      page.addAll(chunks);
-    }
+    firstPage.getChunksList().stream()
+        .dropWhile(chunk -> !containsOffset(chunk, range.offset()))
+        .forEach(chunks::add);
   }
 
   /** Returns how many records to request for length bytes before the object's size is known. */
@@ -57,16 +60,24 @@ final class ChunkLocator implements AutoCloseable {
     return chunk.getFileOffset() + chunk.getRecord().getLength();
   }
 
-  /** Returns the chunk that contains offset, which must not decrease between calls. */
+  /** Returns the chunk that contains offset, and discards the records before it. */
   FileChunk locateChunk(long offset) {
-    while (!page.isEmpty() && !containsOffset(page.getFirst(), offset)) {
-      page.removeFirst();
+    while (!chunks.isEmpty() && !containsOffset(chunks.getFirst(), offset)) {
+      chunks.removeFirst();
     }
-    if (page.isEmpty()) {
-      int chunkCount = reservePage(estimatePageChunks(endOffset - offset, chunkBytes));
-      page.addAll(fetchChunks(offset, chunkCount));
+    if (chunks.isEmpty() || !initialized) {
+      initialized = true;
+      fetchPages(chunks.isEmpty() ? offset : getChunkEnd(chunks.getLast()));
     }
-    return page.getFirst();
+    return chunks.getFirst();
+  }
+
+  /** Makes a located chunk available again. Chunks must be restored in descending order. */
+  void restoreChunk(FileChunk chunk) {
+    if (!chunks.isEmpty() && chunks.getFirst().getFileOffset() == chunk.getFileOffset()) {
+      chunks.removeFirst();
+    }
+    chunks.addFirst(chunk);
   }
 
   /** Returns the shard's current record of the chunk that contains offset. */
@@ -79,11 +90,23 @@ final class ChunkLocator implements AutoCloseable {
     return (int) Math.min(LARGE_PAGE_CHUNKS, 2 * (length / chunkBytes) + 3);
   }
 
-  /** Replaces the previous page's reservation, and returns how many of chunkCount records fit. */
-  private int reservePage(int chunkCount) {
+  private void fetchPages(long startOffset) {
     close();
-    pageMemory = budget.tryReserveSpareBytes(requester, chunkCount * RECORD_BYTES);
-    return pageMemory == null ? Math.min(chunkCount, SMALL_PAGE_CHUNKS) : chunkCount;
+    long offset = startOffset;
+    while (offset < endOffset && pageReservations.size() < MAX_RESERVED_PAGES) {
+      int chunkCount = estimatePageChunks(endOffset - offset, chunkBytes);
+      MemoryBudget.Reservation memory =
+          budget.tryReserveSpareBytes(requester, chunkCount * RECORD_BYTES);
+      if (memory == null) {
+        break;
+      }
+      pageReservations.add(memory);
+      chunks.addAll(fetchChunks(offset, chunkCount));
+      offset = getChunkEnd(chunks.getLast());
+    }
+    if (chunks.isEmpty()) {
+      chunks.addAll(fetchChunks(offset, estimateFirstPageChunks(endOffset - offset, chunkBytes)));
+    }
   }
 
   private List<FileChunk> fetchChunks(long offset, int maxChunks) {
@@ -105,8 +128,7 @@ final class ChunkLocator implements AutoCloseable {
 
   @Override
   public void close() {
-    if (pageMemory != null) {
-      pageMemory.close();
-    }
+    pageReservations.forEach(MemoryBudget.Reservation::close);
+    pageReservations.clear();
   }
 }

@@ -13,7 +13,6 @@ final class CopyPayload implements Payload {
   private final CopySource source;
   private final ReadPipeline pipeline;
   private final S3Response response;
-  private ByteBuffer block = ByteBuffer.allocate(0);
 
   CopyPayload(CopySource source, ReadPipeline pipeline, S3Response response) {
     this.source = source;
@@ -33,12 +32,9 @@ final class CopyPayload implements Payload {
 
   @Override
   public int readBytes(byte[] buffer, int offset, int length) throws IOException {
-    if (!block.hasRemaining()) {
-      response.sendKeepAliveIfDue();
-      block = pipeline.readBlock();
-    }
-    int count = Math.min(length, block.remaining());
-    block.get(buffer, offset, count);
+    response.sendKeepAliveIfDue();
+    int count = Math.min(length, pipeline.awaitBytes());
+    pipeline.copyBytes(ByteBuffer.wrap(buffer, offset, length), count);
     return count;
   }
 

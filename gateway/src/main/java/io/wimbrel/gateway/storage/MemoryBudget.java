@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import java.util.Comparator;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
- * first, and its requests in arrival order. A reservation larger than the budget takes all of it,
+ * first; its started requests precede its new ones, each in arrival order. A reservation larger than the budget takes all of it,
  * so any chunk size makes progress.
  */
 public final class MemoryBudget {
@@ -23,13 +24,16 @@ public final class MemoryBudget {
   /** A reservation of at most this fraction of the budget may overtake larger waiters. */
   private static final int SMALL_RESERVATION_DIVISOR = 256;
 
+  private static final int MAX_SMALL_RESERVATION_BYTES = 1 << 20;
+
   /** A subscriber's clients may hold this multiple of the memory that stays free. */
   private static final int SHARE_FACTOR = 3;
 
   /** Whose progress releases the memory. */
   enum Holder {
-    /** Clients may stall, so each subscriber has a share, and waiters abort stalled transfers. */
+    /** Clients may stall, so each subscriber has a share, and waiters reclaim stalled memory. */
     CLIENT,
+    /** Every transfer progresses or fails by itself, so waiters need no timeout. */
     CLUSTER
   }
 
@@ -37,12 +41,18 @@ public final class MemoryBudget {
   public final class Reservation implements AutoCloseable {
     private final Requester requester;
     private final long bytes;
-    private final CompletableFuture<@Nullable Void> granted = new CompletableFuture<>();
+    private final boolean started;
+    private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
-    private Reservation(Requester requester, long bytes) {
+    private Reservation(Requester requester, long bytes, boolean started) {
+ this.started = started;
       this.requester = requester;
       this.bytes = Math.min(bytes, capacityBytes);
     }
+
+    boolean coversBytes(long requiredBytes) {
+ return bytes >= Math.min(requiredBytes, capacityBytes);
+}
 
     @Override
     public void close() {
@@ -58,6 +68,7 @@ public final class MemoryBudget {
   private final Set<Reservation> waiters = new LinkedHashSet<>();
   private final Set<Reservation> reservations = new LinkedHashSet<>();
   private final Map<String, Long> reservedBytesByBucket = new HashMap<>();
+  private final Comparator<Reservation> waiterOrder = Comparator.comparingLong(this::getSubscriberBytes).thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
@@ -67,37 +78,45 @@ public final class MemoryBudget {
   }
 
   /**
-   * Waits for memory, and throws SlowDown on timeout. To exclude deadlock, the caller must hold no
-   * reservation of this budget that only its own progress releases.
+   * Waits for memory. To exclude deadlock, the caller must hold no reservation of this budget that
+   * only its own progress releases.
+   *
+   * @param started whether the request has transferred bytes; otherwise it fails with SlowDown when
+   *     clients have held the memory for waitTimeout
    */
-  Reservation reserveBytes(Requester requester, long bytes) {
-    Reservation reservation = requestMemory(requester, bytes);
-    Rpcs.await(reservation.granted);
-    return reservation;
+  Reservation reserveBytes(Requester requester, long bytes, boolean started) {
+    Reservation reservation = requestMemory(new Reservation(requester, bytes, started));
+    try {
+      requester.connection().awaitResult(reservation.granted);
+      return reservation;
+    } catch (RuntimeException e) {
+      reservation.close();
+      throw e;
+    }
   }
 
   /** As {@link #reserveBytes}, without blocking. The memory is held until lifetime completes. */
   CompletableFuture<?> reserveBytesUntil(
       Requester requester, long bytes, CompletableFuture<?> lifetime) {
-    Reservation reservation = requestMemory(requester, bytes);
+    Reservation reservation = requestMemory(new Reservation(requester, bytes, false));
     var _ = lifetime.whenComplete((_, _) -> reservation.close());
     return reservation.granted;
   }
 
-  /** Never waits. Without memory, it aborts a stalled holder, if any, and throws SlowDown. */
+  /** Never waits. Without memory, it reclaims that of a stalled holder, if any, and throws SlowDown. */
   Reservation reserveBytesOrFail(Requester requester, long bytes) {
-    var reservation = new Reservation(requester, bytes);
+    var reservation = new Reservation(requester, bytes, false);
     if (tryGrantMemory(reservation, capacityBytes)) {
       return reservation;
     }
-    abortStalledTransfer(reservation);
+    reclaimStalledMemory(reservation);
     throw S3Error.SLOW_DOWN.createException(
         bytes + " bytes of gateway_memory_mib are not available");
   }
 
   /** Reserves memory for optional work, if nothing waits and half of the budget then stays free. */
   synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
-    var reservation = new Reservation(requester, bytes);
+    var reservation = new Reservation(requester, bytes, false);
     return waiters.isEmpty() && tryGrantMemory(reservation, capacityBytes / 2) ? reservation : null;
   }
 
@@ -109,18 +128,20 @@ public final class MemoryBudget {
     return capacityBytes - reservedBytes;
   }
 
-  private Reservation requestMemory(Requester requester, long bytes) {
-    var reservation = new Reservation(requester, bytes);
+  private Reservation requestMemory(Reservation reservation) {
+    long smallBytes = Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
     synchronized (this) {
-      if ((waiters.isEmpty() || bytes <= capacityBytes / SMALL_RESERVATION_DIVISOR)
+      if ((waiters.isEmpty() || reservation.bytes <= smallBytes)
           && tryGrantMemory(reservation, capacityBytes)) {
-        reservation.granted.complete(null);
+        reservation.granted.complete(true);
         return reservation;
       }
       waiters.add(reservation);
     }
     notifyWaiters();
+if (holder == Holder.CLIENT) {
     scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
+}
     return reservation;
   }
 
@@ -135,9 +156,9 @@ public final class MemoryBudget {
     return true;
   }
 
-  private void abortStalledTransfer(Reservation waiter) {
+  private void reclaimStalledMemory(Reservation waiter) {
     for (Reservation reservation : listRevocableReservations(waiter)) {
-      if (reservation.requester.connection().abortIfStalled()) {
+      if (reservation.requester.connection().reclaimMemoryIfStalled()) {
         return;
       }
     }
@@ -152,9 +173,9 @@ public final class MemoryBudget {
     if (waiter.granted.isDone()) {
       return;
     }
-    if (System.nanoTime() - deadlineNanos < 0) {
+    if (waiter.started || System.nanoTime() - deadlineNanos < 0) {
       scheduleCheck(waiter, deadlineNanos);
-      abortStalledTransfer(waiter);
+      reclaimStalledMemory(waiter);
     } else if (waiter.granted.completeExceptionally(
         S3Error.SLOW_DOWN.createException(
             "%d bytes of gateway_memory_mib did not become available within %d s"
@@ -163,11 +184,9 @@ public final class MemoryBudget {
     }
   }
 
-  /** A subscriber cannot abort the transfers of one that holds less memory. */
+  /** A subscriber cannot reclaim memory from one that holds less. */
   private synchronized List<Reservation> listRevocableReservations(Reservation waiter) {
-    return holder == Holder.CLUSTER
-        ? List.of()
-        : reservations.stream()
+    return reservations.stream()
             .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
             .toList();
   }
@@ -175,7 +194,7 @@ public final class MemoryBudget {
   /** Completes the futures outside the lock, because their callbacks send host requests. */
   private void notifyWaiters() {
     for (Reservation next = grantNextWaiter(); next != null; next = grantNextWaiter()) {
-      next.granted.complete(null);
+      next.granted.complete(true);
     }
   }
 
@@ -183,7 +202,7 @@ public final class MemoryBudget {
     Reservation next = null;
     for (Reservation waiter : waiters) {
       if (fitsShare(waiter)
-          && (next == null || getSubscriberBytes(waiter) < getSubscriberBytes(next))) {
+          && (next == null || waiterOrder.compare(waiter, next) < 0)) {
         next = waiter;
       }
     }

@@ -27,26 +27,30 @@ public final class ObjectStore {
   private final Duration memoryTimeout;
   private final MemoryBudget workingMemory;
   private final MemoryBudget metadataMemory;
-  private final ChunkTransfers transfers;
+  private final ChunkUploads uploads;
+  private final ReadPipeline.Context readContext;
+ private final int chunkBytes;
 
   public ObjectStore(
       ChunkReader reader,
       ChunkWriter writer,
       int chunkBytes,
       long memoryBytes,
-      Duration memoryTimeout) {
+      Duration memoryTimeout, ReadRetryPolicy retryPolicy) {
+ this.chunkBytes = chunkBytes;
     this.memoryTimeout = memoryTimeout;
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
     workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
     metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
-    transfers =
-        new ChunkTransfers(
-            reader,
-            writer,
-            workingMemory,
-            new ChunkCache(memoryBytes / 32, Ticker.systemTicker()),
-            chunkBytes);
+    uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
+    var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());
+    readContext = new ReadPipeline.Context(new ChunkDownloads(reader, workingMemory, buffers, cache), chunkBytes, retryPolicy);
+  }
+
+  /** Returns the total length of the chunk reads that needed no transfer of their own. */
+  public long getSharedBytes() {
+    return readContext.downloads().getSharedBytes();
   }
 
   public long getReservedBytes() {
@@ -55,9 +59,11 @@ public final class ObjectStore {
         + metadataMemory.getReservedBytes();
   }
 
-  /** Reserves memory for a request that transfers no chunks. */
+  /** Reserves memory for buffers that the caller allocates. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
-    return buffers.reserveBytes(requester, bytes);
+    MemoryBudget.Reservation reservation = clientMemory.reserveBytes(requester, bytes, false);
+ buffers.discardExcessArrays();
+ return reservation;
   }
 
   /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */
@@ -70,17 +76,17 @@ public final class ObjectStore {
     return bucket.getFile(
         key,
         expectedRange.offset(),
-        ChunkLocator.estimateFirstPageChunks(expectedRange.length(), transfers.getChunkBytes()));
+        ChunkLocator.estimateFirstPageChunks(expectedRange.length(), chunkBytes));
   }
 
   public ReadPipeline openRange(Requester requester, GetFileResponse file, ByteRange range) {
-    return openPipeline(requester, file, range, buffers);
+    return openPipeline(requester, file, range, clientMemory);
   }
 
   /** Returns once payload is verified, stored and committed to target. */
   public StoredPayload writePayload(Requester requester, Payload payload, WriteTarget target)
       throws IOException {
-    return storePayload(requester, payload, target, buffers);
+    return storePayload(requester, payload, target, clientMemory);
   }
 
   /** Writes source as new chunks, and sends keep-alives on response meanwhile. */
@@ -90,34 +96,32 @@ public final class ObjectStore {
     // One reservation covers both directions. Copies that held read buffers while they waited for
     // write buffers could deadlock each other.
     long bytesPerDirection =
-        Math.min(source.range().length(), COPY_BUFFER_CHUNKS * transfers.getChunkBytes());
-    try (var _ = buffers.reserveBytes(requester, 2 * bytesPerDirection);
+        source.range().length() > chunkBytes ? COPY_BUFFER_CHUNKS * chunkBytes : buffers.getCapacity((int) source.range().length());
+    try (var _ = reserveBuffer(requester, 2 * bytesPerDirection);
         var pipeline =
             openPipeline(
-                requester, source.file(), source.range(), createCopyBuffers(bytesPerDirection))) {
+                requester, source.file(), source.range(), createCopyBudget(bytesPerDirection))) {
       return storePayload(
           requester,
           new CopyPayload(source, pipeline, response),
           target,
-          createCopyBuffers(bytesPerDirection));
+          createCopyBudget(bytesPerDirection));
     }
   }
 
   private ReadPipeline openPipeline(
-      Requester requester, GetFileResponse file, ByteRange range, PlaintextBuffers readBuffers) {
+      Requester requester, GetFileResponse file, ByteRange range, MemoryBudget budget) {
     var locator =
-        new ChunkLocator(metadataMemory, transfers.getChunkBytes(), requester, file, range);
-    return new ReadPipeline(transfers, readBuffers, requester, locator, range);
+        new ChunkLocator(metadataMemory, chunkBytes, requester, file, range);
+    return new ReadPipeline(readContext, budget, requester, locator, range);
   }
 
-  private PlaintextBuffers createCopyBuffers(long bytes) {
-    return new PlaintextBuffers(
-        new MemoryBudget(bytes, MemoryBudget.Holder.CLUSTER, memoryTimeout),
-        (int) Math.min(bytes, transfers.getChunkBytes()));
-  }
+  private MemoryBudget createCopyBudget(long bytes) {
+ return new MemoryBudget(bytes, MemoryBudget.Holder.CLUSTER, memoryTimeout);
+}
 
   private StoredPayload storePayload(
-      Requester requester, Payload payload, WriteTarget target, PlaintextBuffers writeBuffers)
+      Requester requester, Payload payload, WriteTarget target, MemoryBudget budget)
       throws IOException {
     long length = payload.getLength();
     if (length > MAX_PAYLOAD_BYTES) {
@@ -127,7 +131,7 @@ public final class ObjectStore {
     }
     try {
       WritePipeline.Result result =
-          new WritePipeline(transfers, writeBuffers, requester, payload, target::appendChunks)
+          new WritePipeline(uploads, budget, requester, payload, target::appendChunks)
               .storePayload();
       var stored =
           new StoredPayload(

@@ -1,132 +1,250 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.base.Stopwatch;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.gateway.http.ByteRange;
-import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.gateway.http.ResponseBody;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.transfer.TransferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Returns a range of one version of an object, in order, and prefetches the following chunks. */
-public final class ReadPipeline implements AutoCloseable {
-  private static final int MAX_READ_ATTEMPTS = 3;
+/**
+ * Returns a range of one version of an object, in order. It waits once for the memory of one chunk,
+ * and keeps that until its end. The following chunks are prefetched into spare memory.
+ */
+public final class ReadPipeline implements ResponseBody, AutoCloseable {
+  private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
 
-  private record PendingRead(
-      FileChunk chunk,
-      ByteRange range,
-      CompletableFuture<byte[]> bytes,
-      PlaintextBuffers.Buffer buffer) {}
+  /** Sustains 1 Gbit/s when a chunk takes half a second. */
+  private static final int WINDOW_BYTES = 64 << 20;
 
-  private final ChunkTransfers transfers;
-  private final PlaintextBuffers buffers;
+  /** What all reads of a gateway have in common. */
+  record Context(ChunkDownloads downloads, int chunkBytes, ReadRetryPolicy retryPolicy) {}
+
+  private final class PendingRead {
+    private final ByteRange range;
+    private final MemoryBudget.@Nullable Reservation prefetchMemory;
+    private FileChunk chunk;
+    private ChunkDownloads.Download download;
+
+    PendingRead(
+        FileChunk chunk, ByteRange range, MemoryBudget.@Nullable Reservation prefetchMemory) {
+      this.chunk = chunk;
+      this.range = range;
+      this.prefetchMemory = prefetchMemory;
+      download = context.downloads().openDownload(requester, chunk, range);
+    }
+
+    void restartDownload() {
+      ChunkDownloads.Download failed = download;
+      download = context.downloads().openDownload(requester, chunk, range);
+      failed.releaseReference();
+    }
+
+    void releasePrefetchMemory() {
+      if (prefetchMemory != null) {
+        prefetchMemory.close();
+      }
+    }
+  }
+
+  private final Context context;
+  private final MemoryBudget budget;
   private final Requester requester;
   private final ChunkLocator locator;
-  private final long endOffset;
+  private final ByteRange range;
   private final Deque<PendingRead> reads = new ArrayDeque<>();
-  private long nextOffset;
-  private boolean headReturned;
+
+  /** Covers the first element of reads. */
+  private MemoryBudget.@Nullable Reservation headMemory;
+
+  /** The bytes of the first element of reads from position; empty until they have arrived. */
+  private ByteBuffer block = ByteBuffer.allocate(0);
+
+  private long position;
 
   ReadPipeline(
-      ChunkTransfers transfers,
-      PlaintextBuffers buffers,
+      Context context,
+      MemoryBudget budget,
       Requester requester,
       ChunkLocator locator,
       ByteRange range) {
-    this.transfers = transfers;
-    this.buffers = buffers;
+    this.context = context;
+    this.budget = budget;
     this.requester = requester;
     this.locator = locator;
-    nextOffset = range.offset();
-    endOffset = range.getEnd();
+    this.range = range;
+    position = range.offset();
   }
 
-  public boolean hasNextBlock() {
-    return nextOffset < endOffset || reads.size() > (headReturned ? 1 : 0);
+  @Override
+  public long getRemainingBytes() {
+    return range.getEnd() - position;
   }
 
-  /** Returns the next bytes. They are valid until the next call. */
-  public ByteBuffer readBlock() {
-    releaseBlock();
-    startReads();
-    PendingRead read = reads.getFirst();
-    byte[] bytes = awaitRead(read);
-    headReturned = true;
-    return ByteBuffer.wrap(bytes, 0, (int) read.range().length());
-  }
-
-  /** Declares that nothing refers to the last block any more. A failed socket write still may. */
-  public void releaseBlock() {
-    if (headReturned) {
-      headReturned = false;
-      reads.removeFirst().buffer().recycleBuffer();
+  @Override
+  public int awaitBytes() {
+    if (!block.hasRemaining() && getRemainingBytes() > 0) {
+      block = awaitBlock();
     }
+    return block.remaining();
   }
 
-  /** Waits for memory only while holding none; a prefetch takes only spare memory. */
-  private void startReads() {
-    while (nextOffset < endOffset && reads.size() < transfers.getPipelineDepth()) {
-      FileChunk chunk = locator.locateChunk(nextOffset);
-      var range =
-          new ByteRange(
-              nextOffset, Math.min(endOffset, ChunkLocator.getChunkEnd(chunk)) - nextOffset);
-      int length = (int) range.length();
-      long frameBytes = ChunkTransfers.estimateFrameBytes(chunk, range);
-      PlaintextBuffers.Buffer buffer =
-          reads.isEmpty()
-              ? buffers.acquireBuffer(requester, length, frameBytes)
-              : buffers.tryAcquireSpareBuffer(requester, length, frameBytes);
-      if (buffer == null) {
-        return;
-      }
-      try {
-        reads.add(
-            new PendingRead(
-                chunk, range, transfers.startRead(requester, chunk, range, buffer.bytes), buffer));
-      } catch (RuntimeException e) {
-        buffer.close();
-        throw e;
-      }
-      nextOffset = range.getEnd();
-    }
-  }
-
-  /**
-   * Retries once, and again if a repair has moved pieces since the previous attempt. After an
-   * overwrite it retries with the record that it has, because pieces outlast their version.
-   */
-  private byte[] awaitRead(PendingRead read) {
-    CompletableFuture<byte[]> bytes = read.bytes();
-    FileChunk chunk = read.chunk();
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return Rpcs.await(bytes);
-      } catch (TransferException e) {
-        try {
-          FileChunk current = locator.refreshChunk(read.range().offset());
-          if (attempt == MAX_READ_ATTEMPTS
-              || (attempt > 1 && current.getRecord().equals(chunk.getRecord()))) {
-            throw e;
-          }
-          chunk = current;
-        } catch (VersionChangedException changed) {
-          if (attempt == MAX_READ_ATTEMPTS) {
-            throw changed;
-          }
-        }
-        bytes = transfers.startRead(requester, chunk, read.range(), read.buffer().bytes);
+  @Override
+  public void copyBytes(ByteBuffer target, int count) {
+    target.put(block.array(), block.position(), count);
+    block.position(block.position() + count);
+    position += count;
+    if (!block.hasRemaining()) {
+      block = ByteBuffer.allocate(0);
+      reads.removeFirst().download.releaseReference();
+      if (!reads.isEmpty()) {
+        promoteRead(reads.getFirst());
+      } else if (getRemainingBytes() == 0) {
+        releaseMemory();
       }
     }
   }
 
   @Override
-  public void close() {
-    for (PendingRead read : reads) {
-      read.bytes().cancel(false);
-      read.buffer().close();
+  public boolean releaseMemory() {
+    block = ByteBuffer.allocate(0);
+    while (!reads.isEmpty()) {
+      PendingRead read = reads.removeLast();
+      locator.restoreChunk(read.chunk);
+      read.download.releaseReference();
+      read.releasePrefetchMemory();
     }
-    reads.clear();
+    if (headMemory == null) {
+      return false;
+    }
+    headMemory.close();
+    headMemory = null;
+    return true;
+  }
+
+  /** Keeps the larger of headMemory and the reservation of read, which has become the first. */
+  private void promoteRead(PendingRead read) {
+    if (headMemory != null
+        && !headMemory.coversBytes(
+            context.downloads().estimateRequestBytes(read.chunk, read.range))) {
+      headMemory.close();
+      headMemory = read.prefetchMemory;
+    } else {
+      read.releasePrefetchMemory();
+    }
+  }
+
+  private boolean isStarted() {
+    return position > range.offset();
+  }
+
+  private ByteBuffer awaitBlock() {
+    Stopwatch retryTime = Stopwatch.createUnstarted();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        startReads();
+        PendingRead head = reads.getFirst();
+        byte[] plaintext = requester.connection().awaitResult(head.download.getPlaintext());
+        return ByteBuffer.wrap(plaintext, 0, (int) head.range.length());
+      } catch (TransferException e) {
+        prepareRetry(reads.getFirst(), e, attempt, retryTime);
+        reads.getFirst().restartDownload();
+      } catch (StatusRuntimeException e) {
+        delayRetryOrThrow(e, retryTime);
+      }
+    }
+  }
+
+  private void startReads() {
+    int maxReadCount = Math.clamp(WINDOW_BYTES / context.chunkBytes(), 2, 32);
+    long offset = reads.isEmpty() ? position : reads.getLast().range.getEnd();
+    while (offset < range.getEnd() && reads.size() < maxReadCount) {
+      FileChunk chunk = locator.locateChunk(offset);
+      var chunkRange =
+          new ByteRange(offset, Math.min(range.getEnd(), ChunkLocator.getChunkEnd(chunk)) - offset);
+      long bytes = context.downloads().estimateRequestBytes(chunk, chunkRange);
+      offset = chunkRange.getEnd();
+      MemoryBudget.Reservation prefetchMemory = null;
+      if (reads.isEmpty()) {
+        reserveHeadMemory(offset < range.getEnd() ? Math.max(bytes, context.chunkBytes()) : bytes);
+      } else {
+        prefetchMemory = budget.tryReserveSpareBytes(requester, bytes);
+        if (prefetchMemory == null) {
+          return;
+        }
+      }
+      reads.add(new PendingRead(chunk, chunkRange, prefetchMemory));
+    }
+  }
+
+  /**
+   * A started download waits here only after its client stalled, or for a chunk that was written
+   * with a larger piece_bytes than its predecessors.
+   */
+  private void reserveHeadMemory(long bytes) {
+    if (headMemory == null || !headMemory.coversBytes(bytes)) {
+      releaseMemory();
+      headMemory = budget.reserveBytes(requester, bytes, isStarted());
+    }
+  }
+
+  /**
+   * Refreshes the record of read, or throws. Every read is retried once, and again if a repair has
+   * moved pieces. After an overwrite it keeps its record, because pieces outlast their version.
+   */
+  private void prepareRetry(
+      PendingRead read, TransferException failure, int attempt, Stopwatch retryTime) {
+    RuntimeException reportedFailure = failure;
+    boolean recordChanged = true;
+    try {
+      FileChunk current = locator.refreshChunk(read.range.offset());
+      recordChanged = !current.getRecord().equals(read.chunk.getRecord());
+      read.chunk = current;
+    } catch (VersionChangedException e) {
+      reportedFailure = e;
+    } catch (StatusRuntimeException e) {
+      delayRetryOrThrow(e, retryTime);
+      return;
+    }
+    if (attempt == 1 || (recordChanged && attempt < MAX_IMMEDIATE_ATTEMPTS)) {
+      return;
+    }
+    if (failure.getCode() == TransferException.Code.CHECKSUM_MISMATCH
+        || !context.retryPolicy().isRecoverable(read.chunk)) {
+      throw reportedFailure;
+    }
+    delayRetryOrThrow(reportedFailure, retryTime);
+  }
+
+  /** Before the first byte, an error lets the client retry on another gateway. */
+  private void delayRetryOrThrow(RuntimeException failure, Stopwatch retryTime) {
+    ReadRetryPolicy policy = context.retryPolicy();
+    if (!isStarted()
+        || retryTime.elapsed().compareTo(policy.timeout()) >= 0
+        || (failure instanceof StatusRuntimeException rejection
+            && rejection.getStatus().getCode() != Status.Code.UNAVAILABLE)) {
+      throw failure;
+    }
+    if (!retryTime.isRunning()) {
+      retryTime.start();
+    }
+    requester
+        .connection()
+        .awaitResult(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, policy.delay().toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public void close() {
+    releaseMemory();
     locator.close();
   }
 }

@@ -26,8 +26,8 @@ final class WritePipeline {
   /** The verified payload's digest, and the chunks that follow those already appended. */
   record Result(ContentDigest.Result digest, List<NewChunk> finalChunks) {}
 
-  private final ChunkTransfers transfers;
-  private final PlaintextBuffers buffers;
+  private final ChunkUploads uploads;
+  private final MemoryBudget budget;
   private final Requester requester;
   private final Payload payload;
   private final Consumer<List<NewChunk>> chunkAppender;
@@ -39,13 +39,13 @@ final class WritePipeline {
 
   /** The chunkAppender records the chunks of a long payload, in order, in a hidden file. */
   WritePipeline(
-      ChunkTransfers transfers,
-      PlaintextBuffers buffers,
+      ChunkUploads uploads,
+      MemoryBudget budget,
       Requester requester,
       Payload payload,
       Consumer<List<NewChunk>> chunkAppender) {
-    this.transfers = transfers;
-    this.buffers = buffers;
+    this.uploads = uploads;
+    this.budget = budget;
     this.requester = requester;
     this.payload = payload;
     this.chunkAppender = chunkAppender;
@@ -56,9 +56,9 @@ final class WritePipeline {
   Result storePayload() throws IOException {
     for (long remaining = payload.getLength();
         remaining > 0;
-        remaining -= transfers.getChunkBytes()) {
-      collectWrites(transfers.getPipelineDepth() - 1);
-      writes.add(startWrite((int) Math.min(remaining, transfers.getChunkBytes())));
+        remaining -= uploads.getChunkBytes()) {
+      collectWrites(uploads.getPipelineDepth() - 1);
+      writes.add(startWrite((int) Math.min(remaining, uploads.getChunkBytes()), remaining < payload.getLength()));
     }
     Rpcs.await(digestUpdated);
     ContentDigest.Result result = digest.finishDigest();
@@ -67,25 +67,29 @@ final class WritePipeline {
     return new Result(result, uncommittedChunks);
   }
 
-  private CompletableFuture<NewChunk> startWrite(int length) throws IOException {
-    PlaintextBuffers.Buffer buffer = buffers.acquireBuffer(requester, length, 0);
+  private CompletableFuture<NewChunk> startWrite(int length, boolean started) throws IOException {
+    MemoryBudget.Reservation memory = budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started);
     try {
+ byte[] buffer = uploads.getBuffers().acquireBuffer(length);
       int offset = 0;
       while (offset < length) {
         commitChunksIfDue();
-        offset += payload.readBytes(buffer.bytes, offset, length - offset);
+        offset += payload.readBytes(buffer, offset, length - offset);
       }
-      Runnable update = () -> digest.addBytes(buffer.bytes, 0, length);
+      Runnable update = () -> digest.addBytes(buffer, 0, length);
       digestUpdated =
           length > MAX_INLINE_DIGEST_BYTES
               ? digestUpdated.thenRunAsync(update)
               : digestUpdated.thenRun(update);
-      return transfers
-          .startWrite(requester, buffer.bytes, length)
+      return uploads
+          .startWrite(requester, buffer, length)
           .thenCombine(digestUpdated, (chunk, _) -> chunk)
-          .whenComplete((_, _) -> buffer.recycleBuffer());
+          .whenComplete((_, _) -> {
+uploads.getBuffers().recycleBuffer(buffer);
+memory.close();
+});
     } catch (IOException | RuntimeException e) {
-      buffer.close();
+      memory.close();
       throw e;
     }
   }

@@ -1,0 +1,76 @@
+package io.wimbrel.gateway.storage;
+
+import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.transfer.ChunkReader;
+import io.wimbrel.transfer.ChunkWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts chunk writes once their working memory is reserved. That memory is released when
+ * the hosts have answered, so it never waits for an S3 client.
+ */
+final class ChunkUploads {
+  private static final Duration EPOCH_CACHE_LIFETIME = Duration.ofSeconds(1);
+
+  private record CachedEpoch(long epoch, long requestedAtNanos) {}
+
+  private final ChunkWriter writer;
+  private final MemoryBudget workingMemory;
+  private final PlaintextBuffers buffers;
+  private final int chunkBytes;
+  private final Map<Integer, CachedEpoch> epochsByShard = new ConcurrentHashMap<>();
+
+  ChunkUploads(ChunkWriter writer, MemoryBudget workingMemory, PlaintextBuffers buffers, int chunkBytes) {
+    this.buffers = buffers;
+    this.writer = writer;
+    this.workingMemory = workingMemory;
+    this.chunkBytes = chunkBytes;
+  }
+
+  PlaintextBuffers getBuffers() {
+ return buffers;
+}
+
+  int getChunkBytes() {
+    return chunkBytes;
+  }
+
+  /** Returns how many chunks one request keeps in flight: about 32 MiB, from 2 to 32 chunks. */
+  int getPipelineDepth() {
+    return Math.clamp((32 << 20) / chunkBytes, 2, 32);
+  }
+
+  CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length) {
+    Bucket bucket = requester.bucket();
+    MemoryBudget.Reservation reservation =
+        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
+    try {
+      CompletableFuture<NewChunk> transfer =
+          writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, length);
+      var _ = transfer.whenComplete((_, _) -> reservation.close());
+      return transfer;
+    } catch (RuntimeException e) {
+      reservation.close();
+      throw e;
+    }
+  }
+
+  private long getEpoch(Bucket bucket) {
+    long nowNanos = System.nanoTime();
+    CachedEpoch cached = epochsByShard.get(bucket.getShardId());
+    if (cached == null || nowNanos - cached.requestedAtNanos() > EPOCH_CACHE_LIFETIME.toNanos()) {
+      cached = new CachedEpoch(bucket.getWriteEpoch(), nowNanos);
+      epochsByShard.put(bucket.getShardId(), cached);
+    }
+    return cached.epoch();
+  }
+}
