@@ -1,10 +1,10 @@
 package io.wimbrel.gateway;
 
-import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
 import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
@@ -47,7 +47,8 @@ public final class GatewayNode implements Node {
             transfers.getWriter(),
             config.dataPieces() * config.pieceBytes(),
             computeMemoryBytes(config.gatewayMemoryMib(), Runtime.getRuntime().maxMemory()),
-            GatewayLimits.DEFAULT.admissionTimeout(), ReadRetryPolicy.createDefault(config.dataPieces()));
+            GatewayLimits.DEFAULT.admissionTimeout(),
+            ReadRetryPolicy.createDefault(config.dataPieces()));
     var handler =
         new S3Handler(
             new ClusterSubscriberDirectory(view),

@@ -228,7 +228,8 @@ class DownloadTest {
   }
 
   private void awaitStartedReads(int expectedCount) {
-    await().untilAsserted(() -> assertThat(gateway.chunks.startedReadCount).hasValue(expectedCount));
+    await()
+        .untilAsserted(() -> assertThat(gateway.chunks.startedReadCount).hasValue(expectedCount));
   }
 
   private void awaitActiveRequests(int expectedCount) {

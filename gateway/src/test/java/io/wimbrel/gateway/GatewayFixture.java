@@ -1,6 +1,5 @@
 package io.wimbrel.gateway;
 
-import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
 import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.net.InetSocketAddress;
@@ -42,7 +42,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class GatewayFixture implements AutoCloseable {
   static final String BUCKET = "alice";
   static final String OTHER_BUCKET = "bob";
-  private static final ReadRetryPolicy RETRY_POLICY = new ReadRetryPolicy(10, Duration.ofMillis(1), Duration.ofSeconds(3));
+  private static final ReadRetryPolicy RETRY_POLICY =
+      new ReadRetryPolicy(10, Duration.ofMillis(1), Duration.ofSeconds(3));
   private static final Map<String, Subscriber> SUBSCRIBERS =
       Map.of(
           BUCKET, Secrets.generateSubscriber(BUCKET).toBuilder().setSubscriberId(1).build(),
@@ -80,7 +81,9 @@ final class GatewayFixture implements AutoCloseable {
   }
 
   GatewayFixture(int chunkBytes, long memoryBytes, SSLContext sslContext, GatewayLimits limits) {
-    store = new ObjectStore(chunks, chunks, chunkBytes, memoryBytes, limits.admissionTimeout(), RETRY_POLICY);
+    store =
+        new ObjectStore(
+            chunks, chunks, chunkBytes, memoryBytes, limits.admissionTimeout(), RETRY_POLICY);
     server =
         new GatewayServer(
             new InetSocketAddress("127.0.0.1", 0),

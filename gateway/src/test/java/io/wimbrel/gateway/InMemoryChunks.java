@@ -46,16 +46,18 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
     Objects.checkFromIndexSize(offset, length, record.getLength());
     CompletableFuture<?> memory =
         degraded ? reconstructionMemory.get() : CompletableFuture.completedFuture(null);
-    CompletableFuture<byte[]> read = memory
-        .thenRun(startedReadCount::incrementAndGet)
-        .thenCombineAsync(
-            readBarrier,
-            (_, _) -> {
-              System.arraycopy(plaintextById.get(record.getChunkId()), offset, output, 0, length);
-return output;
-});
-var _ = read.whenComplete((_, _) -> cancelledReadCount.addAndGet(read.isCancelled() ? 1 : 0));
-return read;
+    CompletableFuture<byte[]> read =
+        memory
+            .thenRun(startedReadCount::incrementAndGet)
+            .thenCombineAsync(
+                readBarrier,
+                (_, _) -> {
+                  System.arraycopy(
+                      plaintextById.get(record.getChunkId()), offset, output, 0, length);
+                  return output;
+                });
+    var _ = read.whenComplete((_, _) -> cancelledReadCount.addAndGet(read.isCancelled() ? 1 : 0));
+    return read;
   }
 
   @Override

@@ -62,8 +62,8 @@ final class InMemoryNamespace implements ShardCaller {
   volatile int livePieceCount;
 
   synchronized void failNextCalls(int count) {
- remainingFailureCount = count;
-}
+    remainingFailureCount = count;
+  }
 
   synchronized int getReturnedChunkCount() {
     return returnedChunkCount;
@@ -81,10 +81,10 @@ final class InMemoryNamespace implements ShardCaller {
   @SuppressWarnings("unchecked")
   public synchronized <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q message) {
     calledMethods.add(method.getBareMethodName());
-if (remainingFailureCount > 0) {
-remainingFailureCount--;
-throw Status.UNAVAILABLE.withDescription("no leader").asRuntimeException();
-}
+    if (remainingFailureCount > 0) {
+      remainingFailureCount--;
+      throw Status.UNAVAILABLE.withDescription("no leader").asRuntimeException();
+    }
     return (R) handleRequest(method.getBareMethodName(), message);
   }
 
@@ -176,7 +176,8 @@ throw Status.UNAVAILABLE.withDescription("no leader").asRuntimeException();
           && response.getChunksCount() < request.getMaxChunks()) {
         response.addChunks(
             FileChunk.newBuilder()
-                .setFileOffset(offset).setLiveMask((1L << livePieceCount) - 1)
+                .setFileOffset(offset)
+                .setLiveMask((1L << livePieceCount) - 1)
                 .setRecord(
                     ChunkRecord.newBuilder()
                         .setChunkId(chunk.getChunkId())

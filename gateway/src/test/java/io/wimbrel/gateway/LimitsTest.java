@@ -184,9 +184,9 @@ class LimitsTest {
     // An eighth of the memory is for metadata, and its spare half holds two pages of 1,024 records.
     gateway = resources.addResource(new GatewayFixture(16, MEMORY_BYTES, null));
     String content = HexFormat.of().formatHex(createContent(20_000));
-for (int index = 0; index < downloadCount; index++) {
-    gateway.putObject("key-" + index, content.getBytes(StandardCharsets.UTF_8));
-}
+    for (int index = 0; index < downloadCount; index++) {
+      gateway.putObject("key-" + index, content.getBytes(StandardCharsets.UTF_8));
+    }
     gateway.chunks.readBarrier = new CompletableFuture<>();
     List<RawRequest> downloads = new ArrayList<>();
     for (int index = 0; index < downloadCount; index++) {
@@ -210,7 +210,11 @@ for (int index = 0; index < downloadCount; index++) {
       reads.add(
           resources.addResource(
               new RawRequest(
-                  gateway.endpoint, "GET", BUCKET, "key", Map.of("Range", "bytes=%d-%d".formatted(index, index + 2)))));
+                  gateway.endpoint,
+                  "GET",
+                  BUCKET,
+                  "key",
+                  Map.of("Range", "bytes=%d-%d".formatted(index, index + 2)))));
     }
     await()
         .during(Duration.ofMillis(200))

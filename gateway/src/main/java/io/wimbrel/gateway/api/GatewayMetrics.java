@@ -1,11 +1,11 @@
 package io.wimbrel.gateway.api;
 
-import io.micrometer.core.instrument.FunctionCounter;
-import io.wimbrel.gateway.storage.ObjectStore;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.wimbrel.gateway.storage.ObjectStore;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -28,14 +28,15 @@ final class GatewayMetrics {
   private final Counter downloadedBytes;
   private final Map<Labels, Timer> timers = new ConcurrentHashMap<>();
 
-  GatewayMetrics(
-      MeterRegistry registry, Supplier<Number> activeRequests, ObjectStore store) {
+  GatewayMetrics(MeterRegistry registry, Supplier<Number> activeRequests, ObjectStore store) {
     this.registry = registry;
     uploadedBytes = registry.counter("wimbrel.gateway.uploaded.bytes");
     downloadedBytes = registry.counter("wimbrel.gateway.downloaded.bytes");
     Gauge.builder("wimbrel.gateway.active.requests", activeRequests).register(registry);
-    Gauge.builder("wimbrel.gateway.reserved.memory.bytes", store::getReservedBytes).register(registry);
-FunctionCounter.builder("wimbrel.gateway.shared.bytes", store, ObjectStore::getSharedBytes).register(registry);
+    Gauge.builder("wimbrel.gateway.reserved.memory.bytes", store::getReservedBytes)
+        .register(registry);
+    FunctionCounter.builder("wimbrel.gateway.shared.bytes", store, ObjectStore::getSharedBytes)
+        .register(registry);
   }
 
   void addUploadedBytes(long bytes) {

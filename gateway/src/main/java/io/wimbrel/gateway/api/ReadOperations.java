@@ -12,7 +12,6 @@ import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.eclipse.jetty.http.DateGenerator;
 
@@ -71,7 +70,8 @@ final class ReadOperations {
     }
     Optional<ByteRange> range = selectRange(exchange.request(), file);
     ByteRange bodyRange = range.orElse(new ByteRange(0, file.getSize()));
-try (ReadPipeline pipeline = exchange.store().openRange(exchange.requester(), located, bodyRange)) {
+    try (ReadPipeline pipeline =
+        exchange.store().openRange(exchange.requester(), located, bodyRange)) {
       // The first chunk precedes the headers, so that its failure is still an S3 error.
       pipeline.awaitBytes();
       setObjectHeaders(exchange, file, range);

@@ -1,22 +1,22 @@
 package io.wimbrel.gateway.http;
 
-import java.util.function.LongConsumer;
 import io.wimbrel.protocol.rpc.Rpcs;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.io.Connection;
-import org.eclipse.jetty.io.RetainableByteBuffer;
-import org.eclipse.jetty.util.BufferUtil;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.RetainableByteBuffer;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Transfers one request's bodies, and measures how long they wait for the client. Time spent
@@ -77,7 +77,8 @@ public final class ClientConnection {
   }
 
   /** Copies body through a small buffer, so that no blocked write refers to its memory. */
-  void writeBody(Content.Sink response, ResponseBody body, LongConsumer byteCounter) throws IOException {
+  void writeBody(Content.Sink response, ResponseBody body, LongConsumer byteCounter)
+      throws IOException {
     synchronized (this) {
       responseBody = body;
     }
@@ -88,7 +89,7 @@ public final class ClientConnection {
       try {
         ByteBuffer bytes = buffer.getByteBuffer().clear();
         body.copyBytes(bytes, count);
-byteCounter.accept(count);
+        byteCounter.accept(count);
         writeSlice(response, bytes.flip(), body.getRemainingBytes() == 0);
       } finally {
         buffer.release();
@@ -96,7 +97,8 @@ byteCounter.accept(count);
     }
   }
 
-  private void writeSlice(Content.Sink response, ByteBuffer slice, boolean last) throws IOException {
+  private void writeSlice(Content.Sink response, ByteBuffer slice, boolean last)
+      throws IOException {
     int count = slice.remaining();
     beginWait();
     try {
@@ -159,9 +161,9 @@ byteCounter.accept(count);
         return false;
       }
       if (responseBody != null) {
- // The request's thread cannot access responseBody before endWait, which needs this lock.
- return responseBody.releaseMemory();
-}
+        // The request's thread cannot access responseBody before endWait, which needs this lock.
+        return responseBody.releaseMemory();
+      }
       waiting = false;
     }
     endPoint.close(

@@ -1,12 +1,12 @@
 package io.wimbrel.gateway.http;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.LongConsumer;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -42,8 +42,8 @@ public final class S3Response {
 
   /** Sends body, and passes the length of each write to byteCounter. */
   public void sendBody(ResponseBody body, LongConsumer byteCounter) throws IOException {
- connection.writeBody(response, body, byteCounter);
-}
+    connection.writeBody(response, body, byteCounter);
+  }
 
   /** Sends document and ends the response. */
   public void sendXml(XmlWriter document) throws IOException {

@@ -142,11 +142,18 @@ final class ChunkDownloads {
     long memoryBytes = reader.estimateReadMemoryBytes(key.record().getLength());
     Supplier<CompletableFuture<?>> memory =
         Suppliers.<CompletableFuture<?>>memoize(
-            () -> workingMemory.reserveBytesUntil(requester, memoryBytes, download.result))::get;
+                () -> workingMemory.reserveBytesUntil(requester, memoryBytes, download.result))
+            ::get;
     Supplier<CompletableFuture<byte[]>> transfer =
         () ->
             reader.readChunk(
-                key.shardId(), chunkIndex, key.record(), key.offset(), key.length(), output, memory);
+                key.shardId(),
+                chunkIndex,
+                key.record(),
+                key.offset(),
+                key.length(),
+                output,
+                memory);
     if (isShortRange(key.record(), key.length()) || memory.get().isDone()) {
       completeFrom(download, transfer);
     } else {

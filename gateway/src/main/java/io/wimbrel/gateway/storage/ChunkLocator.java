@@ -1,18 +1,18 @@
 package io.wimbrel.gateway.storage;
 
-import java.util.ArrayList;
 import io.wimbrel.gateway.http.ByteRange;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the chunk records of a range of one object version. A read survives an overwrite as far
- * as it has records, so it fetches them all before its first byte, while the budget has spare memory.
+ * as it has records, so it fetches them all before its first byte, while the budget has spare
+ * memory.
  */
 final class ChunkLocator implements AutoCloseable {
   /** Needs no reservation, because it is smaller than a connection's input buffer. */

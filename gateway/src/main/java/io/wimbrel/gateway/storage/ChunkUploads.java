@@ -1,22 +1,15 @@
 package io.wimbrel.gateway.storage;
 
-import io.wimbrel.gateway.http.ByteRange;
-import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.NewChunk;
-import io.wimbrel.transfer.ChunkReader;
 import io.wimbrel.transfer.ChunkWriter;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Starts chunk writes once their working memory is reserved. That memory is released when
- * the hosts have answered, so it never waits for an S3 client.
+ * Starts chunk writes once their working memory is reserved. That memory is released when the hosts
+ * have answered, so it never waits for an S3 client.
  */
 final class ChunkUploads {
   private static final Duration EPOCH_CACHE_LIFETIME = Duration.ofSeconds(1);
@@ -29,7 +22,8 @@ final class ChunkUploads {
   private final int chunkBytes;
   private final Map<Integer, CachedEpoch> epochsByShard = new ConcurrentHashMap<>();
 
-  ChunkUploads(ChunkWriter writer, MemoryBudget workingMemory, PlaintextBuffers buffers, int chunkBytes) {
+  ChunkUploads(
+      ChunkWriter writer, MemoryBudget workingMemory, PlaintextBuffers buffers, int chunkBytes) {
     this.buffers = buffers;
     this.writer = writer;
     this.workingMemory = workingMemory;
@@ -37,8 +31,8 @@ final class ChunkUploads {
   }
 
   PlaintextBuffers getBuffers() {
- return buffers;
-}
+    return buffers;
+  }
 
   int getChunkBytes() {
     return chunkBytes;

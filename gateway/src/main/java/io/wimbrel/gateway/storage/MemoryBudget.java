@@ -1,9 +1,8 @@
 package io.wimbrel.gateway.storage;
 
-import java.util.Comparator;
 import io.wimbrel.gateway.http.S3Error;
-import io.wimbrel.protocol.rpc.Rpcs;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
- * first; its started requests precede its new ones, each in arrival order. A reservation larger than the budget takes all of it,
- * so any chunk size makes progress.
+ * first; its started requests precede its new ones, each in arrival order. A reservation larger
+ * than the budget takes all of it, so any chunk size makes progress.
  */
 public final class MemoryBudget {
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
@@ -45,14 +44,14 @@ public final class MemoryBudget {
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
     private Reservation(Requester requester, long bytes, boolean started) {
- this.started = started;
+      this.started = started;
       this.requester = requester;
       this.bytes = Math.min(bytes, capacityBytes);
     }
 
     boolean coversBytes(long requiredBytes) {
- return bytes >= Math.min(requiredBytes, capacityBytes);
-}
+      return bytes >= Math.min(requiredBytes, capacityBytes);
+    }
 
     @Override
     public void close() {
@@ -68,7 +67,8 @@ public final class MemoryBudget {
   private final Set<Reservation> waiters = new LinkedHashSet<>();
   private final Set<Reservation> reservations = new LinkedHashSet<>();
   private final Map<String, Long> reservedBytesByBucket = new HashMap<>();
-  private final Comparator<Reservation> waiterOrder = Comparator.comparingLong(this::getSubscriberBytes).thenComparing(waiter -> !waiter.started);
+  private final Comparator<Reservation> waiterOrder =
+      Comparator.comparingLong(this::getSubscriberBytes).thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
@@ -103,7 +103,9 @@ public final class MemoryBudget {
     return reservation.granted;
   }
 
-  /** Never waits. Without memory, it reclaims that of a stalled holder, if any, and throws SlowDown. */
+  /**
+   * Never waits. Without memory, it reclaims that of a stalled holder, if any, and throws SlowDown.
+   */
   Reservation reserveBytesOrFail(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes, false);
     if (tryGrantMemory(reservation, capacityBytes)) {
@@ -129,7 +131,8 @@ public final class MemoryBudget {
   }
 
   private Reservation requestMemory(Reservation reservation) {
-    long smallBytes = Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
+    long smallBytes =
+        Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
     synchronized (this) {
       if ((waiters.isEmpty() || reservation.bytes <= smallBytes)
           && tryGrantMemory(reservation, capacityBytes)) {
@@ -139,9 +142,9 @@ public final class MemoryBudget {
       waiters.add(reservation);
     }
     notifyWaiters();
-if (holder == Holder.CLIENT) {
-    scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
-}
+    if (holder == Holder.CLIENT) {
+      scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
+    }
     return reservation;
   }
 
@@ -187,8 +190,8 @@ if (holder == Holder.CLIENT) {
   /** A subscriber cannot reclaim memory from one that holds less. */
   private synchronized List<Reservation> listRevocableReservations(Reservation waiter) {
     return reservations.stream()
-            .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
-            .toList();
+        .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
+        .toList();
   }
 
   /** Completes the futures outside the lock, because their callbacks send host requests. */
@@ -201,8 +204,7 @@ if (holder == Holder.CLIENT) {
   private synchronized @Nullable Reservation grantNextWaiter() {
     Reservation next = null;
     for (Reservation waiter : waiters) {
-      if (fitsShare(waiter)
-          && (next == null || waiterOrder.compare(waiter, next) < 0)) {
+      if (fitsShare(waiter) && (next == null || waiterOrder.compare(waiter, next) < 0)) {
         next = waiter;
       }
     }

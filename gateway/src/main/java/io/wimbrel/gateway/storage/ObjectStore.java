@@ -29,15 +29,16 @@ public final class ObjectStore {
   private final MemoryBudget metadataMemory;
   private final ChunkUploads uploads;
   private final ReadPipeline.Context readContext;
- private final int chunkBytes;
+  private final int chunkBytes;
 
   public ObjectStore(
       ChunkReader reader,
       ChunkWriter writer,
       int chunkBytes,
       long memoryBytes,
-      Duration memoryTimeout, ReadRetryPolicy retryPolicy) {
- this.chunkBytes = chunkBytes;
+      Duration memoryTimeout,
+      ReadRetryPolicy retryPolicy) {
+    this.chunkBytes = chunkBytes;
     this.memoryTimeout = memoryTimeout;
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
@@ -45,7 +46,9 @@ public final class ObjectStore {
     metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
     uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());
-    readContext = new ReadPipeline.Context(new ChunkDownloads(reader, workingMemory, buffers, cache), chunkBytes, retryPolicy);
+    readContext =
+        new ReadPipeline.Context(
+            new ChunkDownloads(reader, workingMemory, buffers, cache), chunkBytes, retryPolicy);
   }
 
   /** Returns the total length of the chunk reads that needed no transfer of their own. */
@@ -62,8 +65,8 @@ public final class ObjectStore {
   /** Reserves memory for buffers that the caller allocates. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
     MemoryBudget.Reservation reservation = clientMemory.reserveBytes(requester, bytes, false);
- buffers.discardExcessArrays();
- return reservation;
+    buffers.discardExcessArrays();
+    return reservation;
   }
 
   /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */
@@ -96,7 +99,9 @@ public final class ObjectStore {
     // One reservation covers both directions. Copies that held read buffers while they waited for
     // write buffers could deadlock each other.
     long bytesPerDirection =
-        source.range().length() > chunkBytes ? COPY_BUFFER_CHUNKS * chunkBytes : buffers.getCapacity((int) source.range().length());
+        source.range().length() > chunkBytes
+            ? COPY_BUFFER_CHUNKS * chunkBytes
+            : buffers.getCapacity((int) source.range().length());
     try (var _ = reserveBuffer(requester, 2 * bytesPerDirection);
         var pipeline =
             openPipeline(
@@ -111,14 +116,13 @@ public final class ObjectStore {
 
   private ReadPipeline openPipeline(
       Requester requester, GetFileResponse file, ByteRange range, MemoryBudget budget) {
-    var locator =
-        new ChunkLocator(metadataMemory, chunkBytes, requester, file, range);
+    var locator = new ChunkLocator(metadataMemory, chunkBytes, requester, file, range);
     return new ReadPipeline(readContext, budget, requester, locator, range);
   }
 
   private MemoryBudget createCopyBudget(long bytes) {
- return new MemoryBudget(bytes, MemoryBudget.Holder.CLUSTER, memoryTimeout);
-}
+    return new MemoryBudget(bytes, MemoryBudget.Holder.CLUSTER, memoryTimeout);
+  }
 
   private StoredPayload storePayload(
       Requester requester, Payload payload, WriteTarget target, MemoryBudget budget)

@@ -58,7 +58,9 @@ final class WritePipeline {
         remaining > 0;
         remaining -= uploads.getChunkBytes()) {
       collectWrites(uploads.getPipelineDepth() - 1);
-      writes.add(startWrite((int) Math.min(remaining, uploads.getChunkBytes()), remaining < payload.getLength()));
+      writes.add(
+          startWrite(
+              (int) Math.min(remaining, uploads.getChunkBytes()), remaining < payload.getLength()));
     }
     Rpcs.await(digestUpdated);
     ContentDigest.Result result = digest.finishDigest();
@@ -68,9 +70,10 @@ final class WritePipeline {
   }
 
   private CompletableFuture<NewChunk> startWrite(int length, boolean started) throws IOException {
-    MemoryBudget.Reservation memory = budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started);
+    MemoryBudget.Reservation memory =
+        budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started);
     try {
- byte[] buffer = uploads.getBuffers().acquireBuffer(length);
+      byte[] buffer = uploads.getBuffers().acquireBuffer(length);
       int offset = 0;
       while (offset < length) {
         commitChunksIfDue();
@@ -85,9 +88,9 @@ final class WritePipeline {
           .startWrite(requester, buffer, length)
           .thenCombine(digestUpdated, (chunk, _) -> chunk)
           .whenComplete((_, _) -> {
-uploads.getBuffers().recycleBuffer(buffer);
-memory.close();
-});
+            uploads.getBuffers().recycleBuffer(buffer);
+            memory.close();
+          });
     } catch (IOException | RuntimeException e) {
       memory.close();
       throw e;

@@ -47,7 +47,7 @@ public record ClusterConfig(
     checkRange("repair_threshold", repairThreshold, dataPieces, totalPieces - 1);
     checkRange("max_pieces_per_provider", maxPiecesPerProvider, 1, ErasureScheme.MAX_TOTAL_PIECES);
     checkRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
-    checkRange("gateway_memory_mib", gatewayMemoryMib, 1, 1 << 20);
+    checkRange("gateway_memory_mib", gatewayMemoryMib, 0, 1 << 20);
     checkRange("gateway_drain_s", gatewayDrainS, 0, 3600);
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);

@@ -24,7 +24,7 @@ public final class ConfigFiles {
         "repair_threshold": 25,
         "max_pieces_per_provider": 5,
         "worker_memory_mib": 1024,
-        "gateway_memory_mib": 512,
+        "gateway_memory_mib": 0,
         "gateway_drain_s": 10,
         "maintenance_enabled": true,
         "host_expiry_s": 604800,

@@ -1,8 +1,10 @@
 package io.wimbrel.testkit.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.util.Resources;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,13 @@ public final class JavaCommands {
     return builder;
   }
 
+  /** Without memoryMib, the gateway derives its budget from this heap. */
+  private static long computeGatewayHeapMib(int memoryMib) {
+    long machineMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return memoryMib == 0 ? Math.min(machineMib / 2, 4096) : 768 + memoryMib * 3L / 2;
+  }
+
   private static List<String> readOptions(String resource) {
     return Resources.readText(resource).lines().filter(line -> line.startsWith("-")).toList();
   }
@@ -48,7 +57,8 @@ public final class JavaCommands {
         switch (node.role()) {
           case SCHEDULER -> 128;
           case WORKER -> 768 + config.workerMemoryMib() * 3L / 2;
-          case GATEWAY, ADMIN -> 768 + config.gatewayMemoryMib() * 3L / 2;
+          case GATEWAY -> computeGatewayHeapMib(config.gatewayMemoryMib());
+          case ADMIN -> 1536;
           case METADATA, HOST -> 3072;
         };
     // A growing young generation causes page faults just when load rises; see journal/start-up.md.
