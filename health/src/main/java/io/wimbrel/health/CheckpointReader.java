@@ -14,6 +14,7 @@ final class CheckpointReader implements AutoCloseable {
   private final Path file;
   private final DataInputStream input;
   private int sectionIndex;
+  private long format;
 
   CheckpointReader(Path directory) {
     file = directory.resolve(CheckpointWriter.FILE_NAME);
@@ -22,6 +23,11 @@ final class CheckpointReader implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Valid after the first section was read. */
+  boolean hasProviders() {
+    return format == CheckpointWriter.PROVIDER_FORMAT;
   }
 
   long readLong() {
@@ -38,7 +44,10 @@ final class CheckpointReader implements AutoCloseable {
   byte[] readBytes() {
     try {
       if (sectionIndex == 0) {
-        Storage.checkFormat(file, input.readLong(), CheckpointWriter.FORMAT);
+        format = input.readLong();
+        if (!hasProviders()) {
+          Storage.checkFormat(file, format, CheckpointWriter.FORMAT);
+        }
       }
       int length = input.readInt();
       if (length < 0 || input.readInt() != ~length) {

@@ -16,17 +16,20 @@ final class CheckpointWriter implements AutoCloseable {
   /** "WHST", version 1. */
   static final long FORMAT = 0x57485354_00000001L;
 
+  /** Version 2, which appends the provider sections. */
+  static final long PROVIDER_FORMAT = FORMAT + 1;
+
   private final Path directory;
   private final Path temporaryFile;
   private final DataOutputStream output;
 
-  CheckpointWriter(Path directory) {
+  CheckpointWriter(Path directory, boolean hasProviders) {
     this.directory = directory;
     temporaryFile = directory.resolve(FILE_NAME + ".tmp");
     try {
       Files.createDirectories(directory);
       output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(temporaryFile)));
-      output.writeLong(FORMAT);
+      output.writeLong(hasProviders ? PROVIDER_FORMAT : FORMAT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

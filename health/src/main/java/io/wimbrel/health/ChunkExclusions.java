@@ -51,8 +51,7 @@ final class ChunkExclusions {
     }
     return forcedUnavailable
         .intStream()
-        .filter(
-            chunkIndex -> chunks.needsRepair(chunks.getState(chunkIndex) | ChunkStates.DRAINING))
+        .filter(chunkIndex -> chunks.needsRepair(chunks.getState(chunkIndex) | ChunkStates.MOVING))
         .sorted()
         .mapToObj(chunkIndex -> new ChunkHealth(chunkIndex, chunks.getChunkHealth(chunkIndex)))
         .sorted(Comparator.comparingInt(ChunkHealth::health))

@@ -18,7 +18,7 @@ public record ChunkPieces(int[] hostIds, long unreadableMask, long verifiedMask)
 
   /** Returns the key of the posting list that holds the piece, or 0 if no piece is stored. */
   long getListKey(int pieceIndex) {
-    int hostId = hostIds[pieceIndex];
+    int hostId = pieceIndex < hostIds.length ? hostIds[pieceIndex] : 0;
     return hostId == 0 ? 0 : getKind(pieceIndex).getListKey(hostId);
   }
 }

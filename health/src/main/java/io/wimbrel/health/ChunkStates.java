@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * One state byte per chunk: health in bits 0 to 5, then {@link #DRAINING} and {@link #EXCLUDED}. It
+ * One state byte per chunk: health in bits 0 to 5, then {@link #MOVING} and {@link #EXCLUDED}. It
  * also counts the chunks in each state.
  */
 final class ChunkStates {
@@ -18,8 +18,8 @@ final class ChunkStates {
   static final int MAX_CHUNK_INDEX = (1 << 30) - 1;
   static final int ABSENT = NO_HEALTH;
 
-  /** The chunk has a piece on a draining host. */
-  static final int DRAINING = 0x40;
+  /** The chunk has a piece on a draining host, or is misplaced. */
+  static final int MOVING = 0x40;
 
   /** The chunk is marked or forced unavailable. */
   static final int EXCLUDED = 0x80;
@@ -59,7 +59,9 @@ final class ChunkStates {
     for (int state = 0; state < STATE_COUNT; state++) {
       boolean schedulable = needsRepair(state) && (state & EXCLUDED) == 0;
       minimaByState[state] =
-          Minima.packMinima(getHealth(state), schedulable ? getHealth(state) : NO_HEALTH);
+          Minima.packMinima(
+              getHealth(state),
+              schedulable ? Math.min(getHealth(state), options.totalPieces()) : NO_HEALTH);
     }
     return true;
   }
@@ -68,7 +70,7 @@ final class ChunkStates {
     int health = getHealth(state);
     return health != NO_HEALTH
         && health >= options.dataPieces()
-        && (health <= repairThreshold || (state & DRAINING) != 0);
+        && (health <= repairThreshold || (state & MOVING) != 0);
   }
 
   int getState(int chunkIndex) {
@@ -177,13 +179,37 @@ final class ChunkStates {
   }
 
   long[] getHistogram(boolean onlyNeedingRepair) {
+    return computeHistogram(countByState, onlyNeedingRepair);
+  }
+
+  /** Returns the chunk count by health. The last entry includes the chunks above totalPieces. */
+  long[] computeHistogram(int[] counts, boolean onlyNeedingRepair) {
     long[] histogram = new long[options.totalPieces() + 1];
     for (int state = 0; state < STATE_COUNT; state++) {
-      if (countByState[state] != 0 && (onlyNeedingRepair ? needsRepair(state) : state != ABSENT)) {
-        histogram[getHealth(state)] += countByState[state];
+      if (counts[state] != 0 && (onlyNeedingRepair ? needsRepair(state) : state != ABSENT)) {
+        histogram[Math.min(getHealth(state), options.totalPieces())] += counts[state];
       }
     }
     return histogram;
+  }
+
+  long countSurplusPieces() {
+    long pieceCount = 0;
+    for (int state = 0; state < STATE_COUNT; state++) {
+      if (state != ABSENT) {
+        pieceCount +=
+            (long) countByState[state] * Math.max(0, getHealth(state) - options.totalPieces());
+      }
+    }
+    return pieceCount;
+  }
+
+  /** Returns how many live pieces fewer the chunks would have with newCountByState. */
+  long countLostPieces(int[] newCountByState) {
+    return IntStream.range(0, STATE_COUNT)
+        .mapToLong(
+            state -> (long) getHealth(state) * (countByState[state] - newCountByState[state]))
+        .sum();
   }
 
   void writeCheckpoint(CheckpointWriter writer) {

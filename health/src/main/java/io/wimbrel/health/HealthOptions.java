@@ -4,24 +4,42 @@ package io.wimbrel.health;
  * Parameters of one shard's health state.
  *
  * @param dataPieces a chunk with fewer live pieces is unavailable
- * @param totalPieces the greatest possible health
+ * @param totalPieces the health that repair restores; live pieces beyond it are surplus
  * @param repairThreshold a chunk with this many live pieces or fewer needs repair
+ * @param maxPiecesPerProvider a chunk that meets this provider cap is never misplaced
  * @param deltaCapacity index entries buffered in memory before they are written as a run
  * @param heapCapacity maximum entry count of the directory heap
  */
 public record HealthOptions(
-    int dataPieces, int totalPieces, int repairThreshold, int deltaCapacity, int heapCapacity) {
+    int dataPieces,
+    int totalPieces,
+    int repairThreshold,
+    int maxPiecesPerProvider,
+    int deltaCapacity,
+    int heapCapacity) {
   public HealthOptions {
     checkRange("totalPieces", totalPieces, 1, ShardHealth.NO_HEALTH - 1);
     checkRange("dataPieces", dataPieces, 1, totalPieces);
     checkRange("repairThreshold", repairThreshold, 0, totalPieces);
+    checkRange("maxPiecesPerProvider", maxPiecesPerProvider, 1, Integer.MAX_VALUE);
     checkRange("deltaCapacity", deltaCapacity, 1, 1 << 26);
     checkRange("heapCapacity", heapCapacity, 1, 1 << 20);
   }
 
-  /** Uses the default capacities. */
+  /** Uses no provider cap. */
+  public HealthOptions(
+      int dataPieces, int totalPieces, int repairThreshold, int deltaCapacity, int heapCapacity) {
+    this(dataPieces, totalPieces, repairThreshold, totalPieces, deltaCapacity, heapCapacity);
+  }
+
+  /** Uses no provider cap, and the default capacities. */
   public HealthOptions(int dataPieces, int totalPieces, int repairThreshold) {
     this(dataPieces, totalPieces, repairThreshold, 1 << 19, 4096);
+  }
+
+  public HealthOptions withProviderCap(int cap) {
+    return new HealthOptions(
+        dataPieces, totalPieces, repairThreshold, cap, deltaCapacity, heapCapacity);
   }
 
   static void checkRange(String name, int value, int minimum, int maximum) {

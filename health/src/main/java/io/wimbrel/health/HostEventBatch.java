@@ -22,8 +22,12 @@ final class HostEventBatch {
   /** In the order of application. */
   private final Map<StateChange, LongList> listKeysByChange = new LinkedHashMap<>();
 
-  /** Stores states in hosts, and collects the lists whose pieces they affect. */
-  HostEventBatch(HostTable hosts, Collection<HostState> states) {
+  /**
+   * Stores states in hosts, and collects the lists whose pieces they affect.
+   *
+   * @param flagsCleared the moving flags of some chunks with a draining host may be clear
+   */
+  HostEventBatch(HostStates hosts, Collection<HostState> states, boolean flagsCleared) {
     var previousStates = new HashMap<Integer, HostState>();
     for (HostState state : states) {
       previousStates.putIfAbsent(state.hostId(), hosts.getState(state.hostId()));
@@ -46,12 +50,16 @@ final class HostEventBatch {
     }
     listKeysByChange.put(StateChange.LOSE_PIECE, lost);
     listKeysByChange.put(StateChange.GAIN_PIECE, gained);
-    listKeysByChange.put(StateChange.CLEAR_DRAINING, drainEnded);
-    // A chunk has one draining bit for all of its hosts, so the remaining hosts set it again.
+    listKeysByChange.put(StateChange.CLEAR_MOVING, drainEnded);
+    // A chunk has one moving flag for all of its hosts, so the remaining hosts set it again.
     listKeysByChange.put(
-        StateChange.SET_DRAINING,
-        drainEnded.isEmpty() ? drainStarted : hosts.getDrainingListKeys());
+        StateChange.SET_MOVING,
+        drainEnded.isEmpty() && !flagsCleared ? drainStarted : hosts.getDrainingListKeys());
     listKeysByChange.values().removeIf(LongList::isEmpty);
+  }
+
+  boolean clearsMovingFlags() {
+    return listKeysByChange.containsKey(StateChange.CLEAR_MOVING);
   }
 
   /** Returns true if it recomputed the whole tree, which notifies no listener. */

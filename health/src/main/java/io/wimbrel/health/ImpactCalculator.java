@@ -24,7 +24,7 @@ final class ImpactCalculator {
     this.maxFiles = maxFiles;
   }
 
-  HostImpact computeImpact(HostPieceIndex index, HostTable hosts, Collection<Integer> hostIds) {
+  HostImpact computeImpact(HostPieceIndex index, HostStates hosts, Collection<Integer> hostIds) {
     var liveKeys = new LongArrayList();
     var otherKeys = new LongArrayList();
     for (int hostId : Set.copyOf(hostIds)) {
@@ -40,18 +40,10 @@ final class ImpactCalculator {
       impact.counter().addCounts(countByState);
       impact.files().listFiles().forEach(files::offerFile);
     }
-    long[] currentHistogram = chunks.getHistogram(false);
-    long[] histogram = new long[currentHistogram.length];
-    for (int state = 0; state < countByState.length; state++) {
-      if (ChunkStates.getHealth(state) < histogram.length) {
-        histogram[ChunkStates.getHealth(state)] += countByState[state];
-      }
-    }
-    long pieceCount = index.countChunks(otherKeys);
-    for (int health = 0; health < histogram.length; health++) {
-      pieceCount += health * (currentHistogram[health] - histogram[health]);
-    }
-    return new HostImpact(histogram, files.listFiles(), pieceCount);
+    return new HostImpact(
+        chunks.computeHistogram(countByState, false),
+        files.listFiles(),
+        chunks.countLostPieces(countByState) + index.countChunks(otherKeys));
   }
 
   private RangeImpact computeRange(ListScan.Source source, ChunkStates.PageRange range) {

@@ -17,8 +17,14 @@ import java.util.stream.Stream;
  * java.io.UncheckedIOException}, after which the instance must be closed and rebuilt.
  *
  * <p>A chunk <em>needs repair</em> when it is not unavailable, and is at or below the repair
- * threshold or has a piece on a draining host. It is <em>schedulable</em> when it needs repair and
- * is not marked. Marks and forced unavailability are local to this instance and not checkpointed.
+ * threshold, has a piece on a draining host, or is misplaced. It is <em>schedulable</em> when it
+ * needs repair and is not marked. Marks and forced unavailability are local to this instance and
+ * not checkpointed.
+ *
+ * <p>A chunk is <em>misplaced</em> when its required provider cap exceeds both the attainable and
+ * the tolerated cap. The caller computes all three.
+ *
+ * <p>Health can exceed totalPieces. Histograms and scheduling count such a chunk at totalPieces.
  */
 public final class ShardHealth implements AutoCloseable {
   /** The minimum over no chunks; greater than every health. */
@@ -29,13 +35,16 @@ public final class ShardHealth implements AutoCloseable {
 
   private final HealthOptions options;
   private final HostPieceIndex index;
-  private final HostTable hosts = new HostTable();
+  private final HostStates hosts = new HostStates();
   private final ChunkStates chunks;
   private final HealthTree tree;
   private final DirectoryHeap heap;
   private final ChunkExclusions exclusions;
   private final UnavailableChunks unavailable;
   private final WorstFirstSearch search;
+  private final RequiredCaps requiredCaps;
+  private final MisplacedChunks misplaced;
+  private final StaleChunks staleChunks;
   private long checkpointLogIndex;
 
   private ShardHealth(Path workingDirectory, HealthOptions options) {
@@ -48,6 +57,9 @@ public final class ShardHealth implements AutoCloseable {
     exclusions = new ChunkExclusions(chunks, tree);
     unavailable = new UnavailableChunks(chunks, exclusions, options.dataPieces());
     search = new WorstFirstSearch(nodes, chunks);
+    requiredCaps = new RequiredCaps(options);
+    misplaced = new MisplacedChunks(options, chunks, requiredCaps);
+    staleChunks = new StaleChunks(index, chunks);
   }
 
   /**
@@ -71,6 +83,11 @@ public final class ShardHealth implements AutoCloseable {
       health.hosts.readCheckpoint(reader);
       health.chunks.readCheckpoint(reader);
       health.tree.readCheckpoint(reader);
+      if (reader.hasProviders()) {
+        health.misplaced.readCheckpoint(reader);
+        health.staleChunks.readCheckpoint(reader);
+        health.setToleratedCap(0);
+      }
       JitWarmup.startIfLarge(health.chunks.getCapacity());
       return health;
     } catch (RuntimeException e) {
@@ -81,12 +98,16 @@ public final class ShardHealth implements AutoCloseable {
 
   /** Writes synced, immutable files named health-* into checkpointDirectory, which has none. */
   public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
-    try (var writer = new CheckpointWriter(checkpointDirectory)) {
+    try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.hasProviders())) {
       writer.writeLong(logIndex);
       index.writeCheckpoint(writer, checkpointDirectory);
       hosts.writeCheckpoint(writer);
       chunks.writeCheckpoint(writer);
       tree.writeCheckpoint(writer);
+      if (misplaced.hasProviders()) {
+        misplaced.writeCheckpoint(writer);
+        staleChunks.writeCheckpoint(writer);
+      }
       writer.commitCheckpoint();
     }
     checkpointLogIndex = logIndex;
@@ -131,7 +152,7 @@ public final class ShardHealth implements AutoCloseable {
     int state = computeState(pieces);
     tree.addChunk(chunkIndex, fileIndex, state);
     JitWarmup.startIfLarge(chunks.getCapacity());
-    for (int i = 0; i < options.totalPieces(); i++) {
+    for (int i = 0; i < pieces.hostIds().length; i++) {
       appendIndexEntry(pieces.getListKey(i), chunkIndex, false);
     }
     return ChunkStates.getHealth(state);
@@ -142,8 +163,9 @@ public final class ShardHealth implements AutoCloseable {
     checkCurrentPieces(chunkIndex, pieces);
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
+    requiredCaps.setCap(chunkIndex, 0);
     unavailable.setReadable(chunkIndex, false);
-    for (int i = 0; i < options.totalPieces(); i++) {
+    for (int i = 0; i < pieces.hostIds().length; i++) {
       appendIndexEntry(pieces.getListKey(i), chunkIndex, true);
     }
   }
@@ -151,14 +173,14 @@ public final class ShardHealth implements AutoCloseable {
   /** Applies added, replaced, removed and marked pieces, and returns the new health. */
   public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
     checkCurrentPieces(chunkIndex, before);
-    int state = computeState(after);
+    int state = computeState(after) | getMisplacedFlag(chunkIndex);
     // Tombstones come first, because a host may move to another piece index of the same chunk.
-    for (int i = 0; i < options.totalPieces(); i++) {
+    for (int i = 0; i < before.hostIds().length; i++) {
       if (before.getListKey(i) != after.getListKey(i)) {
         appendIndexEntry(before.getListKey(i), chunkIndex, true);
       }
     }
-    for (int i = 0; i < options.totalPieces(); i++) {
+    for (int i = 0; i < after.hostIds().length; i++) {
       if (before.getListKey(i) != after.getListKey(i)) {
         appendIndexEntry(after.getListKey(i), chunkIndex, false);
       }
@@ -179,16 +201,91 @@ public final class ShardHealth implements AutoCloseable {
    * nothing.
    */
   public synchronized void updateHosts(Collection<HostState> states) {
-    var batch = new HostEventBatch(hosts, states);
+    applyHostStates(states, false);
+  }
+
+  private void applyHostStates(Collection<HostState> states, boolean flagsCleared) {
+    var batch = new HostEventBatch(hosts, states, flagsCleared);
     if (batch.applyBatch(index, chunks, tree)) {
       heap.resetToRoot();
     }
+    if (batch.clearsMovingFlags() && misplaced.restoreFlags()) {
+      recomputeTree();
+    }
+  }
+
+  /** Sets the lowest provider cap that an existing chunk meets; pieces is its current record. */
+  public synchronized void setRequiredCap(int chunkIndex, ChunkPieces pieces, int cap) {
+    HealthOptions.checkRange("cap", cap, 0, options.totalPieces());
+    chunks.checkPresent(chunkIndex);
+    int oldFlag = getMisplacedFlag(chunkIndex);
+    requiredCaps.setCap(chunkIndex, cap);
+    if (getMisplacedFlag(chunkIndex) != oldFlag) {
+      updateChunk(chunkIndex, pieces, pieces);
+    }
+  }
+
+  /**
+   * Sets the lowest provider cap that the hosts let every chunk meet; 0 if providers are unknown.
+   */
+  public synchronized void setAttainableCap(int cap) {
+    misplaced.setAttainableCap(cap);
+    enforceProviderCap();
+  }
+
+  /** Exempts the chunks that meet cap from being misplaced. It is local, like a mark. */
+  public synchronized void setToleratedCap(int cap) {
+    misplaced.setToleratedCap(cap);
+    enforceProviderCap();
+  }
+
+  private void enforceProviderCap() {
+    long countChange = misplaced.enforceCap();
+    if (countChange != 0) {
+      recomputeTree();
+    }
+    if (countChange < 0) {
+      applyHostStates(List.of(), true);
+    }
+  }
+
+  /** Makes the required caps of the hosts' chunks stale, because the hosts' providers changed. */
+  public synchronized void invalidateRequiredCaps(Collection<Integer> hostIds) {
+    if (!hostIds.isEmpty()) {
+      staleChunks.addHosts(hostIds);
+    }
+  }
+
+  /** Returns up to maxCount stale chunks. Set their required caps before the next checkpoint. */
+  public synchronized int[] pollStaleChunks(int maxCount) {
+    return staleChunks.isEmpty() ? new int[0] : staleChunks.pollChunks(maxCount);
+  }
+
+  /** Returns the lowest provider cap that the chunk meets, and at least maxPiecesPerProvider. */
+  public synchronized int getRequiredCap(int chunkIndex) {
+    return requiredCaps.getCap(chunkIndex);
+  }
+
+  public synchronized ProviderSpread getProviderSpread() {
+    return new ProviderSpread(
+        misplaced.getAttainableCap(),
+        requiredCaps.countChunksAbove(misplaced.getAttainableCap()),
+        requiredCaps.countChunksAbove(options.maxPiecesPerProvider()),
+        !staleChunks.isEmpty());
+  }
+
+  private int getMisplacedFlag(int chunkIndex) {
+    return misplaced.isMisplaced(chunkIndex) ? ChunkStates.MOVING : 0;
+  }
+
+  private void recomputeTree() {
+    heap.resetToRoot();
+    tree.recomputeMinima();
   }
 
   public synchronized void setRepairThreshold(int repairThreshold) {
     if (chunks.setRepairThreshold(repairThreshold)) {
-      heap.resetToRoot();
-      tree.recomputeMinima();
+      recomputeTree();
     }
   }
 
@@ -204,7 +301,7 @@ public final class ShardHealth implements AutoCloseable {
         maxHealth,
         node -> {
           int chunkIndex = tree.findWorstSchedulableChunk(node);
-          popped.add(new ChunkHealth(chunkIndex, chunks.getChunkHealth(chunkIndex)));
+          popped.add(new ChunkHealth(chunkIndex, getRepairHealth(chunkIndex)));
           exclusions.setMarked(chunkIndex, true);
         });
     return popped;
@@ -256,6 +353,13 @@ public final class ShardHealth implements AutoCloseable {
             && !exclusions.isForcedUnavailable(chunkIndex));
   }
 
+  /** Returns the health by which a chunk that needs repair is ordered, or {@link #NO_HEALTH}. */
+  public synchronized int getRepairHealth(int chunkIndex) {
+    return needsRepair(chunkIndex)
+        ? Math.min(chunks.getChunkHealth(chunkIndex), options.totalPieces())
+        : NO_HEALTH;
+  }
+
   /** Returns the lowest health of a schedulable chunk, or {@link #NO_HEALTH}. */
   public synchronized int getSchedulableMinimum() {
     List<ChunkHealth> readable = unavailable.listSchedulableChunks(1, NO_HEALTH);
@@ -278,13 +382,18 @@ public final class ShardHealth implements AutoCloseable {
     return chunks.getHistogram(false);
   }
 
+  /** Counts the live pieces that chunks have beyond totalPieces. */
+  public synchronized long getSurplusPieceCount() {
+    return chunks.countSurplusPieces();
+  }
+
   /** Returns the count by health of the chunks that need repair, marked or not. */
   public synchronized long[] getRepairHistogram() {
     long[] histogram = chunks.getHistogram(true);
     unavailable.listReadableChunks().forEach(chunk -> histogram[chunk.health()]++);
     for (ChunkHealth chunk : exclusions.listRecoverableForcedChunks()) {
       if (chunks.needsRepair(chunks.getState(chunk.chunkIndex()))) {
-        histogram[chunk.health()]--;
+        histogram[Math.min(chunk.health(), options.totalPieces())]--;
       }
     }
     return histogram;
@@ -356,7 +465,7 @@ public final class ShardHealth implements AutoCloseable {
    * recorded on the host, live or not.
    */
   public synchronized int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount) {
-    return index.listChunks(HostTable.getListKeys(hostId), fromChunkIndex, maxCount);
+    return index.listChunks(HostStates.getListKeys(hostId), fromChunkIndex, maxCount);
   }
 
   /** Returns, for each chunk, how many of the hosts hold a piece of it that is not unreadable. */
@@ -371,7 +480,7 @@ public final class ShardHealth implements AutoCloseable {
 
   /** Counts the pieces recorded on the host, live or not, by reading its lists. */
   public synchronized long countHostPieces(int hostId) {
-    return index.countChunks(HostTable.getListKeys(hostId));
+    return index.countChunks(HostStates.getListKeys(hostId));
   }
 
   /** Computes the effect of losing the hosts, and changes nothing. */
@@ -382,11 +491,16 @@ public final class ShardHealth implements AutoCloseable {
   /** Copies all cached health, so that a recount can be compared with it without the lock. */
   public synchronized HealthCopy copyHealth() {
     byte[] chunkHealth = new byte[Math.toIntExact(chunks.getCapacity())];
+    byte[] caps = new byte[chunkHealth.length];
     for (int i = 0; i < chunkHealth.length; i++) {
+      caps[i] = (byte) requiredCaps.getCap(i);
       chunkHealth[i] = chunks.isPresent(i) ? (byte) chunks.getChunkHealth(i) : HealthCopy.ABSENT;
     }
     return new HealthCopy(
-        chunkHealth, tree.copyTrueHealth(NodeTable.FILE), tree.copyTrueHealth(NodeTable.DIRECTORY));
+        chunkHealth,
+        tree.copyTrueHealth(NodeTable.FILE),
+        tree.copyTrueHealth(NodeTable.DIRECTORY),
+        caps);
   }
 
   /** Opens a snapshot of the index, to be compared with the chunk table without the lock. */
@@ -405,8 +519,8 @@ public final class ShardHealth implements AutoCloseable {
   }
 
   private int computeState(ChunkPieces pieces) {
-    int totalPieces = options.totalPieces();
-    HealthOptions.checkRange("hostIds.length", pieces.hostIds().length, totalPieces, totalPieces);
+    HealthOptions.checkRange(
+        "hostIds.length", pieces.hostIds().length, options.totalPieces(), NO_HEALTH - 1);
     return hosts.computeState(pieces);
   }
 

@@ -40,6 +40,7 @@ final class RandomWorkload implements AutoCloseable {
         IntStream.rangeClosed(1, HOST_COUNT)
             .mapToObj(id -> new HostState(id, true, false, false))
             .toList());
+    health.setAttainableCap(model.attainableCap);
     addDirectory(ROOT);
     uploadFile();
   }
@@ -49,7 +50,7 @@ final class RandomWorkload implements AutoCloseable {
       uploadFile();
       return;
     }
-    switch (random.nextInt(24)) {
+    switch (random.nextInt(27)) {
       case 0, 1, 2 -> addDirectory(random.nextInt(8) == 0 ? ROOT : selectDirectory());
       case 3 -> removeEmptyDirectory();
       case 4, 5, 6, 7, 8 -> uploadFile();
@@ -63,6 +64,8 @@ final class RandomWorkload implements AutoCloseable {
       case 17, 18, 19 -> popChunks();
       case 20, 21 -> finishRepairs();
       case 22 -> toggleExclusion();
+      case 23, 24 -> changeRequiredCaps();
+      case 25 -> changeEnforcedCap();
       default -> applyRareOperation();
     }
   }
@@ -107,7 +110,8 @@ final class RandomWorkload implements AutoCloseable {
 
   private HealthOptions createOptions() {
     return new HealthOptions(
-        DATA_PIECES, TOTAL_PIECES, model.repairThreshold, deltaCapacity, heapCapacity);
+            DATA_PIECES, TOTAL_PIECES, model.repairThreshold, deltaCapacity, heapCapacity)
+        .withProviderCap(ReferenceModel.PROVIDER_CAP);
   }
 
   private static int findFreeIndex(NavigableMap<Integer, ?> map, int start) {
@@ -150,7 +154,12 @@ final class RandomWorkload implements AutoCloseable {
   }
 
   private ChunkPieces generatePieces() {
-    int[] hostIds = random.ints(1, HOST_COUNT + 1).distinct().limit(TOTAL_PIECES).toArray();
+    int[] hostIds =
+        random
+            .ints(1, HOST_COUNT + 1)
+            .distinct()
+            .limit(TOTAL_PIECES + Math.max(0, random.nextInt(-3, 4)))
+            .toArray();
     for (int i = random.nextInt(3); i > 0; i--) {
       hostIds[random.nextInt(TOTAL_PIECES)] = 0;
     }
@@ -222,13 +231,30 @@ final class RandomWorkload implements AutoCloseable {
         .isEqualTo(model.countLivePieces(chunk));
   }
 
+  private void changeRequiredCaps() {
+    model.chunks.tailMap(selectKey(model.chunks)).entrySet().stream()
+        .limit(20)
+        .forEach(entry -> {
+          Chunk chunk = entry.getValue();
+          chunk.requiredCap = random.nextInt(TOTAL_PIECES + 1);
+          health.setRequiredCap(entry.getKey(), chunk.pieces, chunk.requiredCap);
+        });
+  }
+
+  private void changeEnforcedCap() {
+    model.attainableCap = random.nextInt(1, TOTAL_PIECES + 1);
+    model.toleratedCap = random.nextInt(TOTAL_PIECES);
+    health.setAttainableCap(model.attainableCap);
+    health.setToleratedCap(model.toleratedCap);
+  }
+
   private void popChunks() {
     int maxCount = random.nextInt(random.nextInt(10) == 0 ? 2000 : 30);
     int maxHealth = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(TOTAL_PIECES);
     List<Integer> expectedHealth =
         model.chunks.values().stream()
             .filter(chunk -> !chunk.marked && model.needsRepair(chunk))
-            .map(model::countLivePieces)
+            .map(model::getRepairHealth)
             .filter(count -> count <= maxHealth)
             .sorted()
             .limit(maxCount)
@@ -238,7 +264,7 @@ final class RandomWorkload implements AutoCloseable {
     for (ChunkHealth entry : popped) {
       Chunk chunk = model.getChunk(entry.chunkIndex());
       assertThat(!chunk.marked && model.needsRepair(chunk)).isTrue();
-      assertThat(entry.health()).isEqualTo(model.countLivePieces(chunk));
+      assertThat(entry.health()).isEqualTo(model.getRepairHealth(chunk));
       chunk.marked = true;
     }
   }
@@ -292,6 +318,7 @@ final class RandomWorkload implements AutoCloseable {
     health.close();
     health = ShardHealth.openCheckpoint(directory.resolve("working"), createOptions(), checkpoint);
     assertThat(health.getCheckpointLogIndex()).isEqualTo(checkpointCount);
+    model.toleratedCap = 0;
     for (Chunk chunk : model.chunks.values()) {
       chunk.marked = false;
       chunk.forcedUnavailable = false;

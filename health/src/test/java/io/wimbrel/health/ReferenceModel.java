@@ -15,10 +15,12 @@ import java.util.TreeMap;
 final class ReferenceModel {
   static final int DATA_PIECES = 3;
   static final int TOTAL_PIECES = 9;
+  static final int PROVIDER_CAP = 2;
 
   static final class Chunk {
     int fileIndex;
     ChunkPieces pieces;
+    int requiredCap;
     boolean marked;
     boolean forcedUnavailable;
 
@@ -39,6 +41,8 @@ final class ReferenceModel {
   final Set<Integer> quarantinedHosts = new HashSet<>();
   final Set<Integer> drainingHosts = new HashSet<>();
   int repairThreshold = 6;
+  int attainableCap = 1;
+  int toleratedCap;
 
   Chunk getChunk(int chunkIndex) {
     return requireNonNull(chunks.get(chunkIndex));
@@ -46,7 +50,7 @@ final class ReferenceModel {
 
   int countLivePieces(Chunk chunk) {
     int count = 0;
-    for (int i = 0; i < TOTAL_PIECES; i++) {
+    for (int i = 0; i < chunk.pieces.hostIds().length; i++) {
       int hostId = chunk.pieces.hostIds()[i];
       boolean unreadable = (chunk.pieces.unreadableMask() & (1L << i)) != 0;
       boolean verified = (chunk.pieces.verifiedMask() & (1L << i)) != 0;
@@ -59,6 +63,14 @@ final class ReferenceModel {
     return count;
   }
 
+  int getRepairHealth(Chunk chunk) {
+    return Math.min(countLivePieces(chunk), TOTAL_PIECES);
+  }
+
+  long countChunksAboveCap(int cap) {
+    return chunks.values().stream().filter(chunk -> chunk.requiredCap > cap).count();
+  }
+
   boolean isUnavailable(Chunk chunk) {
     return chunk.forcedUnavailable || countLivePieces(chunk) < DATA_PIECES;
   }
@@ -66,12 +78,13 @@ final class ReferenceModel {
   boolean needsRepair(Chunk chunk) {
     return !isUnavailable(chunk)
         && (countLivePieces(chunk) <= repairThreshold
+            || chunk.requiredCap > Math.max(PROVIDER_CAP, Math.max(attainableCap, toleratedCap))
             || Arrays.stream(chunk.pieces.hostIds()).anyMatch(drainingHosts::contains));
   }
 
   long[] computeHistogram() {
     long[] histogram = new long[TOTAL_PIECES + 1];
-    chunks.values().forEach(chunk -> histogram[countLivePieces(chunk)]++);
+    chunks.values().forEach(chunk -> histogram[getRepairHealth(chunk)]++);
     return histogram;
   }
 

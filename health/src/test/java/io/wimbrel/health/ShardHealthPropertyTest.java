@@ -71,6 +71,19 @@ class ShardHealthPropertyTest {
         .computeDirectoryHealth()
         .forEach((index, expected) -> assertEquals(expected, health.getDirectoryHealth(index)));
     assertThat(health.getHistogram()).isEqualTo(model.computeHistogram());
+    assertEquals(
+        model.chunks.values().stream()
+            .mapToLong(chunk -> model.countLivePieces(chunk) - model.getRepairHealth(chunk))
+            .sum(),
+        health.getSurplusPieceCount());
+    int cap = Math.max(ReferenceModel.PROVIDER_CAP, model.attainableCap);
+    assertEquals(
+        new ProviderSpread(
+            cap,
+            model.countChunksAboveCap(cap),
+            model.countChunksAboveCap(ReferenceModel.PROVIDER_CAP),
+            false),
+        health.getProviderSpread());
     assertEquals(findMinimum(model, model::needsRepair), health.getMinimumIncludingMarked());
     assertEquals(
         findMinimum(model, chunk -> !chunk.marked && model.needsRepair(chunk)),
@@ -165,7 +178,10 @@ class ShardHealthPropertyTest {
   }
 
   private static int findMinimum(ReferenceModel model, Predicate<Chunk> filter) {
-    return listChunks(model, filter).stream().mapToInt(ChunkHealth::health).min().orElse(NO_HEALTH);
+    return listChunks(model, filter).stream()
+        .mapToInt(chunk -> Math.min(chunk.health(), ReferenceModel.TOTAL_PIECES))
+        .min()
+        .orElse(NO_HEALTH);
   }
 
   private static List<ChunkHealth> listChunks(ReferenceModel model, Predicate<Chunk> filter) {

@@ -63,7 +63,7 @@ final class BlockedChunks {
       blockedCount++;
     }
     scannedHealths = ByteArrays.grow(scannedHealths, chunkIndex + 1);
-    scannedHealths[chunkIndex] = (byte) health.getChunkHealth(chunkIndex);
+    scannedHealths[chunkIndex] = (byte) health.getRepairHealth(chunkIndex);
     minimum = Math.min(minimum, scannedHealths[chunkIndex]);
     suspended.set(chunkIndex);
     health.setMarked(chunkIndex, true);

@@ -19,12 +19,12 @@ final class CapacityCheck {
   /** A host that does not answer in this time is assumed to accept pieces. */
   static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
 
-  private final int totalPieces;
+  private final int maxPieces;
   private final IntFunction<CompletableFuture<ProbeResult>> prober;
   private CompletableFuture<Set<Integer>> lastCheck = CompletableFuture.completedFuture(Set.of());
 
-  CapacityCheck(int totalPieces, IntFunction<CompletableFuture<ProbeResult>> prober) {
-    this.totalPieces = totalPieces;
+  CapacityCheck(int maxPieces, IntFunction<CompletableFuture<ProbeResult>> prober) {
+    this.maxPieces = maxPieces;
     this.prober = prober;
   }
 
@@ -51,7 +51,7 @@ final class CapacityCheck {
               .thenAccept(result -> {
                 if (result.full()) {
                   fullHostIds.add(hostId);
-                } else if (writableCount.incrementAndGet() > totalPieces) {
+                } else if (writableCount.incrementAndGet() > maxPieces) {
                   check.complete(Set.of());
                 }
               });

@@ -239,7 +239,7 @@ public final class RepairCoordinator {
       record = ChunkRules.applyReport(hosts, record, report);
     }
     // An outdated record of equal health is harmless, because each replacement is conditional.
-    if (hosts.computeHealth(record) != repair.getHealth()) {
+    if (Math.min(hosts.computeHealth(record), totalPieces) != repair.getHealth()) {
       return;
     }
     if (retry.getTransportErrorMask() != 0) {

@@ -9,9 +9,7 @@ final class RepairHealths {
 
   /** Returns the chunk's health if it exists, is recoverable and needs repair; otherwise NONE. */
   static int getWaitingHealth(ShardHealth health, int chunkIndex) {
-    return chunkIndex >= 0 && health.needsRepair(chunkIndex)
-        ? health.getChunkHealth(chunkIndex)
-        : Healths.NONE;
+    return chunkIndex >= 0 ? convertMinimum(health.getRepairHealth(chunkIndex)) : Healths.NONE;
   }
 
   static int convertMinimum(int minimum) {

@@ -55,7 +55,8 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
     this.config = config;
     capacityCheck =
         new CapacityCheck(
-            config.totalPieces(), hostId -> probeHost(hostId, CapacityCheck.PROBE_TIMEOUT));
+            config.toErasureScheme().getMaxPieces(),
+            hostId -> probeHost(hostId, CapacityCheck.PROBE_TIMEOUT));
   }
 
   private CompletableFuture<HostClient.ProbeResult> probeHost(int hostId, Duration timeout) {

@@ -158,7 +158,7 @@ final class ShardChecker {
         }
         continue;
       }
-      histogram[health]++;
+      histogram[Math.min(health, histogram.length - 1)]++;
       if (fileIndex < 0 || fileHealth[fileIndex] == ABSENT) {
         addMismatch("chunk " + chunkIndex + " does not belong to exactly one file");
       } else if (health < fileHealth[fileIndex]) {

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /** The last applied state of each host. A host that is offline and not draining takes one byte. */
-final class HostTable {
+final class HostStates {
   private static final int ONLINE = 1;
   private static final int QUARANTINED = 2;
   private static final int DRAINING = 4;
@@ -18,7 +18,7 @@ final class HostTable {
 
   /**
    * One byte per host id, so that the 30 look-ups for a chunk stay in the L1 cache: a bit for each
-   * {@link PieceKind} that is live on the host, and {@link ChunkStates#DRAINING}.
+   * {@link PieceKind} that is live on the host, and {@link ChunkStates#MOVING}.
    */
   private byte[][] effectPages = new byte[0][];
 
@@ -48,7 +48,7 @@ final class HostTable {
     if (effectPages[pageIndex] == null) {
       effectPages[pageIndex] = new byte[PAGE_SIZE];
     }
-    int effect = state.draining() ? ChunkStates.DRAINING : 0;
+    int effect = state.draining() ? ChunkStates.MOVING : 0;
     for (PieceKind kind : PieceKind.values()) {
       effect |= kind.isLive(state) ? 1 << kind.getCode() : 0;
     }
@@ -79,7 +79,7 @@ final class HostTable {
     for (int i = 0; i < pieces.hostIds().length; i++) {
       int effect = getEffect(pieces.hostIds()[i]);
       health += effect >>> pieces.getKind(i).getCode() & 1;
-      flags |= effect & ChunkStates.DRAINING;
+      flags |= effect & ChunkStates.MOVING;
     }
     return health | flags;
   }
