@@ -17,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +29,14 @@ public final class PieceService implements RequestHandler {
   private final PieceServer server;
   private final PieceStore store;
   private final HostIndex host;
+  private final TrashFence trashFence;
   private final long bootId = new SecureRandom().nextLong() | 1;
 
   public PieceService(PieceServer server, PieceStore store, HostIndex host) {
     this.server = server;
     this.store = store;
     this.host = host;
+    trashFence = new TrashFence(store, host);
   }
 
   public long getBootId() {
@@ -53,15 +57,18 @@ public final class PieceService implements RequestHandler {
         exchange.sendResponse(
             Frame.Type.OK, bootId, nextCursor, InventoryEntry.encodeEntries(entries));
       }
-      case TRASH ->
+      case TRASH -> changePieces(exchange, keys -> trashPieces(request, keys));
+      case RESTORE ->
+          changePieces(exchange, keys -> store.changePieces(host, keys, new StateChange.Restore()));
+      case RETAIN ->
           changePieces(
               exchange,
-              new StateChange.Trash(request.firstArgument(), request.secondArgument() != 0));
-      case RESTORE -> changePieces(exchange, new StateChange.Restore());
-      case EXPIRE ->
-          changePieces(
-              exchange,
-              new StateChange.Expire(request.firstArgument(), request.secondArgument() != 0));
+              keys ->
+                  trashFence.retainPieces(request.key().shardId(), keys, request.firstArgument()));
+      case EXPIRE -> {
+        var change = new StateChange.Expire(request.firstArgument(), request.secondArgument() != 0);
+        changePieces(exchange, keys -> store.changePieces(host, keys, change));
+      }
       default ->
           throw new CorruptedFrameException(
               "frame type " + request.type() + " is not an operation");
@@ -168,15 +175,27 @@ public final class PieceService implements RequestHandler {
     exchange.sendStatus(Frame.Type.STORAGE_ERROR);
   }
 
-  private void changePieces(Exchange exchange, StateChange change) {
+  /** The second argument is 1 for a dry run, else the required boot id, or 0 for any. */
+  private CompletableFuture<List<InventoryEntry>> trashPieces(Frame request, List<PieceKey> keys) {
+    long condition = request.secondArgument();
+    if (condition == 1) {
+      return store.changePieces(host, keys, new StateChange.Trash(request.firstArgument(), true));
+    }
+    return condition == 0 || condition == bootId
+        ? trashFence.trashPieces(request.key().shardId(), keys, request.firstArgument())
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  private void changePieces(
+      Exchange exchange, Function<List<PieceKey>, CompletableFuture<List<InventoryEntry>>> change) {
     int shardId = exchange.getRequest().key().shardId();
     List<PieceKey> keys =
         InventoryEntry.decodeEntries(exchange.getPayload()).stream()
             .map(entry -> entry.toKey(shardId))
             .toList();
     var _ =
-        store
-            .changePieces(host, keys, change)
+        change
+            .apply(keys)
             .whenComplete((entries, error) -> {
               if (error == null) {
                 exchange.sendResponse(

@@ -20,7 +20,8 @@ public interface InventoryClient extends HostClient {
 
   /**
    * Moves those pieces to the trash whose epoch is below fenceEpoch, and returns them. With dryRun
-   * it only returns them. At most {@link InventoryEntry#MAX_ENTRY_COUNT} pieces per call.
+   * it only returns them. At most {@link InventoryEntry#MAX_ENTRY_COUNT} pieces per call. A host
+   * whose boot id differs from the one in its record trashes nothing.
    */
   CompletableFuture<List<InventoryEntry>> trashPieces(
       HostRecord host,
@@ -33,6 +34,13 @@ public interface InventoryClient extends HostClient {
   /** Moves pieces out of the trash, and returns those that were in it. */
   CompletableFuture<List<InventoryEntry>> restorePieces(
       HostRecord host, int shardId, List<InventoryEntry> pieces, Duration timeout);
+
+  /**
+   * Moves pieces out of the trash, and returns those that are stored, as a single page. Until it
+   * restarts, the host then ignores the shard's trash requests whose fenceEpoch is at most epoch.
+   */
+  CompletableFuture<InventoryPage> retainPieces(
+      HostRecord host, int shardId, List<InventoryEntry> pieces, long epoch, Duration timeout);
 
   /**
    * Deletes those pieces that have been in the trash for at least retention, and returns them. With

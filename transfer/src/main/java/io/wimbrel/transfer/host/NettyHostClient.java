@@ -13,6 +13,8 @@ import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.transfer.host.HostClient.Priority;
+import io.wimbrel.transfer.host.HostClient.ProbeResult;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,16 +132,22 @@ public final class NettyHostClient implements InventoryClient {
   public CompletableFuture<InventoryPage> listPieces(
       HostRecord host, int shardId, long cursor, Duration timeout) {
     var request = new Frame(Frame.Type.LIST, true, 0, new PieceKey(shardId, 0, 0), cursor, 0, 0);
-    return startCall(
-        host,
-        request,
-        Frame.NO_PAYLOAD,
-        timeout,
-        (response, payload) ->
-            new InventoryPage(
-                response.firstArgument(),
-                InventoryEntry.decodeEntries(payload),
-                response.secondArgument()));
+    return startCall(host, request, Frame.NO_PAYLOAD, timeout, NettyHostClient::decodePage);
+  }
+
+  private static InventoryPage decodePage(Frame response, byte[] payload) {
+    return new InventoryPage(
+        response.firstArgument(), InventoryEntry.decodeEntries(payload), response.secondArgument());
+  }
+
+  @Override
+  public CompletableFuture<InventoryPage> retainPieces(
+      HostRecord host, int shardId, List<InventoryEntry> pieces, long epoch, Duration timeout) {
+    byte[] entries = InventoryEntry.encodeEntries(pieces);
+    var request =
+        new Frame(
+            Frame.Type.RETAIN, true, 0, new PieceKey(shardId, 0, 0), epoch, 0, entries.length);
+    return startCall(host, request, entries, timeout, NettyHostClient::decodePage);
   }
 
   @Override
@@ -150,13 +158,15 @@ public final class NettyHostClient implements InventoryClient {
       long fenceEpoch,
       boolean dryRun,
       Duration timeout) {
-    return changePieces(Frame.Type.TRASH, host, shardId, pieces, fenceEpoch, dryRun, timeout);
+    long dryRunOrBootId = dryRun ? 1 : host.getStatus().getBootId();
+    return changePieces(
+        Frame.Type.TRASH, host, shardId, pieces, fenceEpoch, dryRunOrBootId, timeout);
   }
 
   @Override
   public CompletableFuture<List<InventoryEntry>> restorePieces(
       HostRecord host, int shardId, List<InventoryEntry> pieces, Duration timeout) {
-    return changePieces(Frame.Type.RESTORE, host, shardId, pieces, 0, false, timeout);
+    return changePieces(Frame.Type.RESTORE, host, shardId, pieces, 0, 0, timeout);
   }
 
   @Override
@@ -168,7 +178,7 @@ public final class NettyHostClient implements InventoryClient {
       boolean dryRun,
       Duration timeout) {
     return changePieces(
-        Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), dryRun, timeout);
+        Frame.Type.EXPIRE, host, shardId, pieces, retention.toSeconds(), dryRun ? 1 : 0, timeout);
   }
 
   @Override
@@ -195,13 +205,19 @@ public final class NettyHostClient implements InventoryClient {
       HostRecord host,
       int shardId,
       List<InventoryEntry> pieces,
-      long condition,
-      boolean dryRun,
+      long firstArgument,
+      long secondArgument,
       Duration timeout) {
     byte[] entries = InventoryEntry.encodeEntries(pieces);
     var request =
         new Frame(
-            type, true, 0, new PieceKey(shardId, 0, 0), condition, dryRun ? 1 : 0, entries.length);
+            type,
+            true,
+            0,
+            new PieceKey(shardId, 0, 0),
+            firstArgument,
+            secondArgument,
+            entries.length);
     return startCall(
         host, request, entries, timeout, (_, payload) -> InventoryEntry.decodeEntries(payload));
   }
