@@ -52,7 +52,7 @@ That inversion remains unexplained, and its history was not kept. Eleven reruns 
 | 1007 | 256 KiB | 5.2 | 2.8 after commit 6475f05 |
 | 1037 | 2 MiB | 4.3, from 129 reads and 30 commits | Failed after that commit; fixed by [retries without reads](repair-retries.md) |
 
-A rerun of [seed 1037](seed-1037.json) on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt read the record again. Nothing bounded the attempts per chunk.
+A rerun of [seed 1037](../scenarios/random-1037.json) on commit 5a9366d and an overloaded machine made 79 reads for 12 commits, or 6.6 per repair. The scenario has about 20 chunks, and kills all four host processes within 13 s. All 32 failed attempts ended in the 24 s after the last kill, in rounds 3 to 4 s apart, and each attempt read the record again. Nothing bounded the attempts per chunk.
 
 ### After retries without reads
 

@@ -84,15 +84,15 @@ These are generated scenarios of 120 s with larger pieces and 152 to 600 chunks.
 
 | Seed | Piece | Mbit/s per host; all limited hosts | 9cb5d4b | 94178a1 |
 | --- | --- | --- | --- | --- |
-| [4001](seed-4001-slow-hosts.json) | 256 KiB | 1.4; 248 | 2.44; **one aborted download** | 2.44 |
-| [4002](seed-4002-slow-hosts.json) | 256 KiB | 0.2; 26 | **7.58; stall of 43 s** | **16.5; stall of 43 s; 23 failed reads** |
+| [4001](../scenarios/slow-hosts-4001.json) | 256 KiB | 1.4; 248 | 2.44; **one aborted download** | 2.44 |
+| [4002](../scenarios/slow-hosts-4002.json) | 256 KiB | 0.2; 26 | **7.58; stall of 43 s** | **16.5; stall of 43 s; 23 failed reads** |
 | 4003 | 256 KiB | 0.6; 125 | 2.23 | Not run |
 | 4004 | 128 KiB | 1.7; 441 | 2.27 | Not run |
-| [4005](seed-4005-slow-hosts.json) | 256 KiB | 0.4; 56 | 2.75; **stall of 42 s; 7 failed reads** | **16.4; stall of 43 s; 1 failed read** |
-| [4006](seed-4006-slow-hosts.json) | 64 KiB | 0.7; 108 | 2.24; **3 false violations** | 2.50; **5 false violations** |
+| [4005](../scenarios/slow-hosts-4005.json) | 256 KiB | 0.4; 56 | 2.75; **stall of 42 s; 7 failed reads** | **16.4; stall of 43 s; 1 failed read** |
+| [4006](../scenarios/slow-hosts-4006.json) | 64 KiB | 0.7; 108 | 2.24; **3 false violations** | 2.50; **5 false violations** |
 | 4007 | 256 KiB | 0.9; 192 | 2.73 | 2.99 |
-| [4008](seed-4008-slow-hosts.json) | 128 KiB | 0.7; 187 | 2.25; **2 failed reads** | 2.30 |
-| [1007](seed-1007-slow-hosts.json), formerly 4.9 | 256 KiB | 1.1; 239 | Not run | 3.58 |
+| [4008](../scenarios/slow-hosts-4008.json) | 128 KiB | 0.7; 187 | 2.25; **2 failed reads** | 2.30 |
+| [1007](../scenarios/slow-hosts-1007.json), formerly 4.9 | 256 KiB | 1.1; 239 | Not run | 3.58 |
 
 `scenarios/interrupted-repairs.json` passed on 94178a1 with 2.81. No run had a wrong read, a lost chunk or a failed read-back.
 
@@ -107,7 +107,7 @@ The [client audit](power-loss.md#the-final-code) found no violation under power 
 
 | Scenario | Repairs | Reads per repair | Largest clock error bound | Result |
 | --- | --- | --- | --- | --- |
-| [Seed 9403](seed-9403-distributed.json) | 8,879 | 2.02 | 74 ms | **Failed:** one runner error and 3 `durable_upload` violations |
+| [Seed 9403](../scenarios/distributed/random-9403.json) | 8,879 | 2.02 | 74 ms | **Failed:** one runner error and 3 `durable_upload` violations |
 | Seed 9404: the same without `hosts_flap`, 150 s | 7,855 | 2.04 | 11 ms | Passed |
 
 In the first run, the runner recorded the host machine's failure 28 s late, probably because a step of `hosts_flap` held the injection lock while it called that machine. It then reported the restart as unexpected and killed the new process. The three violations are acknowledgements of that short-lived process, dated 17 to 42 ms after their commits. That is below the largest clock error bound, so the history cannot show their order. All files read back in both runs.

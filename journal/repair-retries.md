@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Seed 1037](seed-1037.json) made 4.3 and 6.6 metadata reads per committed repair; the limit is 4. Every failed attempt returned its chunk to the scheduler, the next grant read the record again, and the leader's check of the failed sources read it once more. Two earlier patches only slowed that loop: a backoff after three failures, and a wait of up to 6 s for failure detection.
+[Seed 1037](../scenarios/random-1037.json) made 4.3 and 6.6 metadata reads per committed repair; the limit is 4. Every failed attempt returned its chunk to the scheduler, the next grant read the record again, and the leader's check of the failed sources read it once more. Two earlier patches only slowed that loop: a backoff after three failures, and a wait of up to 6 s for failure detection.
 
 ## Options
 
@@ -37,7 +37,7 @@ The first run of seed 1037 and the generated seeds shared the VM with two more c
 
 ## Repairs that a fault interrupts
 
-The first read precedes the commit. If the hosts return or the worker crashes in between, that read has no commit. [Seed 1007 on slow hosts](seed-1007-slow-hosts.json) thus made 442 reads for 90 commits at commit 982a7db. One worker began 207 repairs on about 160 hosts of 1.1 Mbit/s, which is a minute of their bandwidth, and was killed.
+The first read precedes the commit. If the hosts return or the worker crashes in between, that read has no commit. [Seed 1007 on slow hosts](../scenarios/slow-hosts-1007.json) thus made 442 reads for 90 commits at commit 982a7db. One worker began 207 repairs on about 160 hosts of 1.1 Mbit/s, which is a minute of their bandwidth, and was killed.
 
 We first blamed the overloaded VM. The opposite is true: the window of repairs grew by time only while the CPU was *not* saturated. On a saturated machine the unchanged build passed, with 2.87 reads per repair and 43 repairs in progress.
 

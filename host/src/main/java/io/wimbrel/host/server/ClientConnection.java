@@ -233,7 +233,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         input.remove().release();
       }
       if (input.isEmpty()) {
-        receivedBytes |= codec.readLargePayload(channel);
+        receivedBytes |= codec.readLargePayload(channel, this);
       }
       if (channel.config().isAutoRead() != input.isEmpty()) {
         channel.config().setAutoRead(input.isEmpty());

@@ -4,7 +4,6 @@ import io.netty.channel.FileRegion;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.protocol.piece.Frame;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** An authenticated request that awaits its response. */
 public final class Exchange {
@@ -12,7 +11,6 @@ public final class Exchange {
   private final Frame request;
   private final byte[] payload;
   private volatile boolean cancelled;
-  private @Nullable Runnable cancelListener;
 
   Exchange(ClientConnection connection, Frame request, byte[] payload) {
     this.connection = connection;
@@ -31,11 +29,6 @@ public final class Exchange {
   /** Returns whether the client withdrew the request or closed the connection. */
   public boolean isCancelled() {
     return cancelled;
-  }
-
-  /** Call it on the connection's event loop, where the listener also runs. */
-  public void setCancelListener(Runnable listener) {
-    cancelListener = listener;
   }
 
   public void sendStatus(Frame.Type status) {
@@ -72,8 +65,5 @@ public final class Exchange {
 
   void cancelRequest() {
     cancelled = true;
-    if (cancelListener != null) {
-      cancelListener.run();
-    }
   }
 }

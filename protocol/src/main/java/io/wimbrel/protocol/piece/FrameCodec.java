@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -76,6 +77,7 @@ public final class FrameCodec {
   private int payloadOffset;
   private @Nullable PieceOpener opener;
   private boolean largePayloads;
+  private boolean directReads;
   private boolean windowEnlarged;
   private int lowWatermarkBytes = 1;
 
@@ -162,21 +164,24 @@ public final class FrameCodec {
    * Reads the available bytes of a partly received large payload from the socket, without an
    * intermediate copy. Call it on the event loop, once every byte that channel has read is decoded.
    *
+   * @param handler the caller. Nothing is read unless it is first in the pipeline, because an
+   *     earlier handler may hold bytes.
    * @return whether any byte was read
    */
-  public boolean readLargePayload(Channel channel) {
+  public boolean readLargePayload(Channel channel, ChannelHandler handler) {
+    directReads = handler.equals(channel.pipeline().first());
     // The descriptor of a closed channel may already belong to another.
     boolean progressed =
         frame != null
             && admission == Admission.ACCEPT
-            && largePayloads
+            && hasLargePayloads()
             && channel.isOpen()
             && readSocket((UnixChannel) channel, frame.payloadLength());
     // The rest of a large payload needs one wake-up, and Linux enlarges the receive window to hold
     // it.
     int missingBytes =
         frame != null && admission == Admission.ACCEPT ? frame.payloadLength() - payloadOffset : 0;
-    int watermarkBytes = missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
+    int watermarkBytes = !directReads || missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
     if (watermarkBytes != lowWatermarkBytes && channel.isOpen()) {
       if (side == Side.CLIENT && !windowEnlarged) {
         // A window for several pieces spares the host a transmission for each window update. Unlike
@@ -210,9 +215,9 @@ public final class FrameCodec {
     return progressed;
   }
 
-  /** Returns whether the last admitted frame has a large payload. */
+  /** Returns whether the last admitted frame has a large payload that bypasses the pipeline. */
   boolean hasLargePayloads() {
-    return largePayloads;
+    return largePayloads && directReads;
   }
 
   /** Frees the partly received payload of the frame with this sequence number, if there is one. */

@@ -20,9 +20,8 @@ public interface NetworkInterceptors {
   }
 
   /**
-   * Called with the empty pipeline of each outgoing connection to a host. A handler may drop input,
-   * but must not forward any afterwards: the connection reads the rest of a large payload from the
-   * socket itself.
+   * Called with the empty pipeline of each outgoing connection to a host. A handler may be added to
+   * its head at any time: the connection reads the socket directly only while its own is first.
    */
   default void configureHostConnection(ChannelPipeline pipeline) {}
 }

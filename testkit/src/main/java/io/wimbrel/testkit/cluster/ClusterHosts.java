@@ -3,8 +3,6 @@ package io.wimbrel.testkit.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.wimbrel.codec.PieceFormat;
-import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
@@ -187,13 +185,9 @@ public final class ClusterHosts implements AutoCloseable {
 
   /** Enables or disables the latency and bandwidth limits of the hosts' specs. */
   public void setShaping(boolean enabled) {
-    ClusterConfig config = client.getConfig();
-    int sealedBytes =
-        PieceFormat.forChunk(config.toErasureScheme(), config.dataPieces() * config.pieceBytes())
-            .getSealedBytes();
+
     ConcurrentCalls.callTargets(
-        listResponsiveProcesses(),
-        process -> getControl(process).setShaping(enabled, sealedBytes - config.pieceBytes()));
+        listResponsiveProcesses(), process -> getControl(process).setShaping(enabled));
   }
 
   /** Waits until the cluster considers every host online that answers and is not removed. */

@@ -12,4 +12,7 @@ public interface ControlledCluster {
   ProcessControl getProcesses();
 
   List<URI> listGatewayUris();
+
+  /** Limits each direction of the node's link to the hosts; a bandwidthMbit of 0 is unlimited. */
+  void setBandwidth(NodeSpec node, double bandwidthMbit);
 }

@@ -14,10 +14,12 @@ import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
+import io.wimbrel.testkit.util.Waits;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
   private final ClusterClient client;
   private final ClusterHosts hosts;
   private final HttpClient httpClient;
-  private final Map<NodeSpec, PartitionTable> partitionTables = new ConcurrentHashMap<>();
+  private final Map<NodeSpec, NetworkTable> networkTables = new ConcurrentHashMap<>();
 
   private LocalCluster(
       ClusterLayout layout,
@@ -192,7 +194,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     for (NodeSpec node : nodes) {
       if (node.role() != Role.HOST) {
         peerRoles.forEach(
-            role -> adjustments.add(delta -> getPartitionTable(node).adjustRoleCount(role, delta)));
+            role -> adjustments.add(delta -> getNetworkTable(node).adjustRoleCount(role, delta)));
         continue;
       }
       // Hosts cannot tell their callers' roles apart, so the callers drop the traffic.
@@ -200,18 +202,24 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
       for (NodeSpec peer : processes.listNodes()) {
         if (peer.role() != Role.HOST && peerRoles.contains(peer.role())) {
           adjustments.add(delta ->
-              states.forEach(
-                  host -> getPartitionTable(peer).adjustHostCount(host.getPort(), delta)));
+              states.forEach(host -> getNetworkTable(peer).adjustHostCount(host.getPort(), delta)));
         }
       }
     }
     adjustments.forEach(adjustment -> adjustment.accept(1));
+    // A node intercepts its host connections only once it has polled its first partition.
+    Waits.sleepFor(Duration.ofMillis(2L * NetworkTable.POLL_INTERVAL_MS));
     return () -> adjustments.forEach(adjustment -> adjustment.accept(-1));
   }
 
-  private PartitionTable getPartitionTable(NodeSpec node) {
-    return partitionTables.computeIfAbsent(
-        node, _ -> new PartitionTable(layout.getPartitionFile(node.name())));
+  @Override
+  public void setBandwidth(NodeSpec node, double bandwidthMbit) {
+    getNetworkTable(node).setBandwidthMbit(bandwidthMbit);
+  }
+
+  private NetworkTable getNetworkTable(NodeSpec node) {
+    return networkTables.computeIfAbsent(
+        node, _ -> new NetworkTable(layout.getPartitionFile(node.name())));
   }
 
   public ClusterLayout getLayout() {

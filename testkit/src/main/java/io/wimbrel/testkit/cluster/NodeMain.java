@@ -47,7 +47,8 @@ public final class NodeMain {
             LocalHostProcess.start(dataDirectory, layout.getControlDirectory(spec.name()), events));
       } else {
         var interceptors =
-            new PartitionInterceptors(new PartitionTable(layout.getPartitionFile(spec.name())));
+            resources.addResource(
+                new NodeNetwork(new NetworkTable(layout.getPartitionFile(spec.name()))));
         NodeContext context =
             resources.addResource(
                 NodeContext.open(

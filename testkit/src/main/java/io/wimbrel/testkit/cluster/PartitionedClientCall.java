@@ -47,7 +47,7 @@ final class PartitionedClientCall<Q, R>
             }
             // A blocking stub wakes only for callbacks on the call's executor.
             Executor executor = requireNonNullElse(options.getExecutor(), Runnable::run);
-            PartitionInterceptors.runWhenFalse(
+            NodeNetwork.runWhenFalse(
                 PartitionedClientCall.this::isPending,
                 () -> executor.execute(() -> listener.onClose(getFailureStatus(), new Metadata())));
           }
@@ -77,7 +77,7 @@ final class PartitionedClientCall<Q, R>
 
   private boolean shouldDrop() {
     if (partitioned.getAsBoolean() && !dropping.getAndSet(true)) {
-      PartitionInterceptors.runWhenFalse(this::isPending, this::cancelDelegate);
+      NodeNetwork.runWhenFalse(this::isPending, this::cancelDelegate);
     }
     return dropping.get();
   }

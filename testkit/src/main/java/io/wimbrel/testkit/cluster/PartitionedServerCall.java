@@ -61,7 +61,7 @@ final class PartitionedServerCall<Q, R>
 
   private boolean shouldDrop() {
     if (partitioned.getAsBoolean() && !dropping.getAndSet(true)) {
-      PartitionInterceptors.runWhenFalse(
+      NodeNetwork.runWhenFalse(
           () -> partitioned.getAsBoolean() && !isCancelled(),
           () ->
               closeDelegate(

@@ -9,6 +9,7 @@ import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterHosts;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.ControlledCluster;
+import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import java.net.URI;
 import java.util.List;
@@ -90,6 +91,11 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
         .map(processes::getEndpoint)
         .map(endpoint -> URI.create((endpoint.isLoopback() ? "http://" : "https://") + endpoint))
         .toList();
+  }
+
+  @Override
+  public void setBandwidth(NodeSpec node, double bandwidthMbit) {
+    processes.getNode(node).setBandwidthMbit(bandwidthMbit);
   }
 
   @Override

@@ -15,6 +15,7 @@ final class RemoteNode {
   private int killedIncarnation = -1;
   private boolean startAllowed = true;
   private boolean restartedUnexpectedly;
+  private double bandwidthMbit;
 
   synchronized NodeDirective.Action acceptHeartbeat(NodeHeartbeat next) {
     if (isRegistered() && !next.getAddress().equals(heartbeat.getAddress())) {
@@ -38,6 +39,14 @@ final class RemoteNode {
     heartbeat = next;
     heartbeatNanos = System.nanoTime();
     return startAllowed ? NodeDirective.Action.RUN : NodeDirective.Action.WAIT;
+  }
+
+  synchronized double getBandwidthMbit() {
+    return bandwidthMbit;
+  }
+
+  synchronized void setBandwidthMbit(double newBandwidthMbit) {
+    bandwidthMbit = newBandwidthMbit;
   }
 
   synchronized void markKilled() {

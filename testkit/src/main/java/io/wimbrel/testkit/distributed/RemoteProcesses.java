@@ -72,6 +72,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     NodeDirective.Action action = node.acceptHeartbeat(heartbeat);
     return NodeDirective.newBuilder()
         .setAction(stopping ? NodeDirective.Action.STOP : action)
+        .setBandwidthMbit(node.getBandwidthMbit())
         .setRunnerTimeNs(System.nanoTime())
         .build();
   }
@@ -189,7 +190,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     return nodes.stream().flatMap(node -> getNode(node).listLastHeartbeats().stream());
   }
 
-  private RemoteNode getNode(NodeSpec node) {
+  RemoteNode getNode(NodeSpec node) {
     return requireNonNull(nodesByName.get(node.name()), node.name());
   }
 }

@@ -9,10 +9,11 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.RpcTransport;
 import io.wimbrel.protocol.v1.ClockSampled;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.testkit.cluster.NetworkTable;
+import io.wimbrel.testkit.cluster.NodeNetwork;
 import io.wimbrel.testkit.cluster.ProcessUsage;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
@@ -43,6 +44,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   private final ScenarioNodeOptions options;
   private final RpcTransport transport;
   private final NodeHeartbeat.Builder heartbeat;
+  private final NetworkTable networkTable = new NetworkTable();
   private volatile boolean ready;
 
   private record Exchange(NodeDirective.Action action, ClockSampled clockSample) {}
@@ -123,6 +125,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
         var sample = ClockSampled.newBuilder().setSentNs(System.nanoTime());
         NodeDirective directive = stub.withDeadlineAfter(HEARTBEAT_TIMEOUT).sendHeartbeat(request);
         sample.setReceivedNs(System.nanoTime()).setRunnerNs(directive.getRunnerTimeNs());
+        networkTable.setBandwidthMbit(directive.getBandwidthMbit());
         return new Exchange(directive.getAction(), sample.build());
       } catch (StatusRuntimeException e) {
         Status.Code code = e.getStatus().getCode();
@@ -156,7 +159,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
                 options.address(),
                 directory,
                 events,
-                NetworkInterceptors.NONE));
+                new NodeNetwork(networkTable)));
       }
       transport.startServer(getControlEndpoint(options.address()), services);
       ready = true;

@@ -1,8 +1,8 @@
 package io.wimbrel.testkit.hosts;
 
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Ticker;
 import io.wimbrel.host.server.Exchange;
 import io.wimbrel.host.server.PieceServer;
 import io.wimbrel.host.server.PieceService;
@@ -21,55 +21,56 @@ import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.Shaping;
+import io.wimbrel.testkit.link.HandlerInstaller;
+import io.wimbrel.testkit.link.LinkConditions;
+import io.wimbrel.testkit.link.LinkHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Decorates one production host with its conditions. All of its connections share one event loop.
+ * Decorates one production host with its conditions. Outages, latency and bandwidth act on its
+ * link, below the protocol.
  */
 final class FaultyHost implements RequestHandler {
   private final PieceStore store;
   private final HostIndex index;
   private final PieceService service;
   private final EventSink events;
-  private final EventLoop eventLoop;
-  private final ShapedLink inboundLink;
-  private final ShapedLink outboundLink;
+  private final HandlerInstaller link;
   private final HostSpec spec;
-  private volatile Shaping shaping = Shaping.getDefaultInstance();
+  private Shaping shaping = Shaping.getDefaultInstance();
   private List<HostFault> faults = List.of();
   private volatile HostConditions conditions;
 
   FaultyHost(
-      PieceServer server,
-      EventLoop eventLoop,
-      PieceStore store,
-      HostIndex index,
-      HostSpec spec,
-      EventSink events) {
+      PieceServer server, PieceStore store, HostIndex index, HostSpec spec, EventSink events) {
+
     this.store = store;
     this.index = index;
     this.spec = spec;
     this.events = events;
-    this.eventLoop = eventLoop;
     service = new PieceService(server, store, index);
     conditions = HostConditions.computeConditions(spec, false, List.of(), 0);
-    inboundLink = new ShapedLink(eventLoop, this::delayRequest);
-    outboundLink = new ShapedLink(eventLoop, this::delayRequest);
+    link = LinkHandler.createLink(() -> getConditions().toLinkConditions(), Ticker.systemTicker());
   }
 
   HostIndex getIndex() {
     return index;
   }
 
-  synchronized void setFaults(Shaping newShaping, List<HostFault> newFaults) {
-    shaping = newShaping;
-    faults = newFaults;
-    updateConditions();
+  /** Blocks until the faults apply to every connection. */
+  void setFaults(Shaping newShaping, List<HostFault> newFaults) {
+    synchronized (this) {
+      shaping = newShaping;
+      faults = newFaults;
+    }
+    if (!updateConditions().toLinkConditions().equals(LinkConditions.UNLIMITED)
+        || newFaults.stream().anyMatch(fault -> fault.getAction() == HostFault.Action.FLAP)) {
+      link.installHandlers();
+    }
   }
 
   HostConditions getConditions() {
@@ -87,24 +88,7 @@ final class FaultyHost implements RequestHandler {
 
   @Override
   public void configureConnection(ChannelPipeline pipeline) {
-    if (getConditions().offline()) {
-      pipeline.addLast(new HandshakeGate(() -> getConditions().offline()));
-    }
-  }
-
-  @Override
-  public void handleRequest(Exchange exchange) {
-    HostConditions current = getConditions();
-    long payloadBytes = current.bandwidthMbit() > 0 ? countPayloadBytes(exchange.getRequest()) : 0;
-    if (current.offline()) {
-      exchange.abandonRequest();
-    } else if (payloadBytes > 0) {
-      ShapedLink link =
-          exchange.getRequest().type() == Frame.Type.WRITE ? inboundLink : outboundLink;
-      link.startTransfer(exchange, (long) (payloadBytes * 8000 / current.bandwidthMbit()));
-    } else {
-      delayRequest(exchange);
-    }
+    link.addConnection(pipeline);
   }
 
   private synchronized HostConditions updateConditions() {
@@ -136,34 +120,11 @@ final class FaultyHost implements RequestHandler {
     return keys;
   }
 
-  private long countPayloadBytes(Frame request) {
-    return switch (request.type()) {
-      case WRITE -> request.payloadLength() - shaping.getOverheadBytes();
-      case READ ->
-          Math.min(
-                  request.secondArgument(),
-                  index.getPieceLength(request.key(), PieceService.readsTrash(request))
-                      - request.firstArgument())
-              - (request.firstArgument() == 0 ? shaping.getOverheadBytes() : 0);
-      default -> 0;
-    };
-  }
-
-  private void delayRequest(Exchange exchange) {
-    long latencyNanos = (long) (conditions.latencyMs() * 1e6);
-    if (latencyNanos == 0 || exchange.isCancelled()) {
-      serveRequest(exchange);
-    } else {
-      var _ = eventLoop.schedule(() -> serveRequest(exchange), latencyNanos, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  private void serveRequest(Exchange exchange) {
+  @Override
+  public void handleRequest(Exchange exchange) {
     HostConditions current = getConditions();
     Frame request = exchange.getRequest();
-    if (current.offline() || exchange.isCancelled()) {
-      exchange.abandonRequest();
-    } else if (current.full()
+    if (current.full()
         && (request.type() == Frame.Type.PROBE || request.type() == Frame.Type.WRITE)) {
       exchange.sendResponse(Frame.Type.FULL, service.getBootId(), 0, Frame.NO_PAYLOAD);
     } else if (request.type() == Frame.Type.READ && current.corruptsPiece(request.key())) {

@@ -3,6 +3,7 @@ package io.wimbrel.testkit.hosts;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.testkit.link.LinkConditions;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,10 @@ record HostConditions(
   static boolean selectsPiece(HostFault fault, PieceKey key) {
     long seed = HashCommon.murmurHash3(fault.getSeed() + key.pieceIndex()) ^ key.chunkId();
     return !fault.hasFraction() || new SplittableRandom(seed).nextDouble() < fault.getFraction();
+  }
+
+  LinkConditions toLinkConditions() {
+    return new LinkConditions(offline, latencyMs, bandwidthMbit);
   }
 
   boolean corruptsPiece(PieceKey key) {

@@ -67,11 +67,9 @@ public final class HostControlClient implements AutoCloseable {
     return callProcess(stub -> stub.listHosts(Empty.getDefaultInstance())).getHostsList();
   }
 
-  /** Enables the latency and bandwidth of each HostSpec; overheadBytes per transfer are free. */
-  public void setShaping(boolean enabled, int overheadBytes) {
-    callProcess(stub ->
-        stub.setShaping(
-            Shaping.newBuilder().setEnabled(enabled).setOverheadBytes(overheadBytes).build()));
+  /** Enables the latency and bandwidth of each HostSpec. */
+  public void setShaping(boolean enabled) {
+    callProcess(stub -> stub.setShaping(Shaping.newBuilder().setEnabled(enabled).build()));
   }
 
   /** Returns the records of the affected hosts. After WIPE they must be registered. */

@@ -188,7 +188,6 @@ final class HostFleet implements AutoCloseable {
     var handler =
         new FaultyHost(
             server,
-            eventLoop,
             store,
             store.openHost(HostIdentities.getDiskId(identity), capacityBytes),
             spec,
@@ -217,6 +216,8 @@ final class HostFleet implements AutoCloseable {
   }
 
   private void wipeHost(RunningHost host) {
+    // A link that is down would keep the old connections open.
+    host.handler.setFaults(shaping, List.of());
     host.listener.close();
     HostRecord identity = HostIdentities.createIdentity();
     events.recordEvent(() ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.ControlledCluster;
+import io.wimbrel.testkit.cluster.NodeSpec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ final class FaultSchedule {
 
   private FaultSchedule() {}
 
-  /** Saves the disks that events restore, and enables the hosts' latency and bandwidth limits. */
+  /** Saves the disks that events restore, and enables the latency and bandwidth limits. */
   static void prepareCluster(Scenario scenario, ControlledCluster cluster) {
     if (cluster.getProcesses() instanceof ClusterProcesses processes) {
       scenario.events().stream()
@@ -29,7 +30,23 @@ final class FaultSchedule {
     }
     cluster.getHosts().awaitOnline();
     cluster.getClient().awaitShards();
-    cluster.getHosts().setShaping(true);
+    setLinkLimits(scenario, cluster, true);
+  }
+
+  /** Applies or lifts the limits of the links of hosts, workers and gateways. */
+  static void setLinkLimits(Scenario scenario, ControlledCluster cluster, boolean enabled) {
+    cluster.getHosts().setShaping(enabled);
+    for (NodeSpec node : cluster.getProcesses().listNodes()) {
+      Double bandwidthMbit =
+          switch (node.role()) {
+            case WORKER -> scenario.cluster().workerBandwidthMbit();
+            case GATEWAY -> scenario.cluster().gatewayBandwidthMbit();
+            default -> null;
+          };
+      if (bandwidthMbit != null) {
+        cluster.setBandwidth(node, enabled ? bandwidthMbit : 0);
+      }
+    }
   }
 
   static void startFaults(

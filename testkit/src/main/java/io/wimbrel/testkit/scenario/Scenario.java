@@ -44,6 +44,8 @@ public record Scenario(
   private static final int MAX_PROCESS_COUNT = 2000;
   private static final double MAX_ZIPF_EXPONENT = 10;
   private static final double MAX_REQUESTS_PER_S = 100_000;
+  private static final double MIN_BANDWIDTH_MBIT = 1e-6;
+  private static final double MAX_BANDWIDTH_MBIT = 1e6;
 
   /** The erasure code. */
   public record Erasure(Integer dataPieces, Integer totalPieces, Integer minUploadPieces) {
@@ -67,14 +69,16 @@ public record Scenario(
     }
   }
 
-  /** Process counts by role. */
+  /** Process counts by role, and limits per process. An absent bandwidth is unlimited. */
   public record Cluster(
       Integer metadata,
       Integer scheduler,
       Integer worker,
       Integer gateway,
       @Nullable Integer host,
-      @Nullable Integer workerMemoryMib) {
+      @Nullable Integer workerMemoryMib,
+      @Nullable Double workerBandwidthMbit,
+      @Nullable Double gatewayBandwidthMbit) {
     public Cluster {
       metadata = requireRange("metadata", requireNonNullElse(metadata, 3), 1, MAX_PROCESS_COUNT);
       scheduler = requireRange("scheduler", requireNonNullElse(scheduler, 2), 1, MAX_PROCESS_COUNT);
@@ -82,6 +86,10 @@ public record Scenario(
       gateway = requireRange("gateway", requireNonNullElse(gateway, 1), 1, MAX_PROCESS_COUNT);
       checkRange("host", host, 1, MAX_PROCESS_COUNT);
       checkRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
+      checkRange(
+          "worker_bandwidth_mbit", workerBandwidthMbit, MIN_BANDWIDTH_MBIT, MAX_BANDWIDTH_MBIT);
+      checkRange(
+          "gateway_bandwidth_mbit", gatewayBandwidthMbit, MIN_BANDWIDTH_MBIT, MAX_BANDWIDTH_MBIT);
     }
   }
 
@@ -115,7 +123,7 @@ public record Scenario(
 
     static void checkLink(@Nullable Double latencyMs, @Nullable Double bandwidthMbit) {
       checkRange("latency_ms", latencyMs, 0, 3_600_000);
-      checkRange("bandwidth_mbit", bandwidthMbit, 1e-6, 1e6);
+      checkRange("bandwidth_mbit", bandwidthMbit, MIN_BANDWIDTH_MBIT, MAX_BANDWIDTH_MBIT);
     }
   }
 

@@ -159,7 +159,7 @@ final class ScenarioRun {
     // Repairs without the hosts' limits would distort the figures.
     client.setRepairPaused(true);
     if (cluster != null) {
-      cluster.getHosts().setShaping(false);
+      FaultSchedule.setLinkLimits(scenario, cluster, false);
     }
     client.awaitShards();
     log.accept("Running fsck and reading files back");

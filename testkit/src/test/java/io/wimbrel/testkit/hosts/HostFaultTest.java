@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.testkit.hosts.v1.HostFault;
@@ -134,28 +133,32 @@ class HostFaultTest {
   }
 
   @Test
-  void givesBandwidthToClientsFirstAndNoneToCancelledRequests() {
-    fixture.control.setShaping(true, 0);
-    // At 1,000 bytes/s this write occupies the inbound link for 1,000 s.
-    var backgroundWrite = fixture.writePiece(host, 500, 1, createPiece(1, 1_000_000));
+  void limitsReadsAndProbesAlike() {
+    fixture.control.setShaping(true);
     long startNanos = System.nanoTime();
     fixture.readPiece(host, 1).join();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofMillis(150));
-    fixture
-        .client
-        .writePiece(
-            host,
-            new PieceKey(1, 501, 2),
-            1,
-            createPiece(1, 100),
-            HostClient.Priority.CLIENT,
-            HostClient.Caching.CACHED,
-            TIMEOUT)
-        .join();
-    assertThat(backgroundWrite.cancel(false)).isTrue();
-    fixture.writePiece(host, 502, 1, createPiece(1, 100)).join();
-    assertFails(fixture.readPiece(host, 500), Code.NOT_FOUND);
+    // At 1 byte/s even a probe's request exceeds its timeout.
+    fixture.injectFault(host, Action.SLOW, HostFault.newBuilder().setBandwidthMbit(8e-6));
+    assertFails(probeHost(), Code.TIMEOUT);
+    fixture.injectFault(host, Action.CLEAR, HostFault.newBuilder());
+    assertThat(fixture.readPiece(host, 1).join()).isEqualTo(createPiece(1, 100));
+  }
+
+  @Test
+  void carriesLargePiecesOverALinkThatIsLimitedInMidTransfer() {
+    HostRecord fastHost =
+        fixture.addHost(HostSpec.newBuilder().setLatencyMs(10).setBandwidthMbit(100));
+    byte[] piece = createPiece(1, 768 << 10);
+    var writes =
+        IntStream.range(0, 20).mapToObj(id -> fixture.writePiece(fastHost, id, 1, piece)).toList();
+    fixture.control.setShaping(true);
+    writes.forEach(CompletableFuture::join);
+    long startNanos = System.nanoTime();
+    var reads = IntStream.range(0, 20).mapToObj(id -> fixture.readPiece(fastHost, id)).toList();
+    reads.forEach(read -> assertThat(read.join()).isEqualTo(piece));
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(20L * piece.length * 80);
   }
 
   @Test

@@ -41,7 +41,7 @@ class ScenarioTest {
 
   @Test
   void acceptsEveryExampleFile() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
+    try (Stream<Path> files = Files.walk(Path.of("../scenarios"))) {
       assertThat(files.filter(Files::isRegularFile).map(Scenario::readScenario).map(Scenario::name))
           .contains("mass-outage", "process-faults");
     }

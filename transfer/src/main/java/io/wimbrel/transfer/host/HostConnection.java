@@ -240,7 +240,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       codec.decodeBytes((ByteBuf) message);
-      codec.readLargePayload(context.channel());
+      codec.readLargePayload(context.channel(), this);
     } finally {
       ReferenceCountUtil.release(message);
     }

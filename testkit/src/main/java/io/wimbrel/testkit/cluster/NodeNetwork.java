@@ -16,10 +16,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Ticker;
+import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.RpcTransport;
+import io.wimbrel.testkit.link.HandlerInstaller;
+import io.wimbrel.testkit.link.LinkConditions;
+import io.wimbrel.testkit.link.LinkHandler;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -28,17 +34,39 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Silently drops a node's traffic with the peers in its {@link PartitionTable}. A call or
- * connection that lost traffic fails when the partition ends, unless its deadline expires earlier.
+ * Applies a node's {@link NetworkTable}: limits its link to the hosts, and silently drops its
+ * traffic with partitioned peers. A call or connection that lost traffic fails when the partition
+ * ends, unless its deadline expires earlier.
  */
-final class PartitionInterceptors implements NetworkInterceptors {
+public final class NodeNetwork implements NetworkInterceptors, AutoCloseable {
   private static final Executor POLL_EXECUTOR =
-      CompletableFuture.delayedExecutor(PartitionTable.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      CompletableFuture.delayedExecutor(NetworkTable.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
 
-  private final PartitionTable table;
+  private final NetworkTable table;
+  private final HandlerInstaller link;
+  private final HandlerInstaller hostPartitions = new HandlerInstaller(HostConnectionHandler::new);
+  private final PeriodicTask installTask;
 
-  PartitionInterceptors(PartitionTable table) {
+  public NodeNetwork(NetworkTable table) {
     this.table = table;
+    link =
+        LinkHandler.createLink(
+            () -> new LinkConditions(false, 0, table.getBandwidthMbit()), Ticker.systemTicker());
+    installHandlers();
+    installTask =
+        PeriodicTask.start(
+            "node-network",
+            Duration.ofMillis(NetworkTable.POLL_INTERVAL_MS),
+            this::installHandlers);
+  }
+
+  private void installHandlers() {
+    if (table.getBandwidthMbit() > 0) {
+      link.installHandlers();
+    }
+    if (table.hasHadHostPartition()) {
+      hostPartitions.installHandlers();
+    }
   }
 
   /** Runs action on another thread once condition is false. */
@@ -84,7 +112,13 @@ final class PartitionInterceptors implements NetworkInterceptors {
 
   @Override
   public void configureHostConnection(ChannelPipeline pipeline) {
-    pipeline.addLast(new HostConnectionHandler());
+    link.addConnection(pipeline);
+    hostPartitions.addConnection(pipeline);
+  }
+
+  @Override
+  public void close() {
+    installTask.close();
   }
 
   private final class HostConnectionHandler extends ChannelDuplexHandler {

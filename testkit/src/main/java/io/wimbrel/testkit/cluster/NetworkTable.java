@@ -6,7 +6,7 @@ import io.wimbrel.protocol.node.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
-import java.nio.MappedByteBuffer;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,25 +14,34 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**
- * The peers with which one node's traffic is dropped: a count of active partitions per role and per
- * host port. The launcher and the node map the same file, so a change takes effect at once.
+ * One node's link rate, and the peers with which its traffic is dropped: a count of active
+ * partitions per role and per host port. A local cluster's launcher and node map the same file.
  */
-final class PartitionTable {
+public final class NetworkTable {
   /** How often a connection or call that lost traffic checks whether its partition has ended. */
   static final int POLL_INTERVAL_MS = 50;
 
   private static final int PORT_COUNT = 65_536;
   private static final List<Role> ROLES = List.of(Role.values());
 
-  private final MappedByteBuffer counts;
+  private static final int BANDWIDTH_OFFSET = PORT_COUNT + 64;
+  private static final int HOST_PARTITION_FLAG_OFFSET = BANDWIDTH_OFFSET + Double.BYTES;
+  private static final int TABLE_BYTES = HOST_PARTITION_FLAG_OFFSET + 1;
 
-  PartitionTable(Path file) {
+  private final ByteBuffer content;
+
+  /** Creates a table that no other process shares. */
+  public NetworkTable() {
+    content = ByteBuffer.allocateDirect(TABLE_BYTES);
+  }
+
+  NetworkTable(Path file) {
     try {
       Files.createDirectories(requireNonNull(file.getParent()));
       try (var channel =
           FileChannel.open(
               file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        counts = channel.map(FileChannel.MapMode.READ_WRITE, 0, PORT_COUNT + (long) ROLES.size());
+        content = channel.map(FileChannel.MapMode.READ_WRITE, 0, TABLE_BYTES);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -47,6 +56,21 @@ final class PartitionTable {
     return isPartitioned(port) || isRolePartitioned(Role.HOST);
   }
 
+  /** Returns whether the node has ever been partitioned from a host. */
+  boolean hasHadHostPartition() {
+    return isPartitioned(HOST_PARTITION_FLAG_OFFSET);
+  }
+
+  double getBandwidthMbit() {
+    VarHandle.acquireFence();
+    return content.getDouble(BANDWIDTH_OFFSET);
+  }
+
+  /** Sets the rate of each direction of the node's link to the hosts; 0 is unlimited. */
+  public synchronized void setBandwidthMbit(double bandwidthMbit) {
+    content.putDouble(BANDWIDTH_OFFSET, bandwidthMbit);
+  }
+
   void adjustRoleCount(Role role, int delta) {
     adjustCount(PORT_COUNT + ROLES.indexOf(role), delta);
   }
@@ -57,10 +81,13 @@ final class PartitionTable {
 
   private boolean isPartitioned(int index) {
     VarHandle.acquireFence();
-    return counts.get(index) != 0;
+    return content.get(index) != 0;
   }
 
   private synchronized void adjustCount(int index, int delta) {
-    counts.put(index, (byte) (counts.get(index) + delta));
+    content.put(index, (byte) (content.get(index) + delta));
+    if (index < PORT_COUNT || isRolePartitioned(Role.HOST)) {
+      content.put(HOST_PARTITION_FLAG_OFFSET, (byte) 1);
+    }
   }
 }

@@ -25,21 +25,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PartitionInterceptorsTest {
+class NodeNetworkTest {
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
 
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
   private final AtomicInteger handledCount = new AtomicInteger();
-  private PartitionTable table;
+  private NetworkTable table;
   private Credentials credentials;
   private Endpoint endpoint;
   private volatile Runnable handlerAction = () -> {};
 
   @BeforeEach
   void startServer() {
-    table = new PartitionTable(directory.resolve("partitions"));
+    table = new NetworkTable(directory.resolve("partitions"));
     credentials = Credentials.createCredentials(directory.resolve("credentials"), List.of());
     endpoint =
         new Endpoint(
@@ -103,9 +103,7 @@ class PartitionInterceptorsTest {
   private RpcTransport openTransport(Role role) {
     return resources.addResource(
         new RpcTransport(
-            role,
-            credentials,
-            new PartitionInterceptors(new PartitionTable(directory.resolve("partitions")))));
+            role, credentials, new NodeNetwork(new NetworkTable(directory.resolve("partitions")))));
   }
 
   private CompletableFuture<Status.Code> callServer(RpcTransport caller, Duration timeout) {
