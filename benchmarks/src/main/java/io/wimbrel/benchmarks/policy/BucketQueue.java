@@ -4,15 +4,15 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 
 /** A queue of distinct indexes: lowest priority value first, then in arrival order. */
-final class BucketQueue {
-  static final int NONE = -1;
+public final class BucketQueue {
+  public static final int NONE = -1;
 
   private final IntLinkedOpenHashSet[] buckets =
       new IntLinkedOpenHashSet[SimulatedCluster.TOTAL_PIECES + 1];
   private final byte[] priorities;
   private int size;
 
-  BucketQueue(int indexCount) {
+  public BucketQueue(int indexCount) {
     Arrays.setAll(buckets, _ -> new IntLinkedOpenHashSet());
     priorities = new byte[indexCount];
     Arrays.fill(priorities, (byte) NONE);
@@ -21,7 +21,7 @@ final class BucketQueue {
   /**
    * Adds or moves index, or removes it if priority is NONE. An unchanged entry keeps its position.
    */
-  void setPriority(int index, int priority) {
+  public void setPriority(int index, int priority) {
     if (priorities[index] == priority) {
       return;
     }
@@ -37,7 +37,7 @@ final class BucketQueue {
   }
 
   /** Removes and returns the first index, or NONE. */
-  int pollFirst() {
+  public int pollFirst() {
     for (IntLinkedOpenHashSet bucket : buckets) {
       if (!bucket.isEmpty()) {
         int index = bucket.firstInt();
@@ -48,7 +48,7 @@ final class BucketQueue {
     return NONE;
   }
 
-  int getSize() {
+  public int getSize() {
     return size;
   }
 }

@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "policy",
+    subcommands = ReturnBenchCommand.class,
     description = "Simulate the same churn under Wimbrel's repair order and models of four others.")
 final class PolicyBenchCommand implements Callable<Integer> {
   @Option(
