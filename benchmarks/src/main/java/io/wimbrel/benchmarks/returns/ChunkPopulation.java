@@ -27,7 +27,10 @@ final class ChunkPopulation {
   private final long[] liveMasks;
 
   ChunkPopulation(
-      ReturnBenchmark.Variant variant, int chunkCount, HostPopulation hosts, SplittableRandom random) {
+      ReturnBenchmark.Variant variant,
+      int chunkCount,
+      HostPopulation hosts,
+      SplittableRandom random) {
     this.hosts = hosts;
     this.random = random;
     policy = variant.policy();

@@ -47,7 +47,8 @@ final class HostPopulation {
     }
     for (int provider = 0; provider < PROVIDER_COUNT; provider++) {
       hostsByProvider.add(
-          currentHosts.subList(computeFirstHostIndex(provider), computeFirstHostIndex(provider + 1)));
+          currentHosts.subList(
+              computeFirstHostIndex(provider), computeFirstHostIndex(provider + 1)));
     }
   }
 
@@ -105,7 +106,9 @@ final class HostPopulation {
     while (true) {
       ModelHost host = sampleHost(random);
       if (host.isOnline()
-          && (!byReliability || host.unreliable || random.nextInt(UNRELIABLE_FAILURE_FACTOR) == 0)) {
+          && (!byReliability
+              || host.unreliable
+              || random.nextInt(UNRELIABLE_FAILURE_FACTOR) == 0)) {
         return host;
       }
     }

@@ -19,9 +19,14 @@ public enum PlacementModel {
   private static final int SAMPLES_PER_CAP = 200;
 
   ModelHost chooseHost(
-      HostPopulation hosts, Predicate<ModelHost> holdsPiece, int[] pieceCountsByProvider, RandomGenerator random) {
+      HostPopulation hosts,
+      Predicate<ModelHost> holdsPiece,
+      int[] pieceCountsByProvider,
+      RandomGenerator random) {
     ModelHost best = sampleHost(hosts, holdsPiece, pieceCountsByProvider, random);
-    for (int count = 1; this == FAST_HOSTS && count < MAX_COMPARED_HOSTS && best.speedQuantile < 0.5; count++) {
+    for (int count = 1;
+        this == FAST_HOSTS && count < MAX_COMPARED_HOSTS && best.speedQuantile < 0.5;
+        count++) {
       ModelHost host = sampleHost(hosts, holdsPiece, pieceCountsByProvider, random);
       best = host.speedQuantile > best.speedQuantile ? host : best;
     }
@@ -29,7 +34,10 @@ public enum PlacementModel {
   }
 
   private ModelHost sampleHost(
-      HostPopulation hosts, Predicate<ModelHost> holdsPiece, int[] pieceCountsByProvider, RandomGenerator random) {
+      HostPopulation hosts,
+      Predicate<ModelHost> holdsPiece,
+      int[] pieceCountsByProvider,
+      RandomGenerator random) {
     int cap = this == MOST_PROVIDERS ? 1 : MAX_PIECES_PER_PROVIDER;
     for (int sample = 0; ; sample++) {
       ModelHost host =

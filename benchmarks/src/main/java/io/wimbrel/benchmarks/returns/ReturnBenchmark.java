@@ -56,7 +56,16 @@ public final class ReturnBenchmark {
     var table =
         new StringBuilder(
             HEADER.formatted(
-                "Trace", "Policy", "Placement", "Threshold", "Transfers", "Stored", "At risk", "By provider", "Safety (s)", "Lost"));
+                "Trace",
+                "Policy",
+                "Placement",
+                "Threshold",
+                "Transfers",
+                "Stored",
+                "At risk",
+                "By provider",
+                "Safety (s)",
+                "Lost"));
     for (Run run : result.runs()) {
       table.append(
           ROW.formatted(

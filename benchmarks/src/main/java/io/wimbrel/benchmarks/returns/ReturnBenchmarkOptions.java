@@ -22,7 +22,11 @@ public record ReturnBenchmarkOptions(
     long seed) {
   public ReturnBenchmarkOptions {
     for (int threshold : thresholds) {
-      checkRange("--thresholds", threshold, ChunkPopulation.SCHEME.dataPieces(), ChunkPopulation.SCHEME.totalPieces() - 1);
+      checkRange(
+          "--thresholds",
+          threshold,
+          ChunkPopulation.SCHEME.dataPieces(),
+          ChunkPopulation.SCHEME.totalPieces() - 1);
     }
     checkRange("--chunks", chunks, 1, 10_000_000);
     checkRange("--bandwidth", bandwidth, 0.001, 1000.0);

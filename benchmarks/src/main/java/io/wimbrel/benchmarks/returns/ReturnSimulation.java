@@ -59,7 +59,8 @@ final class ReturnSimulation {
         (double) transferCount / options.chunks() / options.days(),
         samples.summarizeSamples(options.bandwidth()),
         IntStream.range(0, options.chunks())
-            .filter(index -> chunks.countPieces(index, chunks.computeDurableMask(index)) < SCHEME.dataPieces())
+            .filter(index ->
+                chunks.countPieces(index, chunks.computeDurableMask(index)) < SCHEME.dataPieces())
             .count(),
         chunks.countMismatches());
   }
@@ -77,7 +78,8 @@ final class ReturnSimulation {
     while (transferBudget > 0 && queue.getSize() > 0) {
       int chunkIndex = queue.pollFirst();
       int count =
-          SCHEME.dataPieces() + chunks.storePieces(chunkIndex, computeCountedMask(chunkIndex), minute);
+          SCHEME.dataPieces()
+              + chunks.storePieces(chunkIndex, computeCountedMask(chunkIndex), minute);
       transferBudget -= count;
       transferCount += count;
       updateQueue(chunkIndex);
@@ -96,7 +98,8 @@ final class ReturnSimulation {
     int health = chunks.countPieces(chunkIndex, chunks.getLiveMask(chunkIndex));
     boolean degraded =
         health <= variant.threshold()
-            && chunks.countPieces(chunkIndex, computeCountedMask(chunkIndex)) <= variant.threshold();
+            && chunks.countPieces(chunkIndex, computeCountedMask(chunkIndex))
+                <= variant.threshold();
     if (!degraded) {
       dueMinutes[chunkIndex] = ModelHost.NEVER;
     } else if (variant.policy() != ReturnPolicy.DELAY || health < SAFE_HEALTH) {

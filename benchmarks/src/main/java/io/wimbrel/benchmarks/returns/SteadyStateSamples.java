@@ -3,10 +3,9 @@ package io.wimbrel.benchmarks.returns;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SAFE_HEALTH;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SCHEME;
 
-import com.google.common.math.LongMath;
+import io.wimbrel.testkit.util.RandomOutage;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntUnaryOperator;
 
 /** Averages a simulation's state over time, and derives the effect of an outage from it. */
 final class SteadyStateSamples {
@@ -67,34 +66,20 @@ final class SteadyStateSamples {
   /** The bandwidth is in piece transfers per chunk and hour. */
   ReturnBenchmark.SteadyState summarizeSamples(double bandwidth) {
     double transfersToSafety =
-        computeMeanAfterOutage(health ->
-            health >= SCHEME.dataPieces() && health < SAFE_HEALTH
-                ? SCHEME.dataPieces() + SCHEME.totalPieces() - health
-                : 0);
+        RandomOutage.computeMean(
+            countsByHealth,
+            health ->
+                health >= SCHEME.dataPieces() && health < SAFE_HEALTH
+                    ? SCHEME.dataPieces() + SCHEME.totalPieces() - health
+                    : 0);
     return new ReturnBenchmark.SteadyState(
         (double) storedPieceCount / chunkSampleCount,
-        FULL_SIZE_CHUNK_COUNT * computeMeanAfterOutage(health -> health < SAFE_HEALTH ? 1 : 0),
+        FULL_SIZE_CHUNK_COUNT
+            * RandomOutage.computeMean(countsByHealth, health -> health < SAFE_HEALTH ? 1 : 0),
         FULL_SIZE_CHUNK_COUNT * providerOutageUnsafeCount / chunkSampleCount,
         3600 * transfersToSafety / bandwidth,
         (double) missingDataPieceCount / SCHEME.dataPieces() / chunkSampleCount,
         (double) fastHostPieceCount / Math.max(1, recordedPieceCount),
         peakProviderLoadSum / sampleCount);
-  }
-
-  /** Returns the expected value per chunk after random hosts vanish, by the binomial distribution. */
-  private double computeMeanAfterOutage(IntUnaryOperator valueByHealth) {
-    double lossProbability = (double) HostPopulation.OUTAGE_HOST_COUNT / HostPopulation.HOST_COUNT;
-    double sum = 0;
-    for (int health = 0; health < countsByHealth.length; health++) {
-      for (int lostCount = 0; lostCount <= health; lostCount++) {
-        sum +=
-            Math.pow(lossProbability, lostCount)
-                * Math.pow(1 - lossProbability, health - lostCount)
-                * LongMath.binomial(health, lostCount)
-                * countsByHealth[health]
-                * valueByHealth.applyAsInt(health - lostCount);
-      }
-    }
-    return sum / chunkSampleCount;
   }
 }

@@ -9,11 +9,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ReturnBenchmarkTest {
-  private static ReturnBenchmark.Run runVariant(ReturnTrace trace, ReturnPolicy policy, double bandwidth) {
+  private static ReturnBenchmark.Run runVariant(
+      ReturnTrace trace, ReturnPolicy policy, double bandwidth) {
     ReturnBenchmark.Result result =
         ReturnBenchmark.runBenchmark(
             new ReturnBenchmarkOptions(
-                List.of(trace), List.of(policy), List.of(PlacementModel.UNIFORM), List.of(25), 200, bandwidth, 4, 8, 1));
+                List.of(trace),
+                List.of(policy),
+                List.of(PlacementModel.UNIFORM),
+                List.of(25),
+                200,
+                bandwidth,
+                4,
+                8,
+                1));
     assertThat(result.verified()).isTrue();
     return result.runs().getFirst();
   }

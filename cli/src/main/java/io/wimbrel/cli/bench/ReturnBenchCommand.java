@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "returns",
-    description = "Simulate repair traffic and risk by threshold and by treatment of returned pieces.")
+    description =
+        "Simulate repair traffic and risk by threshold and by treatment of returned pieces.")
 final class ReturnBenchCommand implements Callable<Integer> {
   @Option(names = "--traces", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   List<ReturnTrace> traces = List.of(ReturnTrace.values());
@@ -54,7 +55,15 @@ final class ReturnBenchCommand implements Callable<Integer> {
     ReturnBenchmark.Result result =
         ReturnBenchmark.runBenchmark(
             new ReturnBenchmarkOptions(
-                traces, policies, placements, thresholds, chunks, bandwidth, warmupDays, days, seed));
+                traces,
+                policies,
+                placements,
+                thresholds,
+                chunks,
+                bandwidth,
+                warmupDays,
+                days,
+                seed));
     output.printResult(result, ReturnBenchmark::formatTable);
     return result.verified() ? 0 : 1;
   }

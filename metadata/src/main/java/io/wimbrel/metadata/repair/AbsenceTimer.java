@@ -23,7 +23,9 @@ public final class AbsenceTimer {
     timeoutNanos = timeout.toNanos();
   }
 
-  /** Records the applied eventSequence, and returns the one that was applied about a timeout ago. */
+  /**
+   * Records the applied eventSequence, and returns the one that was applied about a timeout ago.
+   */
   long advanceTime(long nowNanos, long eventSequence) {
     if (samples.isEmpty()
         || nowNanos - samples.getLast().timeNanos() >= timeoutNanos / SAMPLES_PER_TIMEOUT) {

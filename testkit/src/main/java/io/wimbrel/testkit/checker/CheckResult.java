@@ -29,6 +29,7 @@ public record CheckResult(
     Map<String, Long> grantOutcomes,
     List<CommitGap> commitGaps,
     List<StaleHealth> staleHealth,
+    SteadyState steadyState,
     long eventCount,
     Series series) {
 
@@ -52,6 +53,18 @@ public record CheckResult(
       @Nullable Double safetyDelayS,
       long waitingChunksAtOutage,
       long waitingChunksAtSafety) {}
+
+  /**
+   * Cost and risk in the second half of the time before the last outage.
+   *
+   * @param pieceTransfers piece writes, plus data_pieces for each begun repair
+   * @param storedPieces at the end, on hosts that answer then or later; includes trash
+   * @param atRiskFraction the expected fraction of chunks below min_upload_pieces if a random 8% of
+   *     the hosts vanish
+   * @param peakChunksAtRisk the most recoverable chunks below it after the last outage
+   */
+  public record SteadyState(
+      long pieceTransfers, long storedPieces, double atRiskFraction, long peakChunksAtRisk) {}
 
   /** The time series of report.html. Times count from the end of loading. */
   public record Series(List<HealthSample> health, List<StartCount> starts) {}

@@ -24,6 +24,7 @@ public final class HistoryChecker {
   private final OutageTimes outages;
   private final CommitGaps commitGaps;
   private final StaleHealthTimes staleHealth;
+  private final SteadyStateCosts steadyState;
   private final SeriesRecorder series;
   private final List<EventHandler> handlers;
   private long nextSampleTime;
@@ -44,6 +45,7 @@ public final class HistoryChecker {
     outages = new OutageTimes(model, outline);
     commitGaps = new CommitGaps(model, outline);
     staleHealth = new StaleHealthTimes(model);
+    steadyState = new SteadyStateCosts(model, outline);
     series = new SeriesRecorder(model, outline.loadingEnd);
     var versions = new FileVersions();
     var clientOrder = new ClientOrderCheck(findings);
@@ -73,6 +75,7 @@ public final class HistoryChecker {
             outages,
             commitGaps,
             staleHealth,
+            steadyState,
             series);
   }
 
@@ -139,6 +142,7 @@ public final class HistoryChecker {
         grants.getOutcomeCounts(),
         commitGaps.listGaps(),
         staleHealth.listResults(grants.getMaxStartedCount()),
+        steadyState.getResult(),
         integrity.getEventCount(),
         series.getSeries());
   }
