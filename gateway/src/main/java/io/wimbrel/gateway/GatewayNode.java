@@ -1,5 +1,10 @@
 package io.wimbrel.gateway;
 
+import java.nio.file.Path;
+import io.wimbrel.protocol.node.PeriodicTask;
+import io.micrometer.core.instrument.Gauge;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
@@ -15,7 +20,7 @@ import io.wimbrel.transfer.Transfers;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** The gateway role: serves S3 over HTTP on loopback, and over TLS on any other address. */
+/** The gateway role: serves S3, over TLS unless it is on loopback without s3_certificate_file. */
 public final class GatewayNode implements Node {
   private final ResourceStack resources = new ResourceStack();
 
@@ -57,12 +62,18 @@ public final class GatewayNode implements Node {
             GatewayLimits.DEFAULT,
             context.metrics());
     Endpoint address = context.listenAddress();
-    resources.addResource(
-        new GatewayServer(
-            address.toBindAddress(),
-            address.isLoopback() ? null : context.credentials().createSslContext(),
-            handler,
-            Duration.ofSeconds(config.gatewayDrainS())));
+    if (config.s3CertificateFile().isEmpty()) {
+      startServer(context, address.isLoopback() ? null : context.credentials().createSslContext(), handler);
+      return;
+    }
+    var reloader = new CertificateReloader(Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
+    GatewayServer server = startServer(context, reloader.getSslContext(), handler);
+    resources.addResource(PeriodicTask.start("s3-certificate", CertificateReloader.POLL_INTERVAL, () -> reloader.reloadCertificate(server)));
+    Gauge.builder("wimbrel.gateway.certificate.expiry.timestamp.seconds", () -> reloader.getExpiry().getEpochSecond()).register(context.metrics());
+  }
+
+  private GatewayServer startServer(NodeContext context, @Nullable SSLContext sslContext, S3Handler handler) {
+    return resources.addResource(new GatewayServer(context.listenAddress().toBindAddress(), sslContext, handler, Duration.ofSeconds(context.config().gatewayDrainS())));
   }
 
   /** By default half of the heap remains for listings, chunk records and garbage collection. */

@@ -32,6 +32,7 @@ final class GatewayServer implements AutoCloseable {
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
 
+  private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final Server server;
   private final ServerConnector connector;
   private final ReadinessHandler readiness;
@@ -60,13 +61,11 @@ final class GatewayServer implements AutoCloseable {
     configuration.setHeaderCacheCaseSensitive(true);
     // Every Authorization header is different, so a connection's cache would only be refilled.
     configuration.setHeaderCacheSize(0);
-    SslContextFactory.Server tls = null;
     if (sslContext != null) {
-      tls = new SslContextFactory.Server();
       tls.setSslContext(sslContext);
       configuration.addCustomizer(new SecureRequestCustomizer(false));
     }
-    connector = new ServerConnector(server, tls, new OpaqueTargetConnectionFactory(configuration));
+    connector = new ServerConnector(server, sslContext == null ? null : tls, new OpaqueTargetConnectionFactory(configuration));
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
@@ -82,6 +81,15 @@ final class GatewayServer implements AutoCloseable {
     } catch (Exception e) {
       stopServer();
       throw new IllegalStateException("cannot serve S3 on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Applies to new connections only. */
+  void replaceSslContext(SSLContext sslContext) {
+    try {
+      tls.reload(factory -> factory.setSslContext(sslContext));
+    } catch (Exception e) {
+      throw new IllegalStateException("cannot replace the TLS context of the S3 listener", e);
     }
   }
 

@@ -32,6 +32,7 @@ enum Operation {
   COPY_OBJECT("PUT", Scope.COPY, "", ""),
   PUT_OBJECT("PUT", Scope.OBJECT, "", ""),
   GET_OBJECT_TAGGING("GET", Scope.OBJECT, "tagging", ""),
+  GET_OBJECT_ATTRIBUTES("GET", Scope.OBJECT, "attributes", ""),
   GET_OBJECT("GET", Scope.OBJECT, "", Operation.READ_PARAMETERS),
   HEAD_OBJECT("HEAD", Scope.OBJECT, "", Operation.READ_PARAMETERS),
   DELETE_OBJECT("DELETE", Scope.OBJECT, "", "");
@@ -92,6 +93,14 @@ enum Operation {
     return switch (this) {
       case PUT_OBJECT, UPLOAD_PART, COMPLETE_MULTIPART_UPLOAD, DELETE_OBJECTS, CREATE_BUCKET ->
           true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether S3 states the object's encryption in the response. */
+  boolean reportsEncryption() {
+    return switch (this) {
+      case GET_OBJECT, HEAD_OBJECT, PUT_OBJECT, COPY_OBJECT, CREATE_MULTIPART_UPLOAD, UPLOAD_PART, UPLOAD_PART_COPY, COMPLETE_MULTIPART_UPLOAD -> true;
       default -> false;
     };
   }

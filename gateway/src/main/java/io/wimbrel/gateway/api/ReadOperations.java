@@ -109,19 +109,17 @@ final class ReadOperations {
   }
 
   private static Optional<ByteRange> selectPart(int partNumber, FileInfo file) {
-    int partCount = Integer.parseInt(file.getAttributesOrDefault(ObjectAttributes.PART_COUNT, "1"));
+var layout = new PartLayout(file);
+int partCount = layout.getPartCount();
     if (partNumber > partCount) {
       throw S3Error.INVALID_PART_NUMBER.createException(
           "partNumber must be at most %d, but was %d".formatted(partCount, partNumber));
     }
-    if (partCount > 1 && !file.containsAttributes(ObjectAttributes.PART_BYTES)) {
+    if (!layout.hasPartSizes()) {
       throw S3Error.NOT_IMPLEMENTED.createException(
           "partNumber is not supported for an object with parts of unequal sizes; use Range");
     }
-    long partBytes = Long.parseLong(file.getAttributesOrDefault(ObjectAttributes.PART_BYTES, "0"));
-    long offset = (partNumber - 1) * partBytes;
-    long length = partNumber == partCount ? file.getSize() - offset : partBytes;
-    return file.getSize() == 0 ? Optional.empty() : Optional.of(new ByteRange(offset, length));
+    return file.getSize() == 0 ? Optional.empty() : Optional.of(layout.getPartRange(partNumber));
   }
 
   private static void setObjectHeaders(

@@ -82,6 +82,9 @@ public final class S3Handler extends Handler.Abstract {
       var bucket = new Bucket(shards, caller.subscriber());
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
+if (operation.reportsEncryption()) {
+response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
+}
       admitRequest(
           operation,
           new Exchange(request, caller.body(), response, new Requester(bucket, connection), store));
@@ -126,6 +129,7 @@ public final class S3Handler extends Handler.Abstract {
       case GET_OBJECT -> reads.getObject(exchange);
       case HEAD_OBJECT -> reads.headObject(exchange);
       case GET_OBJECT_TAGGING -> reads.getTagging(exchange);
+      case GET_OBJECT_ATTRIBUTES -> AttributeOperations.getAttributes(exchange);
       case PUT_OBJECT -> writes.putObject(exchange);
       case COPY_OBJECT -> writes.copyObject(exchange);
       case UPLOAD_PART -> writes.uploadPart(exchange);

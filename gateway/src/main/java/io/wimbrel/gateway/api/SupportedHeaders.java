@@ -9,6 +9,11 @@ import java.util.Set;
 
 /** Rejects a header that asks for behaviour which the operation would otherwise ignore. */
 final class SupportedHeaders {
+  static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
+
+  /** Every piece is encrypted with AES-256, under a key that the cluster manages. */
+  static final String ENCRYPTION = "AES256";
+
   /** Headers that frame the request or identify the client. */
   private static final Set<String> COMMON_HEADERS =
       Set.of(
@@ -53,7 +58,7 @@ final class SupportedHeaders {
           if ((name.startsWith("x-amz-") || name.startsWith("if-") || RANGE_HEADERS.contains(name))
               && !isSupported(operation, name, value)) {
             // Other values are not echoed: they include encryption keys and session tokens.
-            String header = FIXED_VALUES.containsKey(name) ? name + ": " + value : name;
+            String header = FIXED_VALUES.containsKey(name) || name.equals(ENCRYPTION_HEADER) ? name + ": " + value : name;
             throw S3Error.NOT_IMPLEMENTED.createException(
                 "header '%s' is not supported in %s".formatted(header, operation));
           }
@@ -83,6 +88,8 @@ final class SupportedHeaders {
           operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY;
       case "x-amz-copy-source-range" -> operation == Operation.UPLOAD_PART_COPY;
       case "x-amz-metadata-directive" -> operation == Operation.COPY_OBJECT;
+      case ENCRYPTION_HEADER -> (writesObject || createsUpload) && value.equals(ENCRYPTION);
+      case AttributeOperations.NAMES_HEADER, AttributeOperations.MAX_PARTS_HEADER, AttributeOperations.MARKER_HEADER -> operation == Operation.GET_OBJECT_ATTRIBUTES;
       case "x-amz-mp-object-size" -> operation == Operation.COMPLETE_MULTIPART_UPLOAD;
       default ->
           COMMON_HEADERS.contains(name)

@@ -24,6 +24,8 @@ public record ClusterConfig(
     int workerMemoryMib,
     int gatewayMemoryMib,
     int gatewayDrainS,
+    String s3CertificateFile,
+    String s3PrivateKeyFile,
     boolean maintenanceEnabled,
     int hostExpiryS,
     int gcIntervalS,
@@ -49,6 +51,9 @@ public record ClusterConfig(
     checkRange("worker_memory_mib", workerMemoryMib, 1, 1 << 20);
     checkRange("gateway_memory_mib", gatewayMemoryMib, 0, 1 << 20);
     checkRange("gateway_drain_s", gatewayDrainS, 0, 3600);
+    if (s3CertificateFile.isEmpty() != s3PrivateKeyFile.isEmpty()) {
+      throw new IllegalArgumentException("s3_certificate_file and s3_private_key_file must be set together, but were '%s' and '%s'".formatted(s3CertificateFile, s3PrivateKeyFile));
+    }
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
     checkRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);

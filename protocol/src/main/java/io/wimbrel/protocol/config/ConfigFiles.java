@@ -26,6 +26,8 @@ public final class ConfigFiles {
         "worker_memory_mib": 1024,
         "gateway_memory_mib": 0,
         "gateway_drain_s": 10,
+        "s3_certificate_file": "",
+        "s3_private_key_file": "",
         "maintenance_enabled": true,
         "host_expiry_s": 604800,
         "gc_interval_s": 3600,
@@ -38,11 +40,11 @@ public final class ConfigFiles {
 
   private ConfigFiles() {}
 
-  /** Reads file. Relative directories in it are resolved against the file's directory. */
+  /** Reads file. Relative paths in it are resolved against the file's directory. */
   public static ClusterConfig readConfig(Path file) {
     ObjectNode values = mergeDefaults(Json.readFile(file, ObjectNode.class));
-    for (String key : List.of("credentials_directory", "backup_directory")) {
-      if (values.get(key).isString()) {
+    for (String key : List.of("credentials_directory", "backup_directory", "s3_certificate_file", "s3_private_key_file")) {
+      if (values.get(key).isString() && !(key.endsWith("_file") && values.get(key).asString().isEmpty())) {
         values.put(
             key, file.toAbsolutePath().resolveSibling(values.get(key).asString()).toString());
       }

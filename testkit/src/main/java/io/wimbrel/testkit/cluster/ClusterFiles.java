@@ -44,6 +44,9 @@ final class ClusterFiles {
         "metadata_nodes",
         topology.listNodes(Role.METADATA).stream().map(NodeSpec::toEndpoint).toList());
     ClusterConfig config = ConfigFiles.createConfig(values);
+    if (!config.s3CertificateFile().isEmpty()) {
+      throw new IllegalArgumentException("a local cluster serves S3 over HTTP, but s3_certificate_file was set to " + config.s3CertificateFile());
+    }
     Credentials.createCredentials(
         layout.directory().resolve(config.credentialsDirectory()),
         List.of(NodeSpec.LOOPBACK, "localhost"));
