@@ -1,10 +1,6 @@
 package io.wimbrel.gateway;
 
-import java.nio.file.Path;
-import io.wimbrel.protocol.node.PeriodicTask;
 import io.micrometer.core.instrument.Gauge;
-import javax.net.ssl.SSLContext;
-import org.jspecify.annotations.Nullable;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
@@ -15,10 +11,14 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.transfer.Transfers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway role: serves S3, over TLS unless it is on loopback without s3_certificate_file. */
 public final class GatewayNode implements Node {
@@ -63,17 +63,33 @@ public final class GatewayNode implements Node {
             context.metrics());
     Endpoint address = context.listenAddress();
     if (config.s3CertificateFile().isEmpty()) {
-      startServer(context, address.isLoopback() ? null : context.credentials().createSslContext(), handler);
+      startServer(
+          context, address.isLoopback() ? null : context.credentials().createSslContext(), handler);
       return;
     }
-    var reloader = new CertificateReloader(Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
+    var reloader =
+        new CertificateReloader(
+            Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
     GatewayServer server = startServer(context, reloader.getSslContext(), handler);
-    resources.addResource(PeriodicTask.start("s3-certificate", CertificateReloader.POLL_INTERVAL, () -> reloader.reloadCertificate(server)));
-    Gauge.builder("wimbrel.gateway.certificate.expiry.timestamp.seconds", () -> reloader.getExpiry().getEpochSecond()).register(context.metrics());
+    resources.addResource(
+        PeriodicTask.start(
+            "s3-certificate",
+            CertificateReloader.POLL_INTERVAL,
+            () -> reloader.reloadCertificate(server)));
+    Gauge.builder(
+            "wimbrel.gateway.certificate.expiry.timestamp.seconds",
+            () -> reloader.getExpiry().getEpochSecond())
+        .register(context.metrics());
   }
 
-  private GatewayServer startServer(NodeContext context, @Nullable SSLContext sslContext, S3Handler handler) {
-    return resources.addResource(new GatewayServer(context.listenAddress().toBindAddress(), sslContext, handler, Duration.ofSeconds(context.config().gatewayDrainS())));
+  private GatewayServer startServer(
+      NodeContext context, @Nullable SSLContext sslContext, S3Handler handler) {
+    return resources.addResource(
+        new GatewayServer(
+            context.listenAddress().toBindAddress(),
+            sslContext,
+            handler,
+            Duration.ofSeconds(context.config().gatewayDrainS())));
   }
 
   /** By default half of the heap remains for listings, chunk records and garbage collection. */

@@ -65,7 +65,11 @@ final class GatewayServer implements AutoCloseable {
       tls.setSslContext(sslContext);
       configuration.addCustomizer(new SecureRequestCustomizer(false));
     }
-    connector = new ServerConnector(server, sslContext == null ? null : tls, new OpaqueTargetConnectionFactory(configuration));
+    connector =
+        new ServerConnector(
+            server,
+            sslContext == null ? null : tls,
+            new OpaqueTargetConnectionFactory(configuration));
     connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());

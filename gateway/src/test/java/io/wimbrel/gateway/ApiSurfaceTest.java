@@ -51,7 +51,7 @@ class ApiSurfaceTest {
           Map.entry("listObjectsV2", "ContinuationToken|StartAfter|FetchOwner|MaxKeys" + LISTING),
           Map.entry("getObject", READ),
           Map.entry("headObject", READ),
-Map.entry("getObjectAttributes", "ObjectAttributes|MaxParts|PartNumberMarker"),
+          Map.entry("getObjectAttributes", "ObjectAttributes|MaxParts|PartNumberMarker"),
           Map.entry("getObjectTagging", ""),
           Map.entry("putObject", "Content(Length|MD5)" + CHECKSUMS + METADATA + WRITE_CONDITIONS),
           Map.entry(

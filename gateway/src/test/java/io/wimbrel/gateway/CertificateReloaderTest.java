@@ -76,6 +76,7 @@ class CertificateReloaderTest {
 
   private static void assertReady(HttpClient client, GatewayFixture gateway) throws Exception {
     var request = HttpRequest.newBuilder(gateway.endpoint.resolve("/-/ready")).build();
-    assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body()).isEqualTo("ready\n");
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .isEqualTo("ready\n");
   }
 }

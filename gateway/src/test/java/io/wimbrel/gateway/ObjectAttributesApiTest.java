@@ -27,10 +27,12 @@ class ObjectAttributesApiTest {
 
   @Test
   void acceptsAndReportsServerSideEncryption() {
-    var stored = gateway.putObject("key", new byte[1], request -> request.serverSideEncryption(AES256));
+    var stored =
+        gateway.putObject("key", new byte[1], request -> request.serverSideEncryption(AES256));
 
     assertThat(stored.serverSideEncryption()).isEqualTo(AES256);
-    assertThat(gateway.getObject("key", _ -> {}).response().serverSideEncryption()).isEqualTo(AES256);
+    assertThat(gateway.getObject("key", _ -> {}).response().serverSideEncryption())
+        .isEqualTo(AES256);
   }
 
   @Test
@@ -48,7 +50,9 @@ class ObjectAttributesApiTest {
     var size = getAttributes(request -> request.objectAttributes(ObjectAttributes.OBJECT_SIZE));
     assertThat(size.objectSize()).isEqualTo(100);
     assertThat(size.eTag()).isNull();
-    assertS3Error("InvalidArgument", () -> getAttributes(request -> request.objectAttributesWithStrings("Owner")));
+    assertS3Error(
+        "InvalidArgument",
+        () -> getAttributes(request -> request.objectAttributesWithStrings("Owner")));
   }
 
   @Test
@@ -58,11 +62,16 @@ class ObjectAttributesApiTest {
     var first = getAttributes(request -> request.maxParts(2));
     assertThat(first.checksum().checksumCRC32() + "-3").isEqualTo(completed.checksumCRC32());
     assertThat(first.objectParts().isTruncated()).isTrue();
-    assertThat(first.objectParts().parts()).map(ObjectPart::size).containsExactly((long) PART_BYTES, (long) PART_BYTES);
+    assertThat(first.objectParts().parts())
+        .map(ObjectPart::size)
+        .containsExactly((long) PART_BYTES, (long) PART_BYTES);
 
-    var second = getAttributes(request -> request.partNumberMarker(first.objectParts().nextPartNumberMarker()));
+    var second =
+        getAttributes(
+            request -> request.partNumberMarker(first.objectParts().nextPartNumberMarker()));
     assertThat(second.objectParts().isTruncated()).isFalse();
-    assertThat(second.objectParts().parts()).containsExactly(ObjectPart.builder().partNumber(3).size(7L).build());
+    assertThat(second.objectParts().parts())
+        .containsExactly(ObjectPart.builder().partNumber(3).size(7L).build());
   }
 
   @Test
@@ -74,24 +83,39 @@ class ObjectAttributesApiTest {
     assertThat(parts.parts()).isEmpty();
   }
 
-  private GetObjectAttributesResponse getAttributes(Consumer<GetObjectAttributesRequest.Builder> options) {
-    return gateway.client.getObjectAttributes(
-        request -> options.accept(request.bucket(BUCKET).key("key").objectAttributes(ObjectAttributes.knownValues())));
+  private GetObjectAttributesResponse getAttributes(
+      Consumer<GetObjectAttributesRequest.Builder> options) {
+    return gateway.client.getObjectAttributes(request ->
+        options.accept(
+            request.bucket(BUCKET).key("key").objectAttributes(ObjectAttributes.knownValues())));
   }
 
   private CompleteMultipartUploadResponse uploadParts(int... lengths) {
     String uploadId =
-        gateway.client.createMultipartUpload(request -> request.bucket(BUCKET).key("key").serverSideEncryption(AES256).checksumAlgorithm(ChecksumAlgorithm.CRC32)).uploadId();
+        gateway
+            .client
+            .createMultipartUpload(request ->
+                request
+                    .bucket(BUCKET)
+                    .key("key")
+                    .serverSideEncryption(AES256)
+                    .checksumAlgorithm(ChecksumAlgorithm.CRC32))
+            .uploadId();
     List<CompletedPart> parts = new ArrayList<>();
     for (int length : lengths) {
       int partNumber = parts.size() + 1;
       var part =
           gateway.client.uploadPart(
-              request -> request.bucket(BUCKET).key("key").uploadId(uploadId).partNumber(partNumber),
+              request ->
+                  request.bucket(BUCKET).key("key").uploadId(uploadId).partNumber(partNumber),
               RequestBody.fromBytes(createContent(length)));
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(part.eTag()).build());
     }
-    return gateway.client.completeMultipartUpload(
-        request -> request.bucket(BUCKET).key("key").uploadId(uploadId).multipartUpload(upload -> upload.parts(parts)));
+    return gateway.client.completeMultipartUpload(request ->
+        request
+            .bucket(BUCKET)
+            .key("key")
+            .uploadId(uploadId)
+            .multipartUpload(upload -> upload.parts(parts)));
   }
 }

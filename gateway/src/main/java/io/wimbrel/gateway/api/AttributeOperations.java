@@ -42,7 +42,9 @@ final class AttributeOperations {
     document
         .addElement("StorageClass", names.contains("StorageClass") ? "STANDARD" : null)
         .addElement("ObjectSize", names.contains("ObjectSize") ? file.getSize() : null);
-    exchange.response().setHeader("Last-Modified", DateGenerator.formatDate(file.getModifiedAtMs()));
+    exchange
+        .response()
+        .setHeader("Last-Modified", DateGenerator.formatDate(file.getModifiedAtMs()));
     exchange.sendListing(document);
   }
 
@@ -56,7 +58,8 @@ final class AttributeOperations {
               file.getAttributesOrThrow(algorithm.getHeaderName()).split("-", 2)[0])
           .addElement(
               "ChecksumType",
-              file.getAttributesOrDefault(ChecksumAlgorithm.TYPE_HEADER, ChecksumAlgorithm.FULL_OBJECT))
+              file.getAttributesOrDefault(
+                  ChecksumAlgorithm.TYPE_HEADER, ChecksumAlgorithm.FULL_OBJECT))
           .endElement();
     }
   }
@@ -86,6 +89,8 @@ final class AttributeOperations {
 
   private static int parseCount(S3Request request, String header, int defaultValue) {
     String value = request.findHeader(header);
-    return value == null ? defaultValue : (int) S3Request.parseInteger(header, value, 0, Integer.MAX_VALUE);
+    return value == null
+        ? defaultValue
+        : (int) S3Request.parseInteger(header, value, 0, Integer.MAX_VALUE);
   }
 }

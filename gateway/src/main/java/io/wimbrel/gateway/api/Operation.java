@@ -100,7 +100,15 @@ enum Operation {
   /** Returns whether S3 states the object's encryption in the response. */
   boolean reportsEncryption() {
     return switch (this) {
-      case GET_OBJECT, HEAD_OBJECT, PUT_OBJECT, COPY_OBJECT, CREATE_MULTIPART_UPLOAD, UPLOAD_PART, UPLOAD_PART_COPY, COMPLETE_MULTIPART_UPLOAD -> true;
+      case GET_OBJECT,
+          HEAD_OBJECT,
+          PUT_OBJECT,
+          COPY_OBJECT,
+          CREATE_MULTIPART_UPLOAD,
+          UPLOAD_PART,
+          UPLOAD_PART_COPY,
+          COMPLETE_MULTIPART_UPLOAD ->
+          true;
       default -> false;
     };
   }

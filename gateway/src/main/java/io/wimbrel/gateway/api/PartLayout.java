@@ -18,6 +18,7 @@ record PartLayout(FileInfo file) {
   ByteRange getPartRange(int partNumber) {
     long partBytes = Long.parseLong(file.getAttributesOrDefault(ObjectAttributes.PART_BYTES, "0"));
     long offset = (partNumber - 1) * partBytes;
-    return new ByteRange(offset, partNumber == getPartCount() ? file.getSize() - offset : partBytes);
+    return new ByteRange(
+        offset, partNumber == getPartCount() ? file.getSize() - offset : partBytes);
   }
 }

@@ -109,8 +109,8 @@ final class ReadOperations {
   }
 
   private static Optional<ByteRange> selectPart(int partNumber, FileInfo file) {
-var layout = new PartLayout(file);
-int partCount = layout.getPartCount();
+    var layout = new PartLayout(file);
+    int partCount = layout.getPartCount();
     if (partNumber > partCount) {
       throw S3Error.INVALID_PART_NUMBER.createException(
           "partNumber must be at most %d, but was %d".formatted(partCount, partNumber));

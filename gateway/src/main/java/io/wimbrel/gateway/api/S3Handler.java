@@ -82,9 +82,9 @@ public final class S3Handler extends Handler.Abstract {
       var bucket = new Bucket(shards, caller.subscriber());
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
-if (operation.reportsEncryption()) {
-response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
-}
+      if (operation.reportsEncryption()) {
+        response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
+      }
       admitRequest(
           operation,
           new Exchange(request, caller.body(), response, new Requester(bucket, connection), store));

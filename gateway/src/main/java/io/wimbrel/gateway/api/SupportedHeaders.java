@@ -58,7 +58,10 @@ final class SupportedHeaders {
           if ((name.startsWith("x-amz-") || name.startsWith("if-") || RANGE_HEADERS.contains(name))
               && !isSupported(operation, name, value)) {
             // Other values are not echoed: they include encryption keys and session tokens.
-            String header = FIXED_VALUES.containsKey(name) || name.equals(ENCRYPTION_HEADER) ? name + ": " + value : name;
+            String header =
+                FIXED_VALUES.containsKey(name) || name.equals(ENCRYPTION_HEADER)
+                    ? name + ": " + value
+                    : name;
             throw S3Error.NOT_IMPLEMENTED.createException(
                 "header '%s' is not supported in %s".formatted(header, operation));
           }
@@ -89,7 +92,10 @@ final class SupportedHeaders {
       case "x-amz-copy-source-range" -> operation == Operation.UPLOAD_PART_COPY;
       case "x-amz-metadata-directive" -> operation == Operation.COPY_OBJECT;
       case ENCRYPTION_HEADER -> (writesObject || createsUpload) && value.equals(ENCRYPTION);
-      case AttributeOperations.NAMES_HEADER, AttributeOperations.MAX_PARTS_HEADER, AttributeOperations.MARKER_HEADER -> operation == Operation.GET_OBJECT_ATTRIBUTES;
+      case AttributeOperations.NAMES_HEADER,
+          AttributeOperations.MAX_PARTS_HEADER,
+          AttributeOperations.MARKER_HEADER ->
+          operation == Operation.GET_OBJECT_ATTRIBUTES;
       case "x-amz-mp-object-size" -> operation == Operation.COMPLETE_MULTIPART_UPLOAD;
       default ->
           COMMON_HEADERS.contains(name)

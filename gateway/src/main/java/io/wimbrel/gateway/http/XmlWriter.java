@@ -2,34 +2,42 @@ package io.wimbrel.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.StringWriter;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Locale;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Builds a response document. Control characters become character references, as in S3; the JDK's
- * stream writer emits them raw, and a parser would then read a key's CR as LF.
- */
+/** Builds a response document in memory. */
 public final class XmlWriter {
   static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private final StringBuilder text = new StringBuilder(DECLARATION);
-  private final Deque<String> openElements = new ArrayDeque<>();
+  private interface WriteAction {
+    void writeXml() throws XMLStreamException;
+  }
 
-  private XmlWriter(String rootName, String attributes) {
-    text.append('<').append(rootName).append(attributes).append('>');
-    openElements.push(rootName);
+  private final StringWriter text = new StringWriter().append(DECLARATION);
+  private final XMLStreamWriter writer;
+
+  private XmlWriter() {
+    try {
+      writer = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("cannot create an XML writer", e);
+    }
   }
 
   public static XmlWriter startDocument(String rootName) {
-    return new XmlWriter(rootName, " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"");
+    XmlWriter document = new XmlWriter().startElement(rootName);
+    return document.runAction(
+        () -> document.writer.writeDefaultNamespace("http://s3.amazonaws.com/doc/2006-03-01/"));
   }
 
   /** Returns whether XML 1.0 can represent text. */
@@ -40,18 +48,15 @@ public final class XmlWriter {
   }
 
   static XmlWriter startError() {
-    return new XmlWriter("Error", "");
+    return new XmlWriter().startElement("Error");
   }
 
   public XmlWriter startElement(String name) {
-    text.append('<').append(name).append('>');
-    openElements.push(name);
-    return this;
+    return runAction(() -> writer.writeStartElement(name));
   }
 
   public XmlWriter endElement() {
-    text.append("</").append(openElements.pop()).append('>');
-    return this;
+    return runAction(writer::writeEndElement);
   }
 
   /** Adds a text element, or nothing when value is null. */
@@ -59,12 +64,7 @@ public final class XmlWriter {
     if (value == null) {
       return this;
     }
-    startElement(name);
-    String content = value.toString();
-    for (int index = 0; index < content.length(); index++) {
-      appendEscaped(content.charAt(index));
-    }
-    return endElement();
+    return startElement(name).runAction(() -> writeText(value.toString())).endElement();
   }
 
   public XmlWriter addTime(String name, long epochMillis) {
@@ -73,24 +73,32 @@ public final class XmlWriter {
 
   /** Closes the open elements, and returns the document in UTF-8. */
   public byte[] finishDocument() {
-    while (!openElements.isEmpty()) {
-      endElement();
-    }
+    runAction(writer::writeEndDocument).runAction(writer::flush);
     return text.toString().getBytes(UTF_8);
   }
 
-  private void appendEscaped(char character) {
-    switch (character) {
-      case '&' -> text.append("&amp;");
-      case '<' -> text.append("&lt;");
-      case '>' -> text.append("&gt;");
-      default -> {
-        if (Character.isISOControl(character)) {
-          text.append("&#").append((int) character).append(';');
-        } else {
-          text.append(character);
-        }
+  /**
+   * Control characters become character references, as in S3. The JDK's writer would emit them raw,
+   * and a parser would then read a key's CR as LF.
+   */
+  private void writeText(String content) throws XMLStreamException {
+    int start = 0;
+    for (int index = 0; index < content.length(); index++) {
+      if (Character.isISOControl(content.charAt(index))) {
+        writer.writeCharacters(content.substring(start, index));
+        writer.writeEntityRef("#" + (int) content.charAt(index));
+        start = index + 1;
       }
+    }
+    writer.writeCharacters(content.substring(start));
+  }
+
+  private XmlWriter runAction(WriteAction action) {
+    try {
+      action.writeXml();
+      return this;
+    } catch (XMLStreamException e) {
+      throw new IllegalStateException("cannot write the XML response", e);
     }
   }
 }

@@ -52,7 +52,9 @@ public record ClusterConfig(
     checkRange("gateway_memory_mib", gatewayMemoryMib, 0, 1 << 20);
     checkRange("gateway_drain_s", gatewayDrainS, 0, 3600);
     if (s3CertificateFile.isEmpty() != s3PrivateKeyFile.isEmpty()) {
-      throw new IllegalArgumentException("s3_certificate_file and s3_private_key_file must be set together, but were '%s' and '%s'".formatted(s3CertificateFile, s3PrivateKeyFile));
+      throw new IllegalArgumentException(
+          "s3_certificate_file and s3_private_key_file must be set together, but were '%s' and '%s'"
+              .formatted(s3CertificateFile, s3PrivateKeyFile));
     }
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);

@@ -43,8 +43,14 @@ public final class ConfigFiles {
   /** Reads file. Relative paths in it are resolved against the file's directory. */
   public static ClusterConfig readConfig(Path file) {
     ObjectNode values = mergeDefaults(Json.readFile(file, ObjectNode.class));
-    for (String key : List.of("credentials_directory", "backup_directory", "s3_certificate_file", "s3_private_key_file")) {
-      if (values.get(key).isString() && !(key.endsWith("_file") && values.get(key).asString().isEmpty())) {
+    for (String key :
+        List.of(
+            "credentials_directory",
+            "backup_directory",
+            "s3_certificate_file",
+            "s3_private_key_file")) {
+      if (values.get(key).isString()
+          && !(key.endsWith("_file") && values.get(key).asString().isEmpty())) {
         values.put(
             key, file.toAbsolutePath().resolveSibling(values.get(key).asString()).toString());
       }

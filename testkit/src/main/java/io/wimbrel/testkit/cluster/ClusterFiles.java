@@ -45,7 +45,9 @@ final class ClusterFiles {
         topology.listNodes(Role.METADATA).stream().map(NodeSpec::toEndpoint).toList());
     ClusterConfig config = ConfigFiles.createConfig(values);
     if (!config.s3CertificateFile().isEmpty()) {
-      throw new IllegalArgumentException("a local cluster serves S3 over HTTP, but s3_certificate_file was set to " + config.s3CertificateFile());
+      throw new IllegalArgumentException(
+          "a local cluster serves S3 over HTTP, but s3_certificate_file was set to "
+              + config.s3CertificateFile());
     }
     Credentials.createCredentials(
         layout.directory().resolve(config.credentialsDirectory()),
