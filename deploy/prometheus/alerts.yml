@@ -22,13 +22,18 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Prometheus cannot read the cluster status", runbook: status_unavailable}
+      - alert: WimbrelHealthUnknown
+        expr: max(wimbrel_cluster_health_known) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Chunks may be at risk without being repaired", runbook: health_unknown}
       - alert: WimbrelShardUnreachable
         expr: max(wimbrel_cluster_alerts{name="shard_unreachable"}) > 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Some subscribers can neither upload nor read", runbook: shard_unreachable}
       - alert: WimbrelAlert
-        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe|shard_unreachable"}) > 0
+        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe|health_unknown|shard_unreachable"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The cluster reports {{ $labels.name }}", runbook: "{{ $labels.name }}"}

@@ -62,3 +62,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, name: gc_incomplete}
             exp_annotations: {summary: The cluster reports gc_incomplete, runbook: gc_incomplete}
+  - name: unknown health pages after one minute
+    interval: 30s
+    input_series:
+      - {series: wimbrel_cluster_health_known, values: "1 0x5"}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WimbrelHealthUnknown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WimbrelHealthUnknown
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Chunks may be at risk without being repaired, runbook: health_unknown}

@@ -202,7 +202,7 @@ function createSummary(status) {
   const findings = [
     status.unavailable_chunks > 0 && createBadge(`${formatChunks(status.unavailable_chunks)} unavailable`, "unavailable"),
     status.unsafe_chunks > 0 && createBadge(`${formatChunks(status.unsafe_chunks)} at risk`, "unsafe"),
-    !status.complete && createBadge("A shard does not answer", "degraded"),
+    !status.health_known && createBadge(`Safety unknown: ${status.unknown_reasons.join("; ")}`, "degraded"),
   ].filter(Boolean);
   return findings.length === 0 ? [createBadge("No chunk is at risk", "healthy")] : findings.flatMap((badge) => [" ", badge]);
 }
@@ -238,7 +238,7 @@ function renderStatus(status) {
   statusTime = Date.now();
   const estimate = status.estimated_time_to_safety_s;
   const figures = {
-    "Worst health": status.worst_health ?? "no data",
+    "Worst health": status.health_known ? (status.worst_health ?? "no data") : "unknown",
     "Time to safety": estimate === null ? "unknown" : formatDuration(estimate),
     "Chunks to repair": formatCount(status.degraded_chunks),
     "Repairs per second": status.repair_paused ? "paused" : formatCount(status.repairs_per_s),

@@ -16,10 +16,10 @@ final class ExplainCommand extends ClientCommand implements Runnable {
     output.printResult(
         cluster.runQuery(access -> ExplainQuery.explainPath(access, path)),
         result ->
-            "%s: health %d, %s%n%s"
+            "%s: health %s, %s%n%s"
                 .formatted(
                     TextFormat.escapeText(result.path()),
-                    result.health(),
+                    TextFormat.formatHealth(result.health(), result.certainty()),
                     result.state(),
                     result.reason()));
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.admin.query.HealthCertainty;
 import io.wimbrel.admin.query.HealthQuery;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -15,17 +16,20 @@ final class FilesCommand extends ClientCommand implements Runnable {
 
   @Override
   public void run() {
-    List<HealthQuery.Entry> files =
-        cluster.runQuery(access ->
-            unavailable
-                ? HealthQuery.listUnavailableFiles(access, limit)
-                : HealthQuery.listWorstFiles(access, access.getConfig().totalPieces(), limit));
-    output.printResult(
-        files,
-        _ ->
-            files.isEmpty()
-                ? "No file matches."
-                : TextFormat.formatEntries(files)
-                    + TextFormat.formatLimitNote(files.size(), limit));
+    cluster.runAction(access -> {
+      HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
+      List<HealthQuery.Entry> files =
+          unavailable
+              ? HealthQuery.listUnavailableFiles(access, limit)
+              : HealthQuery.listWorstFiles(access, access.getConfig().totalPieces(), limit);
+      output.printResult(
+          files,
+          _ ->
+              TextFormat.formatWarning(certainty)
+                  + (files.isEmpty()
+                      ? "No file matches."
+                      : TextFormat.formatEntries(files)
+                          + TextFormat.formatLimitNote(files.size(), limit)));
+    });
   }
 }

@@ -28,10 +28,11 @@ final class HealthCommand extends ClientCommand implements Runnable {
   }
 
   private String formatResult(HealthQuery.Result result) {
-    return "%s: health %d%n"
+    return "%s: health %s%n"
             .formatted(
                 result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()),
-                result.health())
+                TextFormat.formatHealth(result.health(), result.certainty()))
+        + TextFormat.formatWarning(result.certainty())
         + TextFormat.formatEntries(result.children())
         + TextFormat.formatTable(
             List.of("OFFSET", "HEALTH", "HOSTS OF MISSING PIECES", "HOSTS OF LIVE PIECES"),

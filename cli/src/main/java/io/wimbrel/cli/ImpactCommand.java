@@ -29,15 +29,16 @@ final class ImpactCommand extends ClientCommand implements Runnable {
   }
 
   private static String formatResult(ImpactQuery.Result result) {
-    return "Losing %s (%s) leaves %s unavailable, %,d at risk and %,d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
-        .formatted(
-            formatCount(result.hosts(), "host"),
-            formatCount(result.pieces(), "piece"),
-            formatCount(result.unavailableChunks(), "chunk"),
-            result.unsafeChunks(),
-            result.degradedChunks(),
-            TextFormat.formatBytes(result.estimatedRepairBytes()),
-            TextFormat.formatHistogram(result.healthHistogram()),
-            TextFormat.formatEntries(result.worstFiles()));
+    return TextFormat.formatWarning(result.certainty())
+        + "Losing %s (%s) leaves %s unavailable, %,d at risk and %,d to repair.%nRepair would transfer about %s.%n%n%s%n%s"
+            .formatted(
+                formatCount(result.hosts(), "host"),
+                formatCount(result.pieces(), "piece"),
+                formatCount(result.unavailableChunks(), "chunk"),
+                result.unsafeChunks(),
+                result.degradedChunks(),
+                TextFormat.formatBytes(result.estimatedRepairBytes()),
+                TextFormat.formatHistogram(result.healthHistogram()),
+                TextFormat.formatEntries(result.worstFiles()));
   }
 }

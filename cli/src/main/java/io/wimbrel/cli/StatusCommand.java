@@ -62,7 +62,8 @@ final class StatusCommand extends ClientCommand implements Runnable {
             .formatted(
                 formatCount(status.files(), "file"),
                 TextFormat.formatBytes(status.storedBytes()),
-                Objects.toString(status.worstHealth(), "none")));
+                TextFormat.formatHealth(
+                    Objects.toString(status.worstHealth(), "none"), status.certainty())));
     text.append("Hosts:   ").append(formatHosts(status)).append('\n');
     text.append(
         "Chunks:  %,d degraded, %,d queued, %,d started, %,d blocked, %,d unavailable%n"
@@ -119,6 +120,9 @@ final class StatusCommand extends ClientCommand implements Runnable {
 
   private static String formatSafety(ClusterStatus status) {
     List<String> findings = new ArrayList<>();
+    if (!status.certainty().isHealthKnown()) {
+      findings.add("unknown: " + status.certainty().formatReasons());
+    }
     if (status.unavailableChunks() > 0) {
       findings.add(formatCount(status.unavailableChunks(), "chunk") + " unavailable");
     }
@@ -130,9 +134,7 @@ final class StatusCommand extends ClientCommand implements Runnable {
                   formatCount(status.unsafeChunks(), "chunk"),
                   estimate == null ? "unknown" : "about " + TextFormat.formatDuration(estimate)));
     }
-    if (!status.complete()) {
-      findings.add("unknown for the shards that do not answer");
-    }
+
     return findings.isEmpty() ? "no chunk is at risk" : String.join("; ", findings);
   }
 }

@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.admin.query.HealthCertainty;
 import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.admin.query.HealthQuery;
 import java.util.ArrayList;
@@ -57,6 +58,19 @@ final class TextFormat {
           items.stream().map(TextFormat::escapeText).collect(Collectors.joining(","));
       default -> escapeText(value);
     };
+  }
+
+  static String formatHealth(Object recordedHealth, HealthCertainty certainty) {
+    return certainty.isHealthKnown()
+        ? recordedHealth.toString()
+        : "unknown (recorded: " + recordedHealth + ")";
+  }
+
+  /** Returns a line that precedes results based on uncertain health, or an empty string. */
+  static String formatWarning(HealthCertainty certainty) {
+    return certainty.isHealthKnown()
+        ? ""
+        : "Health is unknown: " + certainty.formatReasons() + ".\n";
   }
 
   static String formatLimitNote(int rowCount, int limit) {

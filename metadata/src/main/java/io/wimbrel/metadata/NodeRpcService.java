@@ -5,6 +5,8 @@ import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AlertList;
+import io.wimbrel.protocol.v1.ConfirmationRequest;
+import io.wimbrel.protocol.v1.DetectionStatus;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
 import io.wimbrel.protocol.v1.SuspectHosts;
@@ -23,7 +25,8 @@ final class NodeRpcService extends MetadataNodeServiceGrpc.MetadataNodeServiceIm
   }
 
   @Override
-  public void confirmSilentHosts(SuspectHosts request, StreamObserver<SuspectHosts> observer) {
+  public void confirmSilentHosts(
+      ConfirmationRequest request, StreamObserver<SuspectHosts> observer) {
     Rpcs.respond(observer, () -> confirmer.confirmSilence(request));
   }
 
@@ -35,6 +38,12 @@ final class NodeRpcService extends MetadataNodeServiceGrpc.MetadataNodeServiceIm
           detector.acceptDelegation();
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
+  }
+
+  @Override
+  public void getDetectionStatus(Empty request, StreamObserver<DetectionStatus> observer) {
+    observer.onNext(detector.getStatus());
+    observer.onCompleted();
   }
 
   @Override

@@ -92,8 +92,8 @@ public final class HostControl {
           createRequest(hostIds, HostChange.newBuilder().setRemoved(true))
               .setRemovalCheckSequence(access.fetchAppliedHostEventSequence())
               .build();
-      requireSafeRemoval(access, hostIds);
       try {
+        requireSafeRemoval(access, hostIds);
         access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request);
         return;
       } catch (StatusRuntimeException e) {
@@ -113,6 +113,13 @@ public final class HostControl {
           .withDescription(
               "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
                   .formatted(impact.pieces(), atRiskCount, access.getConfig().minUploadPieces()))
+          .asRuntimeException();
+    }
+    if (impact.pieces() > 0 && !impact.certainty().isHealthKnown()) {
+      throw Status.ABORTED
+          .withDescription(
+              "the hosts hold %d pieces, and health is unknown: %s"
+                  .formatted(impact.pieces(), impact.certainty().formatReasons()))
           .asRuntimeException();
     }
   }

@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.admin.query.ClusterStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -19,12 +20,17 @@ final class ClusterMetrics {
     for (int health = 0; health < counts.size(); health++) {
       addGauge(registry, "chunks", counts.get(health), "health", String.valueOf(health));
     }
+    boolean known = status.certainty().isHealthKnown();
+    addGauge(registry, "health.known", known ? 1 : 0);
     addGauge(
         registry,
         "worst.health",
-        Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1));
-    addGauge(registry, "unavailable.chunks", status.unavailableChunks());
-    addGauge(registry, "unsafe.chunks", status.unsafeChunks());
+        known ? Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1) : Double.NaN);
+    // While health is unknown, a positive count must keep its alert firing, and 0 would claim
+    // safety.
+    Map.of("unavailable.chunks", status.unavailableChunks(), "unsafe.chunks", status.unsafeChunks())
+        .forEach((name, count) ->
+            addGauge(registry, name, known || count > 0 ? count.doubleValue() : Double.NaN));
     addGauge(registry, "degraded.chunks", status.degradedChunks());
     addGauge(registry, "queued.chunks", status.queuedChunks());
     addGauge(registry, "started.chunks", status.startedChunks());

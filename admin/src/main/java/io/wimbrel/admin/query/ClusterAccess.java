@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -86,7 +87,9 @@ public final class ClusterAccess {
   }
 
   public List<ShardStatus> fetchShardStatuses() {
-    return startShardStatusCalls(MetadataClient.DEFAULT_TIMEOUT).stream().map(Rpcs::await).toList();
+    return context.metadata().fetchShardStatuses(MetadataClient.DEFAULT_TIMEOUT).stream()
+        .map(Rpcs::await)
+        .toList();
   }
 
   /** Returns a header with a new request id. */
@@ -106,8 +109,14 @@ public final class ClusterAccess {
     return Rpcs.await(context.metadata().callShard(shardId, method, request));
   }
 
-  List<CompletableFuture<ShardStatus>> startShardStatusCalls(Duration timeout) {
-    return context.metadata().fetchShardStatuses(timeout);
+  CompletableFuture<ShardStatus> startShardStatusCall(int shardId, Duration timeout) {
+    return context
+        .metadata()
+        .callShard(
+            shardId,
+            ShardHealthServiceGrpc.getGetShardStatusMethod(),
+            createShardRequest(shardId),
+            timeout);
   }
 
   public <Q, R> List<R> callAllShards(

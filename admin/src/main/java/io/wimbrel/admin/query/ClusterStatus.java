@@ -1,6 +1,8 @@
 package io.wimbrel.admin.query;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param unsafeChunks recoverable chunks with fewer than min_upload_pieces live pieces
  * @param degradedChunks recoverable chunks at or below the repair threshold
  * @param unavailableChunks chunks with fewer than data_pieces live pieces, and undecodable ones
- * @param estimatedTimeToSafetyS null when it is unknown or no repair is progressing
+ * @param estimatedTimeToSafetyS null when health is unknown, no repair is progressing, or only
+ *     unavailable chunks remain
  */
 public record ClusterStatus(
+    Safety safety,
+    @JsonUnwrapped HealthCertainty certainty,
     boolean complete,
     HealthHistogram healthHistogram,
     @Nullable Integer worstHealth,
@@ -36,6 +41,29 @@ public record ClusterStatus(
     long repairLimitBytesPerS,
     Map<String, Long> metadataReadsByPurpose,
     List<ActiveAlert> alerts) {
+
+  /** The headline. UNKNOWN takes precedence, because the counts may then be wrong. */
+  public enum Safety {
+    SAFE,
+    AT_RISK,
+    UNAVAILABLE,
+    UNKNOWN;
+
+    static Safety classifyCounts(
+        HealthCertainty certainty, long unavailableCount, long unsafeCount) {
+      if (!certainty.isHealthKnown()) {
+        return UNKNOWN;
+      } else if (unavailableCount > 0) {
+        return UNAVAILABLE;
+      }
+      return unsafeCount > 0 ? AT_RISK : SAFE;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   /** A condition that needs an operator; name is a section of the runbook. */
   public record ActiveAlert(String name, String message, String runbook) {}

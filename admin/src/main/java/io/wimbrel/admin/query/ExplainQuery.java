@@ -2,6 +2,7 @@ package io.wimbrel.admin.query;
 
 import static io.wimbrel.admin.query.Quantities.formatCount;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -20,7 +21,12 @@ public final class ExplainQuery {
    * @param chunksAhead recoverable chunks in the cluster that are less healthy
    */
   public record Explanation(
-      String path, int health, String state, String reason, long chunksAhead) {}
+      String path,
+      int health,
+      @JsonUnwrapped HealthCertainty certainty,
+      String state,
+      String reason,
+      long chunksAhead) {}
 
   private record Diagnosis(String state, String reason) {}
 
@@ -39,8 +45,20 @@ public final class ExplainQuery {
             .countChunks(
                 config.dataPieces(), Math.min(config.repairThreshold(), file.health() - 1));
     Diagnosis diagnosis = diagnoseFile(access, status, file, chunksAhead);
+    if (!file.certainty().isHealthKnown()) {
+      diagnosis =
+          new Diagnosis(
+              "unknown",
+              "The recorded health may be wrong: %s. %s"
+                  .formatted(file.certainty().formatReasons(), diagnosis.reason()));
+    }
     return new Explanation(
-        file.path(), file.health(), diagnosis.state(), diagnosis.reason(), chunksAhead);
+        file.path(),
+        file.health(),
+        file.certainty(),
+        diagnosis.state(),
+        diagnosis.reason(),
+        chunksAhead);
   }
 
   /** Returns null when no scheduler answers. */

@@ -2,6 +2,7 @@ package io.wimbrel.admin.query;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.MetadataClient;
@@ -49,6 +50,7 @@ public final class HealthQuery {
       String path,
       boolean directory,
       int health,
+      @JsonUnwrapped HealthCertainty certainty,
       boolean undecodable,
       List<Entry> children,
       List<Chunk> chunks) {}
@@ -59,12 +61,14 @@ public final class HealthQuery {
   public static Result fetchHealth(ClusterAccess access, String bucketPath, int limit) {
     int totalPieces = access.getConfig().totalPieces();
     if (bucketPath.isEmpty()) {
+      HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
       List<Entry> subscribers =
           listWorstEntries(access, createRequest(totalPieces, limit).setSubscribersOnly(true));
       return new Result(
           "",
           true,
           subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(),
+          certainty,
           false,
           subscribers,
           List.of());
@@ -76,6 +80,8 @@ public final class HealthQuery {
             .setHeader(ClusterAccess.createHeader(subscriber))
             .setPath(parts.length > 1 ? parts[1] : "")
             .setMaxEntries(requireLimit(limit));
+    HealthCertainty certainty =
+        ShardSurvey.surveyShards(access, List.of(subscriber.getShardId())).certainty();
     PathHealth response =
         access.callShard(
             subscriber.getShardId(),
@@ -92,6 +98,7 @@ public final class HealthQuery {
         entry.path(),
         entry.directory(),
         entry.health(),
+        certainty,
         response.getUndecodable(),
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
         response.getChunksList().stream().map(HealthQuery::convertChunk).toList());

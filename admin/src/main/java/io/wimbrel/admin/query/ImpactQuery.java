@@ -1,5 +1,6 @@
 package io.wimbrel.admin.query;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Impact;
@@ -23,6 +24,7 @@ public final class ImpactQuery {
    * @param estimatedRepairBytes downloads and uploads for degradedChunks, at the mean chunk size
    */
   public record Result(
+      @JsonUnwrapped HealthCertainty certainty,
       int hosts,
       long pieces,
       HealthHistogram healthHistogram,
@@ -40,6 +42,7 @@ public final class ImpactQuery {
     Set<Integer> selectedIds = selectHostIds(access, hostIds, providers);
     var request =
         ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
+    HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
     List<Impact> impacts =
         access.callAllShards(
             ShardHealthServiceGrpc.getComputeImpactMethod(),
@@ -62,6 +65,7 @@ public final class ImpactQuery {
                     * (config.dataPieces() + config.totalPieces() - health))
             .sum();
     return new Result(
+        certainty,
         selectedIds.size(),
         impacts.stream().mapToLong(Impact::getPieceCount).sum(),
         histogram,

@@ -2,7 +2,6 @@ package io.wimbrel.admin.query;
 
 import static io.wimbrel.admin.query.Quantities.formatCount;
 
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
@@ -11,38 +10,41 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
+import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.wimbrel.protocol.v1.ShardStatus;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the cluster status. A node that does not answer becomes an alert, not an error. */
 public final class StatusQuery {
-  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(8);
 
   private StatusQuery() {}
 
   public static ClusterStatus fetchStatus(ClusterAccess access) {
     ClusterConfig config = access.getConfig();
-    ClusterSnapshot snapshot = access.fetchSnapshot();
+    SchedulerLease lease = access.fetchSnapshot().getLease();
     List<Alert> alerts = new ArrayList<>();
     var nodeCalls =
         access.listMetadataNodes().stream().map(node -> fetchNodeAlerts(access, node)).toList();
     var schedulerCall =
         access
             .startSchedulerCall(
-                snapshot.getLease(),
+                lease,
                 SchedulerServiceGrpc.getGetSchedulerStatusMethod(),
                 Empty.getDefaultInstance())
             .exceptionally(_ -> SchedulerStatus.getDefaultInstance());
-    List<ShardStatus> shards = fetchShards(access, alerts);
+    ShardSurvey survey = ShardSurvey.surveyAllShards(access);
+    ClusterSnapshot snapshot = survey.snapshot();
+    List<ShardStatus> shards = survey.shards();
+    addSurveyAlerts(survey, alerts);
     SchedulerStatus scheduler = Rpcs.await(schedulerCall);
     nodeCalls.forEach(call -> alerts.addAll(Rpcs.await(call)));
     alerts.addAll(scheduler.getAlertsList());
@@ -80,14 +82,17 @@ public final class StatusQuery {
     Map<HostQuery.Condition, Long> hostCounts =
         HostQuery.countConditions(
             snapshot.getHosts().stream().map(HostQuery.Row::fromRecord).toList());
-    boolean complete = shards.size() == config.shardCount();
+    var safety =
+        ClusterStatus.Safety.classifyCounts(survey.certainty(), unavailableCount, unsafeCount);
     Map<String, Long> reads = new TreeMap<>();
     shards.forEach(shard ->
         shard
             .getStoreReadsByPurposeMap()
             .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return new ClusterStatus(
-        complete,
+        safety,
+        survey.certainty(),
+        survey.errorsByShardId().isEmpty(),
         histogram,
         histogram.findWorstHealth(),
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
@@ -100,7 +105,7 @@ public final class StatusQuery {
         unavailableCount,
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
         scheduler.getRepairsPerS(),
-        complete ? estimateSeconds(unsafeCount, scheduler.getRepairsPerS()) : null,
+        estimateSeconds(safety, unsafeCount, scheduler.getRepairsPerS()),
         hostCounts.getOrDefault(HostQuery.Condition.ONLINE, 0L),
         hostCounts.getOrDefault(HostQuery.Condition.OFFLINE, 0L),
         hostCounts,
@@ -108,35 +113,30 @@ public final class StatusQuery {
         snapshot.getSettings().getRepairPaused(),
         snapshot.getSettings().getRepairLimitBytesPerS(),
         reads,
-        alerts.stream()
-            .distinct()
-            .sorted(Comparator.comparing(Alert::getName).thenComparing(Alert::getMessage))
-            .map(alert ->
-                new ClusterStatus.ActiveAlert(
-                    alert.getName(), alert.getMessage(), Runbook.getSection(alert.getName())))
-            .toList());
+        describeAlerts(alerts));
   }
 
-  private static List<ShardStatus> fetchShards(ClusterAccess access, List<Alert> alerts) {
-    var calls = access.startShardStatusCalls(SHARD_TIMEOUT);
-    List<ShardStatus> shards = new ArrayList<>();
-    List<Integer> omittedShardIds = new ArrayList<>();
-    String lastError = "";
-    for (int shardId = 0; shardId < calls.size(); shardId++) {
-      try {
-        shards.add(Rpcs.await(calls.get(shardId)));
-      } catch (StatusRuntimeException e) {
-        omittedShardIds.add(shardId);
-        lastError = e.getMessage();
-      }
-    }
-    if (!omittedShardIds.isEmpty()) {
+  private static List<ClusterStatus.ActiveAlert> describeAlerts(List<Alert> alerts) {
+    return alerts.stream()
+        .distinct()
+        .sorted(Comparator.comparing(Alert::getName).thenComparing(Alert::getMessage))
+        .map(alert ->
+            new ClusterStatus.ActiveAlert(
+                alert.getName(), alert.getMessage(), Runbook.getSection(alert.getName())))
+        .toList();
+  }
+
+  private static void addSurveyAlerts(ShardSurvey survey, List<Alert> alerts) {
+    NavigableMap<Integer, String> errors = survey.errorsByShardId();
+    if (!errors.isEmpty()) {
       alerts.add(
           createAlert(
               "shard_unreachable",
-              "the status omits shards " + omittedShardIds + ": " + lastError));
+              "the status omits shards " + errors.keySet() + ": " + errors.lastEntry().getValue()));
     }
-    return shards;
+    if (!survey.certainty().isHealthKnown()) {
+      alerts.add(createAlert("health_unknown", survey.certainty().formatReasons()));
+    }
   }
 
   private static CompletableFuture<List<Alert>> fetchNodeAlerts(
@@ -159,11 +159,14 @@ public final class StatusQuery {
                             + Rpcs.getStatus(error).getCode())));
   }
 
-  private static @Nullable Double estimateSeconds(long chunkCount, double repairsPerS) {
-    if (chunkCount == 0) {
+  private static @Nullable Double estimateSeconds(
+      ClusterStatus.Safety safety, long unsafeCount, double repairsPerS) {
+    if (safety == ClusterStatus.Safety.SAFE) {
       return 0.0;
     }
-    return repairsPerS > 0 ? chunkCount / repairsPerS : null;
+    return safety != ClusterStatus.Safety.UNKNOWN && unsafeCount > 0 && repairsPerS > 0
+        ? unsafeCount / repairsPerS
+        : null;
   }
 
   private static Alert createAlert(String name, String message) {

@@ -7,6 +7,8 @@ import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ConfirmationRequest;
+import io.wimbrel.protocol.v1.DetectionStatus;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
@@ -27,10 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class FailureDetector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
   private static final String ISOLATION_ALERT = "hosts_unreachable";
   private static final Duration DELEGATION_DURATION = Duration.ofSeconds(3);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Report(DetectionStatus status, long timeNanos) {}
 
   private final NodeContext context;
   private final ClusterView cluster;
@@ -45,6 +49,7 @@ public final class FailureDetector implements AutoCloseable {
   private @Nullable ProbeTracker tracker;
   private volatile BooleanSupplier leadership = () -> false;
   private volatile boolean isolated;
+  private volatile Report report = new Report(DetectionStatus.getDefaultInstance(), 0);
   private volatile @Nullable Throwable lastProbeError;
   private volatile long delegationEndNanos = System.nanoTime();
 
@@ -58,7 +63,7 @@ public final class FailureDetector implements AutoCloseable {
     this.hostClient = hostClient;
     this.alerts = alerts;
     peers = new PeerObservers(context);
-    tickTask = PeriodicTask.start("failure-detector", TICK_INTERVAL, this::runTick);
+    tickTask = PeriodicTask.start("failure-detector", ProbeTracker.TICK_INTERVAL, this::runTick);
   }
 
   /** Sets the test for whether this node leads the cluster group, if it has a replica of it. */
@@ -85,14 +90,24 @@ public final class FailureDetector implements AutoCloseable {
     }
   }
 
+  /** Returns the result of the last tick, or an inactive status if that tick is not recent. */
+  public DetectionStatus getStatus() {
+    Report latest = report;
+    return System.nanoTime() - latest.timeNanos() > ProbeTracker.MAX_GAP_NANOS
+        ? DetectionStatus.getDefaultInstance()
+        : latest.status();
+  }
+
   private void runTick() {
+    // Read first, so that a pause during this tick cannot turn queued answers into silence.
+    long nowNanos = System.nanoTime();
     for (Runnable result = results.poll(); result != null; result = results.poll()) {
       result.run();
     }
-    long nowNanos = System.nanoTime();
     boolean leader = leadership.getAsBoolean();
     if (!leader && nowNanos - delegationEndNanos >= 0) {
       tracker = null;
+      report = new Report(DetectionStatus.getDefaultInstance(), nowNanos);
       isolated = false;
       alerts.clearAlert(ISOLATION_ALERT, context.name());
       return;
@@ -102,14 +117,22 @@ public final class FailureDetector implements AutoCloseable {
     ClusterSnapshot snapshot = cluster.getSnapshot();
     ProbeTracker.Actions actions = current.handleTick(snapshot.getHosts(), nowNanos);
     actions.probes().forEach(host -> probeHost(current, host, nowNanos));
-    if (!actions.suspectHostIds().isEmpty()) {
-      requestConfirmation(current, actions.suspectHostIds(), nowNanos);
+    if (actions.confirmation() != null) {
+      requestConfirmation(current, actions.confirmation(), nowNanos);
     }
     if (!actions.changes().isEmpty()
         && committedVersion.getNow(Long.MAX_VALUE) <= snapshot.getVersion()) {
       commitChanges(actions.changes());
     }
-    isolated = current.isIsolated();
+    ProbeTracker.Assessment assessment = current.assessHosts();
+    report =
+        new Report(
+            DetectionStatus.newBuilder()
+                .setActive(snapshot.getVersion() > 0)
+                .setProblem(describeProblem(assessment))
+                .build(),
+            nowNanos);
+    isolated = assessment.delegationRequired();
     if (isolated && leader) {
       peers.renewDelegation(nowNanos);
     }
@@ -119,42 +142,58 @@ public final class FailureDetector implements AutoCloseable {
           ISOLATION_ALERT,
           context.name(),
           context.name()
-              + " reaches less than 10% of the online hosts, and marks none offline"
+              + (assessment.isolated()
+                  ? " reaches no host, and marks none offline"
+                  : " reaches less than half of the hosts that other nodes reach")
               + (error == null ? "" : "; last probe error: " + error.getMessage()));
     } else {
       alerts.clearAlert(ISOLATION_ALERT, context.name());
     }
   }
 
+  private String describeProblem(ProbeTracker.Assessment assessment) {
+    if (assessment.isolated()) {
+      return context.name() + " reaches no host";
+    }
+    return assessment.unresolvedHostCount() == 0
+        ? ""
+        : "%s has no answer from %d of the hosts that count as online"
+            .formatted(context.name(), assessment.unresolvedHostCount());
+  }
+
   private void probeHost(ProbeTracker target, HostRecord host, long sentNanos) {
     var _ =
         hostClient
-            .probeHost(host, Duration.ofSeconds(5))
+            .probeHost(host, ProbeTracker.PROBE_TIMEOUT)
             .whenComplete((result, error) -> {
               if (error != null) {
                 lastProbeError = error;
+                return;
               }
               long endNanos = System.nanoTime();
               results.add(() ->
-                  target.handleProbeResult(
-                      host.getStatus().getHostId(), result, sentNanos, endNanos));
+                  target.handleAnswer(host.getStatus().getHostId(), result, sentNanos, endNanos));
             });
   }
 
-  private void requestConfirmation(ProbeTracker target, List<Integer> hostIds, long sentNanos) {
+  private void requestConfirmation(
+      ProbeTracker target, ConfirmationRequest request, long sentNanos) {
     var _ =
         peers
-            .confirmSilence(hostIds)
-            .thenAccept(silentIds ->
-                results.add(() -> target.handleConfirmation(hostIds, silentIds, sentNanos)));
+            .confirmSilence(request)
+            .whenComplete((silentIds, _) ->
+                results.add(() ->
+                    target.handleConfirmation(request.getHostIdsList(), silentIds, sentNanos)));
   }
 
   private void commitChanges(List<HostChange> changes) {
-    long offlineCount = changes.stream().filter(change -> !change.getOnline()).count();
+    List<Integer> offlineIds =
+        changes.stream().filter(change -> !change.getOnline()).map(HostChange::getHostId).toList();
     LOGGER.info(
-        "Marking {} hosts offline and updating {} online hosts",
-        offlineCount,
-        changes.size() - offlineCount);
+        "Marking {} hosts offline {} and updating {} online hosts",
+        offlineIds.size(),
+        offlineIds,
+        changes.size() - offlineIds.size());
     committedVersion =
         context
             .metadata()

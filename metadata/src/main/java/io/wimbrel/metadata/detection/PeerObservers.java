@@ -5,9 +5,9 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
-import io.wimbrel.protocol.v1.SuspectHosts;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The other metadata nodes, as a failure detector uses them. A node that fails a request moves to
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class PeerObservers {
   private static final int CONFIRMER_COUNT = 2;
+  private static final Duration ANSWER_TIMEOUT_MARGIN = Duration.ofMillis(150);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
@@ -34,12 +37,15 @@ final class PeerObservers {
   }
 
   /**
-   * Returns the hosts that a second node finds silent, or none if no node can tell. It asks two
-   * nodes at once and uses the first answer, so that a failed node adds no delay.
+   * Returns the hosts that every answering node finds silent, and fails if no node can tell. It
+   * asks two nodes at once, so that a failed node adds at most ANSWER_TIMEOUT_MARGIN.
    */
-  CompletableFuture<Set<Integer>> confirmSilence(List<Integer> hostIds) {
-    var request = SuspectHosts.newBuilder().addAllHostIds(hostIds).build();
-    var silentIds = new CompletableFuture<Set<Integer>>();
+  CompletableFuture<Set<Integer>> confirmSilence(ConfirmationRequest request) {
+    Set<Integer> silentIds = ConcurrentHashMap.newKeySet();
+    silentIds.addAll(request.getHostIdsList());
+    var firstAnswer = new CompletableFuture<Boolean>();
+    Duration timeout =
+        Duration.ofMillis(request.getControlTimeoutMs()).plusNanos(ProbeTracker.MAX_GAP_NANOS);
     CompletableFuture<?>[] calls =
         selectNodes(CONFIRMER_COUNT).stream()
             .map(node ->
@@ -47,11 +53,19 @@ final class PeerObservers {
                         node,
                         MetadataNodeServiceGrpc.getConfirmSilentHostsMethod(),
                         request,
-                        SilenceConfirmer.MAX_DURATION)
-                    .thenAccept(silent -> silentIds.complete(Set.copyOf(silent.getHostIdsList()))))
+                        timeout)
+                    .thenAccept(silent -> {
+                      silentIds.retainAll(Set.copyOf(silent.getHostIdsList()));
+                      firstAnswer.complete(true);
+                    }))
             .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(calls).whenComplete((_, _) -> silentIds.complete(Set.of()));
-    return silentIds;
+    return CompletableFuture.allOf(calls)
+        .handle((_, error) -> error != null && firstAnswer.completeExceptionally(error))
+        .completeOnTimeout(
+            false,
+            SilenceConfirmer.PROBE_TIMEOUT.plus(ANSWER_TIMEOUT_MARGIN).toMillis(),
+            TimeUnit.MILLISECONDS)
+        .thenCombine(firstAnswer, (_, _) -> Set.copyOf(silentIds));
   }
 
   /** Asks one node to detect failures in place of this one, at most once per RENEWAL_INTERVAL. */

@@ -1,310 +1,328 @@
 package io.wimbrel.metadata.detection;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.wimbrel.metadata.detection.HostObservation.CONFIRMATION_NANOS;
+import static io.wimbrel.metadata.detection.HostObservation.EXTENDED_SILENCE_NANOS;
+import static io.wimbrel.metadata.detection.HostObservation.MAX_PROBE_INTERVAL_NANOS;
+import static io.wimbrel.metadata.detection.HostObservation.MIN_PROBE_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.wimbrel.metadata.detection.HostObservation.Phase;
+import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.HostClient.ProbeResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which hosts to probe, which to have confirmed by a second node, and which state changes
- * to commit. It performs no I/O and reads no clock. Not thread-safe.
+ * to commit. A host's silence counts only while some other host, a control, answers this observer.
+ * It performs no I/O and reads no clock. Not thread-safe.
  */
 final class ProbeTracker {
-  private static final long PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
-  private static final long LONG_SILENCE_NANOS = SECONDS.toNanos(600);
-  private static final long LONG_SILENCE_PROBE_INTERVAL_NANOS = SECONDS.toNanos(60);
-  private static final long MIN_SUSPICION_NANOS = MILLISECONDS.toNanos(500);
-  private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(3);
-  private static final long PAUSE_NANOS = SECONDS.toNanos(1);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
+  /** Silence is measured separately, so this only limits how slow an online host can be. */
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A longer gap between ticks is a pause; one between answers, beyond latency, is isolation. */
+  static final long MAX_GAP_NANOS = SECONDS.toNanos(1);
+
+  /** Sets the probe interval, within the limits in HostObservation. */
+  private static final int TARGET_PROBES_PER_S = 500;
+
   private static final long STATISTICS_INTERVAL_NANOS = SECONDS.toNanos(15);
+  private static final int CONTROL_HOST_COUNT = 8;
 
-  /** The silence required while suspects often turn out to be slow rather than offline. */
-  private static final long EXTENDED_SILENCE_NANOS = SECONDS.toNanos(5);
+  /** A new connection takes three round trips until its first probe is answered. */
+  private static final int CONFIRMATION_ROUND_TRIPS = 4;
 
-  private static final int SUSPECTS_PER_LATE_ANSWER = 4;
-  private static final long LATE_ANSWER_NANOS = MILLISECONDS.toNanos(1500);
-  private static final double LATE_ANSWER_DECAY_NANOS = SECONDS.toNanos(5);
+  /** Packet loss alone makes a smaller fraction of the hosts answer late. */
+  private static final double OVERLOAD_LATE_FRACTION = 0.05;
 
-  /** This many suspects at once indicate a correlated outage, so every host is probed at once. */
+  private static final int SILENT_HOSTS_PER_LATE_HOST = 4;
+
+  /** This many new suspects indicate a correlated outage, so every host is probed at once. */
   private static final int SWEEP_SUSPECT_COUNT = 5;
 
-  /**
-   * A sweep also starts before any host is suspect, once this fraction of the hosts has a delayed
-   * probe. A sweep does not shorten the silence after which a host is marked offline.
-   */
-  private static final double SWEEP_DELAYED_FRACTION = 0.003;
-
-  private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(150);
-
-  /** An observer that reaches less than this fraction of the online hosts reports no failure. */
-  private static final double MIN_REACHABLE_FRACTION = 0.1;
+  private static final double SWEEP_SUSPECT_FRACTION = 0.005;
+  private static final long SWEEP_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** The I/O that one tick requires. */
-  record Actions(List<HostRecord> probes, List<Integer> suspectHostIds, List<HostChange> changes) {}
+  record Actions(
+      List<HostRecord> probes,
+      @Nullable ConfirmationRequest confirmation,
+      List<HostChange> changes) {}
 
-  private enum Phase {
-    ANSWERING,
-    UNANSWERED,
-    CONFIRMING,
-    CONFIRMED_SILENT
-  }
+  /**
+   * How far the recorded host states can be trusted.
+   *
+   * @param isolated no host answers this observer
+   * @param unresolvedHostCount hosts that are recorded as online without current evidence
+   * @param delegationRequired this observer is isolated, or most hosts answer only other observers
+   */
+  record Assessment(boolean isolated, int unresolvedHostCount, boolean delegationRequired) {}
 
-  private static final class HostState {
-    Phase phase = Phase.ANSWERING;
-    boolean awaitingProbe;
-    long nextProbeNanos;
-    long probeSentNanos;
-    long unansweredSinceNanos;
-    long confirmationSentNanos;
-    long peakLatencyNanos;
-    @Nullable ProbeResult lastResult;
-    private final long[] recentLatencyNanos = new long[3];
+  private final Map<Integer, HostObservation> observations = new HashMap<>();
+  private final List<HostObservation> onlineHosts = new ArrayList<>();
 
-    void recordLatency(long sampleNanos) {
-      // Rises at once and decays slowly, so that a host with variable latency is not suspected.
-      peakLatencyNanos = Math.max(Math.min(sampleNanos, MAX_SUSPICION_NANOS), peakLatencyNanos / 2);
-      System.arraycopy(recentLatencyNanos, 0, recentLatencyNanos, 1, 2);
-      recentLatencyNanos[0] = Math.min(sampleNanos, MAX_SUSPICION_NANOS);
-    }
+  /** The hosts that answered last, the most recent one first. */
+  private final SequencedSet<HostObservation> controls = new LinkedHashSet<>();
 
-    /** The median excludes a single slow probe, such as one that opened the connection. */
-    long getMedianLatencyNanos() {
-      return Math.clamp(
-          recentLatencyNanos[0],
-          Math.min(recentLatencyNanos[1], recentLatencyNanos[2]),
-          Math.max(recentLatencyNanos[1], recentLatencyNanos[2]));
-    }
-
-    boolean isSuspect(long nowNanos) {
-      return isUnanswered(MIN_SUSPICION_NANOS, nowNanos);
-    }
-
-    /** Returns whether the host has been silent for marginNanos plus twice its latency. */
-    boolean isUnanswered(long marginNanos, long nowNanos) {
-      return phase != Phase.ANSWERING
-          && nowNanos - unansweredSinceNanos
-              >= Math.min(MAX_SUSPICION_NANOS, marginNanos + 2 * peakLatencyNanos);
-    }
-  }
-
-  private final Map<Integer, HostState> states = new HashMap<>();
   private long lastTickNanos;
   private long lastSweepNanos;
-  private long lastSuspectSweepNanos;
   private long lastStatisticsNanos;
-  private boolean isolated;
-  private int suspectCount;
-
-  /** An exponentially decaying count of the hosts that answered after a long silence. */
-  private double lateAnswerCount;
+  private long lastAnswerNanos;
+  private long lastAnsweredProbeSentNanos;
 
   ProbeTracker(long nowNanos) {
     lastTickNanos = nowNanos;
     lastSweepNanos = nowNanos;
-    lastSuspectSweepNanos = nowNanos;
     lastStatisticsNanos = nowNanos;
+    lastAnswerNanos = nowNanos;
+    lastAnsweredProbeSentNanos = nowNanos;
   }
 
   /** Returns the due actions. A change is returned by every tick until hosts reflects it. */
-  Actions handleTick(List<HostRecord> hosts, long nowNanos) {
-    boolean paused = nowNanos - lastTickNanos > PAUSE_NANOS;
-    lateAnswerCount *= Math.exp((lastTickNanos - nowNanos) / LATE_ANSWER_DECAY_NANOS);
-    lastTickNanos = nowNanos;
-    if (paused) {
+  Actions handleTick(List<HostRecord> allHosts, long nowNanos) {
+    if (nowNanos - lastTickNanos > MAX_GAP_NANOS) {
       discardSilence(nowNanos);
     }
-    boolean sweep = assessSilence(hosts, nowNanos);
+    lastTickNanos = nowNanos;
+    List<HostRecord> hosts =
+        allHosts.stream().filter(host -> !host.getStatus().getRemoved()).toList();
     boolean statisticsDue = nowNanos - lastStatisticsNanos >= STATISTICS_INTERVAL_NANOS;
     if (statisticsDue) {
       lastStatisticsNanos = nowNanos;
-      // Forgets the hosts whose records have expired.
-      states
+      // Forgets the hosts that were removed or whose records have expired.
+      observations
           .keySet()
           .retainAll(
               hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet()));
     }
-    var actions = new Actions(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (HostRecord host : hosts) {
-      HostStatus status = host.getStatus();
-      if (status.getRemoved()) {
-        states.remove(status.getHostId());
+    collectOnlineHosts(hosts);
+    boolean sweep = startSweepIfDue(nowNanos);
+    long intervalNanos =
+        Math.clamp(
+            SECONDS.toNanos(onlineHosts.size()) / TARGET_PROBES_PER_S,
+            MIN_PROBE_INTERVAL_NANOS,
+            MAX_PROBE_INTERVAL_NANOS);
+    List<HostChange> changes = new ArrayList<>();
+    ConfirmationRequest confirmation = null;
+    if (!isIsolated(nowNanos) && !controls.isEmpty()) {
+      confirmation = startConfirmation(nowNanos);
+      addOfflineChanges(nowNanos, changes);
+    }
+    List<HostRecord> probes = new ArrayList<>();
+    for (HostRecord record : hosts) {
+      HostObservation host = getObservation(record.getStatus().getHostId());
+      addObservedChange(record, host, statisticsDue, changes);
+      if (host.isProbeDue(sweep, nowNanos)) {
+        host.recordProbe(intervalNanos, nowNanos);
+        probes.add(record);
+      }
+    }
+    return new Actions(probes, confirmation, changes);
+  }
+
+  /** Records the answer to the probe sent at sentNanos. A failed probe is only silence. */
+  void handleAnswer(int hostId, ProbeResult result, long sentNanos, long nowNanos) {
+    if (isIsolated(nowNanos)) {
+      // TCP's exponential backoff delays other connections by up to the duration of the isolation.
+      discardSilence(nowNanos + Math.min(nowNanos - lastAnswerNanos, EXTENDED_SILENCE_NANOS));
+    }
+    HostObservation host = getObservation(hostId);
+    host.recordAnswer(result, sentNanos, nowNanos);
+    lastAnswerNanos = nowNanos;
+    if (sentNanos - lastAnsweredProbeSentNanos > 0) {
+      lastAnsweredProbeSentNanos = sentNanos;
+    }
+    controls.addFirst(host);
+    if (controls.size() > CONTROL_HOST_COUNT) {
+      controls.removeLast();
+    }
+  }
+
+  /**
+   * Records the other observers' answer about the suspects of the tick at sentNanos. silentHostIds
+   * is null when none of them could tell.
+   */
+  void handleConfirmation(
+      List<Integer> suspectHostIds, @Nullable Set<Integer> silentHostIds, long sentNanos) {
+    for (int hostId : suspectHostIds) {
+      HostObservation host = observations.get(hostId);
+      if (host == null
+          || host.phase != Phase.CONFIRMING
+          || host.confirmationSentNanos != sentNanos) {
         continue;
       }
-      HostState state = getState(status.getHostId(), nowNanos);
-      if (state.phase == Phase.ANSWERING) {
-        addObservedChange(host, state, statisticsDue, actions.changes());
-      } else if (!status.getOnline()) {
-        // A confirmation counts once: another observer may mark the host online again.
-        state.phase = Phase.UNANSWERED;
-      } else if (state.isSuspect(nowNanos)) {
-        advanceSuspect(status.getHostId(), state, nowNanos, actions);
-      }
-      boolean scheduled =
-          !state.awaitingProbe
-              && (nowNanos - state.nextProbeNanos >= 0 || (sweep && status.getOnline()));
-      // Repeated probes keep a host online that dropped requests for less than the confirmation
-      // time.
-      boolean repeated =
-          (state.phase == Phase.CONFIRMING || state.phase == Phase.CONFIRMED_SILENT)
-              && nowNanos - state.probeSentNanos >= MIN_SUSPICION_NANOS;
-      if (scheduled || repeated) {
-        startProbe(status.getHostId(), state, nowNanos);
-        actions.probes().add(host);
-      }
-    }
-    return actions;
-  }
-
-  /** Records the end of the probe sent at sentNanos; result is null when it failed. */
-  void handleProbeResult(int hostId, @Nullable ProbeResult result, long sentNanos, long nowNanos) {
-    HostState state = getState(hostId, nowNanos);
-    if (sentNanos == state.probeSentNanos) {
-      state.awaitingProbe = false;
-    }
-    if (result != null) {
-      long silenceNanos = nowNanos - state.unansweredSinceNanos;
-      if (state.phase != Phase.ANSWERING
-          && silenceNanos >= LATE_ANSWER_NANOS
-          && silenceNanos < EXTENDED_SILENCE_NANOS) {
-        lateAnswerCount++;
-      }
-      state.recordLatency(nowNanos - sentNanos);
-      state.lastResult = result;
-      state.phase = Phase.ANSWERING;
-      state.awaitingProbe = false;
-    }
-  }
-
-  /** Records the second observer's answer about the suspects of the tick at sentNanos. */
-  void handleConfirmation(
-      List<Integer> suspectHostIds, Set<Integer> silentHostIds, long sentNanos) {
-    for (int hostId : suspectHostIds) {
-      HostState state = states.get(hostId);
-      if (state != null
-          && state.phase == Phase.CONFIRMING
-          && state.confirmationSentNanos == sentNanos) {
-        state.phase = silentHostIds.contains(hostId) ? Phase.CONFIRMED_SILENT : Phase.UNANSWERED;
-        if (state.phase == Phase.UNANSWERED) {
-          state.unansweredSinceNanos = lastTickNanos;
-        }
+      host.reachedOnlyByPeer = silentHostIds != null && !silentHostIds.contains(hostId);
+      if (host.reachedOnlyByPeer) {
+        host.verified = true;
+        host.restartSilence(lastTickNanos);
+      } else {
+        host.phase = silentHostIds == null ? Phase.UNANSWERED : Phase.CONFIRMED_SILENT;
       }
     }
   }
 
-  /** Probes the hosts at the next tick, because transfers to them failed. */
+  /** Probes the hosts ahead of their schedule, because transfers to them failed. */
   void expediteProbes(List<Integer> hostIds) {
     for (int hostId : hostIds) {
-      HostState state = states.get(hostId);
-      if (state != null) {
-        state.nextProbeNanos = state.probeSentNanos + MIN_SUSPICION_NANOS;
+      HostObservation host = observations.get(hostId);
+      if (host != null) {
+        host.expediteProbe();
       }
     }
   }
 
-  /** Returns whether the last tick reached too few hosts to report failures. */
-  boolean isIsolated() {
-    return isolated;
+  /** Assesses the hosts of the last tick. */
+  Assessment assessHosts() {
+    boolean isolated = !onlineHosts.isEmpty() && isIsolated(lastTickNanos);
+    return new Assessment(
+        isolated,
+        countOnlineHosts(host -> isolated || !host.verified || host.isOverdue(lastTickNanos)),
+        isolated || 2 * countOnlineHosts(host -> host.reachedOnlyByPeer) > onlineHosts.size());
   }
 
-  /** Updates {@link #isolated}, and returns whether to probe every online host now. */
-  private boolean assessSilence(List<HostRecord> hosts, long nowNanos) {
-    int onlineCount = 0;
-    suspectCount = 0;
-    int newSuspectCount = 0;
-    int newDelayedCount = 0;
-    for (HostRecord host : hosts) {
-      if (host.getStatus().getOnline() && !host.getStatus().getRemoved()) {
-        HostState state = getState(host.getStatus().getHostId(), nowNanos);
-        onlineCount++;
-        int newCount = state.unansweredSinceNanos - lastSweepNanos > 0 ? 1 : 0;
-        if (state.isSuspect(nowNanos)) {
-          suspectCount++;
-          newSuspectCount += newCount;
-        }
-        if (state.isUnanswered(MIN_PROBE_DELAY_NANOS, nowNanos)) {
-          newDelayedCount += newCount;
-        }
+  private void collectOnlineHosts(List<HostRecord> hosts) {
+    onlineHosts.clear();
+    for (HostRecord record : hosts) {
+      HostObservation host = getObservation(record.getStatus().getHostId());
+      if (record.getStatus().getOnline()) {
+        onlineHosts.add(host);
+      } else if (host.isSuspect(lastTickNanos)) {
+        // A confirmation counts once: another observer may mark the host online again.
+        host.phase = Phase.UNANSWERED;
+        host.verified = false;
       }
     }
-    boolean wasIsolated = isolated;
-    isolated = onlineCount - suspectCount < MIN_REACHABLE_FRACTION * onlineCount;
-    if (wasIsolated && !isolated) {
-      discardSilence(nowNanos);
-    }
-    // A sweep for probes that were only delayed must not postpone the sweep for an outage.
-    boolean suspectSweep =
-        newSuspectCount >= SWEEP_SUSPECT_COUNT
-            && nowNanos - lastSuspectSweepNanos >= PROBE_INTERVAL_NANOS;
-    if (suspectSweep) {
-      lastSuspectSweepNanos = nowNanos;
-    }
-    boolean sweep =
-        suspectSweep
-            || (newDelayedCount
-                    >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_DELAYED_FRACTION * onlineCount)
-                && nowNanos - lastSweepNanos >= PROBE_INTERVAL_NANOS);
-    if (sweep) {
+  }
+
+  private boolean isIsolated(long nowNanos) {
+    long latencyNanos = controls.isEmpty() ? 0 : controls.getFirst().latency.getPeakNanos();
+    return nowNanos - lastAnswerNanos > MAX_GAP_NANOS + latencyNanos;
+  }
+
+  /** Returns whether to probe now every host that answered its last probe. */
+  private boolean startSweepIfDue(long nowNanos) {
+    long elapsedNanos = nowNanos - lastSweepNanos;
+    if (elapsedNanos >= SWEEP_INTERVAL_NANOS
+        && countOnlineHosts(host ->
+            host.isSuspect(nowNanos)
+                && !host.reachedOnlyByPeer
+                && host.getSilenceNanos(nowNanos) < elapsedNanos)
+            >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_SUSPECT_FRACTION * onlineHosts.size())) {
       lastSweepNanos = nowNanos;
+      return true;
     }
-    return sweep;
+    // When few hosts survive, they must answer often enough to rule out isolation.
+    return nowNanos - lastAnswerNanos >= MIN_PROBE_INTERVAL_NANOS;
   }
 
   /** Silence observed while this node was paused or isolated is no evidence about the hosts. */
-  private void discardSilence(long nowNanos) {
-    for (HostState state : states.values()) {
-      if (state.phase != Phase.ANSWERING) {
-        state.phase = Phase.UNANSWERED;
-        state.unansweredSinceNanos = nowNanos;
+  private void discardSilence(long restartNanos) {
+    for (HostObservation host : onlineHosts) {
+      host.verified = false;
+      if (host.phase != Phase.ANSWERING) {
+        host.restartSilence(restartNanos);
       }
     }
   }
 
-  private void advanceSuspect(int hostId, HostState state, long nowNanos, Actions actions) {
-    if (isolated) {
-      return;
+  private @Nullable ConfirmationRequest startConfirmation(long nowNanos) {
+    var request = ConfirmationRequest.newBuilder();
+    for (HostObservation host : onlineHosts) {
+      if (host.isConfirmationDue(nowNanos)) {
+        host.phase = Phase.CONFIRMING;
+        host.confirmationSentNanos = nowNanos;
+        request.addHostIds(host.hostId);
+      }
     }
-    if (state.phase == Phase.UNANSWERED) {
-      state.phase = Phase.CONFIRMING;
-      state.confirmationSentNanos = nowNanos;
-      actions.suspectHostIds().add(hostId);
-    } else if (state.phase == Phase.CONFIRMED_SILENT
-        // A refused connection is confirmed at once; the delay lets a sweep reveal isolation first.
-        && nowNanos - state.confirmationSentNanos >= 3 * MIN_SUSPICION_NANOS
-        // Late answers from a comparable number of hosts indicate overload rather than an outage.
-        && (suspectCount > SUSPECTS_PER_LATE_ANSWER * lateAnswerCount
-            || nowNanos - state.unansweredSinceNanos >= EXTENDED_SILENCE_NANOS)) {
-      actions.changes().add(HostChange.newBuilder().setHostId(hostId).setOnline(false).build());
+    if (request.getHostIdsCount() == 0) {
+      return null;
+    }
+    controls.forEach(control -> request.addControlHostIds(control.hostId));
+    long controlLatencyNanos =
+        controls.stream()
+            .filter(control -> !control.isSuspect(nowNanos))
+            .mapToLong(control -> control.latency.getPeakNanos())
+            .min()
+            .orElse(0);
+    long timeoutNanos =
+        Math.max(CONFIRMATION_NANOS, CONFIRMATION_ROUND_TRIPS * controlLatencyNanos);
+    return request.setControlTimeoutMs((int) NANOSECONDS.toMillis(timeoutNanos)).build();
+  }
+
+  private void addOfflineChanges(long nowNanos, List<HostChange> changes) {
+    List<HostObservation> silentHosts =
+        onlineHosts.stream()
+            .filter(host ->
+                host.phase == Phase.CONFIRMED_SILENT
+                    && host.isOverdue(nowNanos)
+                    && lastAnsweredProbeSentNanos - host.confirmationSentNanos >= 0)
+            .toList();
+    boolean overloaded = !silentHosts.isEmpty() && isOverloaded(nowNanos);
+    for (HostObservation host : silentHosts) {
+      if (!overloaded || host.getSilenceNanos(nowNanos) >= EXTENDED_SILENCE_NANOS) {
+        changes.add(HostChange.newBuilder().setHostId(host.hostId).setOnline(false).build());
+      }
     }
   }
 
-  private static void addObservedChange(
-      HostRecord host, HostState state, boolean statisticsDue, List<HostChange> changes) {
-    ProbeResult result = state.lastResult;
-    if (result == null) {
+  /**
+   * Returns whether so many hosts answer late that the silent ones are probably late too. Hosts
+   * that were just marked offline count as silent, so that the last hosts of an outage are not
+   * delayed.
+   */
+  private boolean isOverloaded(long nowNanos) {
+    int lateCount =
+        countOnlineHosts(host -> host.hasAnsweredLateSince(nowNanos - EXTENDED_SILENCE_NANOS));
+    long silentCount =
+        observations.values().stream()
+            .filter(host ->
+                host.isSuspect(nowNanos) && host.getSilenceNanos(nowNanos) < EXTENDED_SILENCE_NANOS)
+            .count();
+    return lateCount > OVERLOAD_LATE_FRACTION * onlineHosts.size()
+        && silentCount <= (long) SILENT_HOSTS_PER_LATE_HOST * lateCount;
+  }
+
+  private void addObservedChange(
+      HostRecord record, HostObservation host, boolean statisticsDue, List<HostChange> changes) {
+    ProbeResult result = host.lastResult;
+    if (result == null
+        || !host.verified
+        || host.reachedOnlyByPeer
+        || host.isSuspect(lastTickNanos)) {
       return;
     }
-    HostStatus status = host.getStatus();
-    // An untrusted host must not attract pieces by reporting more than its registered capacity.
-    long freeBytes = Math.max(0, Math.min(result.freeBytes(), host.getCapacityBytes()));
-    int latencyMs = (int) NANOSECONDS.toMillis(state.getMedianLatencyNanos());
+    HostStatus status = record.getStatus();
+    HostSpace space = result.space().limitTo(record.getCapacityBytes());
+    HostSpace recordedSpace = HostSpace.of(record);
+    int latencyMs = (int) NANOSECONDS.toMillis(host.latency.getMedianNanos());
     boolean statusChanged =
         !status.getOnline()
             || status.getBootId() != result.bootId()
-            || status.getFull() != result.full();
+            || status.getFull() != result.full()
+            || ((space.isLow() || recordedSpace.isLow())
+                && Math.abs(space.freeBytes() - record.getFreeBytes())
+                    > space.getReserveBytes() / 5);
     boolean statisticsChanged =
-        Math.abs(freeBytes - host.getFreeBytes()) > host.getCapacityBytes() / 100
-            || Math.abs(latencyMs - host.getProbeLatencyMs()) > 50 + host.getProbeLatencyMs() / 2;
+        space.differsFrom(recordedSpace, record.getCapacityBytes() / 100)
+            || Math.abs(latencyMs - record.getProbeLatencyMs())
+                > 50 + record.getProbeLatencyMs() / 2;
     if (statusChanged || (statisticsDue && statisticsChanged)) {
       changes.add(
           HostChange.newBuilder()
@@ -312,35 +330,19 @@ final class ProbeTracker {
               .setOnline(true)
               .setBootId(result.bootId())
               .setFull(result.full())
-              .setFreeBytes(freeBytes)
+              .setFreeBytes(space.freeBytes())
+              .setStoredBytes(space.storedBytes())
+              .setTrashBytes(space.trashBytes())
               .setProbeLatencyMs(latencyMs)
               .build());
     }
   }
 
-  private static void startProbe(int hostId, HostState state, long nowNanos) {
-    if (state.phase == Phase.ANSWERING) {
-      state.phase = Phase.UNANSWERED;
-      state.unansweredSinceNanos = nowNanos;
-    }
-    state.awaitingProbe = true;
-    state.probeSentNanos = nowNanos;
-    long intervalNanos =
-        nowNanos - state.unansweredSinceNanos > LONG_SILENCE_NANOS
-            ? LONG_SILENCE_PROBE_INTERVAL_NANOS
-            : PROBE_INTERVAL_NANOS;
-    // A fixed offset per host spreads probes evenly, so every tick samples the whole cluster.
-    state.nextProbeNanos =
-        nowNanos + intervalNanos - Math.floorMod(nowNanos + hostId * 0x9E3779B1L, intervalNanos);
+  private int countOnlineHosts(Predicate<HostObservation> condition) {
+    return (int) onlineHosts.stream().filter(condition).count();
   }
 
-  private HostState getState(int hostId, long nowNanos) {
-    HostState state = states.get(hostId);
-    if (state == null) {
-      state = new HostState();
-      state.nextProbeNanos = nowNanos;
-      states.put(hostId, state);
-    }
-    return state;
+  private HostObservation getObservation(int hostId) {
+    return observations.computeIfAbsent(hostId, _ -> new HostObservation(hostId, lastTickNanos));
   }
 }

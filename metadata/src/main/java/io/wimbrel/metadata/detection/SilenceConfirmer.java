@@ -2,30 +2,22 @@ package io.wimbrel.metadata.detection;
 
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
-import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.SuspectHosts;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The second observer: probes suspects on request, and refuses to answer when it is unreliable. */
 public final class SilenceConfirmer {
-  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Probes that end this much later than their timeout indicate that this process was paused. */
-  static final Duration MAX_DURATION = PROBE_TIMEOUT.plusSeconds(1);
-
-  private static final int CONTROL_HOST_COUNT = 16;
+  static final Duration PROBE_TIMEOUT = Duration.ofNanos(HostObservation.CONFIRMATION_NANOS);
 
   private final Supplier<ClusterSnapshot> cluster;
   private final HostClient hostClient;
@@ -35,42 +27,60 @@ public final class SilenceConfirmer {
     this.hostClient = hostClient;
   }
 
-  /** Returns the suspects that do not answer, provided that some other host does. */
-  public CompletableFuture<SuspectHosts> confirmSilence(SuspectHosts request) {
-    ClusterSnapshot snapshot = cluster.get();
-    Set<Integer> suspectIds = Set.copyOf(request.getHostIdsList());
-    List<HostRecord> controls =
-        snapshot.getHosts().stream()
-            .filter(host ->
-                HostStatuses.isLive(host.getStatus())
-                    && !suspectIds.contains(host.getStatus().getHostId()))
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(controls);
-    List<HostRecord> targets =
-        Stream.concat(
-                suspectIds.stream().map(snapshot::findHost).filter(Objects::nonNull),
-                controls.stream().limit(CONTROL_HOST_COUNT))
-            .toList();
-    long startNanos = System.nanoTime();
+  /** Returns the suspects that do not answer, provided that a suspect or a control does. */
+  public CompletableFuture<SuspectHosts> confirmSilence(ConfirmationRequest request) {
+    List<HostRecord> suspects = findHosts(request.getHostIdsList());
+    requireReliable(suspects.size() == request.getHostIdsCount(), "does not know every suspect");
+    long deadlineNanos = System.nanoTime() + PROBE_TIMEOUT.toNanos() + ProbeTracker.MAX_GAP_NANOS;
     Set<Integer> silentIds = ConcurrentHashMap.newKeySet();
-    CompletableFuture<?>[] probes =
-        targets.stream()
-            .map(host ->
-                hostClient
-                    .probeHost(host, PROBE_TIMEOUT)
-                    .handle(
-                        (_, error) -> error != null && silentIds.add(host.getStatus().getHostId())))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(probes)
-        .thenApply(_ -> {
-          if (silentIds.size() == targets.size()
-              || System.nanoTime() - startNanos > MAX_DURATION.toNanos()) {
-            throw Status.UNAVAILABLE
-                .withDescription("this observer was paused or reaches no host")
-                .asRuntimeException();
-          }
-          silentIds.retainAll(suspectIds);
-          return SuspectHosts.newBuilder().addAllHostIds(silentIds).build();
-        });
+    silentIds.addAll(request.getHostIdsList());
+    var connected = new CompletableFuture<Boolean>();
+    CompletableFuture<Void> suspectProbes =
+        probeHosts(
+            suspects,
+            PROBE_TIMEOUT,
+            hostId -> {
+              silentIds.remove(hostId);
+              connected.complete(true);
+            });
+    CompletableFuture<Void> controlProbes =
+        probeHosts(
+            findHosts(request.getControlHostIdsList()),
+            Duration.ofMillis(request.getControlTimeoutMs()),
+            _ -> connected.complete(true));
+    var _ =
+        CompletableFuture.allOf(suspectProbes, controlProbes)
+            .thenRun(() -> connected.complete(false));
+    return suspectProbes
+        .thenRun(() -> requireReliable(System.nanoTime() - deadlineNanos <= 0, "was paused"))
+        .thenCombine(
+            connected,
+            (_, reachesHost) -> {
+              requireReliable(reachesHost, "reaches no host");
+              return SuspectHosts.newBuilder().addAllHostIds(silentIds).build();
+            });
+  }
+
+  private List<HostRecord> findHosts(List<Integer> hostIds) {
+    return hostIds.stream().map(cluster.get()::findHost).filter(Objects::nonNull).toList();
+  }
+
+  /** Passes the id of each host that answers to answerHandler. The result never fails. */
+  private CompletableFuture<Void> probeHosts(
+      List<HostRecord> hosts, Duration timeout, Consumer<Integer> answerHandler) {
+    return CompletableFuture.allOf(
+            hosts.stream()
+                .map(host ->
+                    hostClient
+                        .probeHost(host, timeout)
+                        .thenRun(() -> answerHandler.accept(host.getStatus().getHostId())))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null);
+  }
+
+  private static void requireReliable(boolean reliable, String problem) {
+    if (!reliable) {
+      throw Status.UNAVAILABLE.withDescription("this observer " + problem).asRuntimeException();
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.detection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -17,6 +18,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the tracker in virtual time against hosts with configurable latency. */
 class ProbeTrackerTest {
@@ -35,10 +39,16 @@ class ProbeTrackerTest {
   private IntUnaryOperator confirmerLatencyMs = hostId -> latencyMs.applyAsInt(hostId);
   private long bootId = 1;
   private long nowMs;
+  private long probeCount;
 
   @BeforeEach
   void registerHosts() {
-    for (int hostId = 1; hostId <= HOST_COUNT; hostId++) {
+    replaceHosts(HOST_COUNT);
+  }
+
+  private void replaceHosts(int hostCount) {
+    hosts.clear();
+    for (int hostId = 1; hostId <= hostCount; hostId++) {
       hosts.add(
           HostRecord.newBuilder().setStatus(HostStatus.newBuilder().setHostId(hostId)).build());
     }
@@ -103,6 +113,7 @@ class ProbeTrackerTest {
 
   @Test
   void reportsLatencyWithoutSingleSlowProbes() {
+    confirmerLatencyMs = _ -> 20;
     int[] probeCounts = new int[HOST_COUNT + 1];
     latencyMs = hostId -> hostId == 1 || probeCounts[hostId]++ % 3 == 0 ? 400 : 20;
     advanceTime(60_000);
@@ -135,16 +146,17 @@ class ProbeTrackerTest {
   void reportsNothingWhileIsolated() {
     latencyMs = _ -> SILENT;
     advanceTime(30_000);
-    assertThat(tracker.isIsolated()).isTrue();
+    assertThat(tracker.assessHosts().isolated()).isTrue();
     latencyMs = _ -> 20;
     advanceTime(30_000);
     assertThat(markedOffline).isEmpty();
   }
 
-  @Test
-  void discardsConfirmationThatSpansPause() {
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000, 1500, 1750})
+  void discardsConfirmationThatSpansPause(int silenceBeforePauseMs) {
     latencyMs = hostId -> hostId <= 100 ? SILENT : 20;
-    advanceTime(2000);
+    advanceTime(silenceBeforePauseMs);
     nowMs += 60_000;
     latencyMs = _ -> 20;
     advanceTime(10_000);
@@ -163,36 +175,154 @@ class ProbeTrackerTest {
     assertThat(hosts.getFirst().getStatus().getBootId()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 20, 5000", "26, 20, 3000", "99, 20, 3000", "3, 2000, 12000"})
+  void commitsOutageOfAnySize(int survivorCount, int survivorLatencyMs, int timeoutMs) {
+    latencyMs = hostId -> hostId <= survivorCount ? survivorLatencyMs : 20;
+    advanceTime(20_000);
+    markedOffline.clear();
+    latencyMs = hostId -> hostId <= survivorCount ? survivorLatencyMs : SILENT;
+    advanceTime(timeoutMs);
+    assertThat(markedOffline)
+        .hasSize(HOST_COUNT - survivorCount)
+        .allMatch(hostId -> hostId > survivorCount);
+    assertThat(tracker.assessHosts().unresolvedHostCount()).isZero();
+  }
+
+  @Test
+  void reportsUnresolvedHostsWhileNoSecondObserverCanConfirm() {
+    latencyMs = hostId -> hostId <= 100 ? SILENT : 20;
+    confirmerLatencyMs = _ -> SILENT;
+    advanceTime(3000);
+    for (int step = 0; step < 100; step++) {
+      advanceTime(100);
+      assertThat(tracker.assessHosts().unresolvedHostCount()).isEqualTo(100);
+    }
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @Test
+  void marksNothingWhenConnectionsResumeGraduallyAfterIsolation() {
+    latencyMs = _ -> SILENT;
+    advanceTime(10_000);
+    long endMs = nowMs;
+    latencyMs = hostId -> (int) Math.max(20, endMs + 5L * hostId - nowMs);
+    advanceTime(3000);
+    assertThat(tracker.assessHosts().unresolvedHostCount()).isPositive();
+    advanceTime(10_000);
+    assertThat(tracker.assessHosts().unresolvedHostCount()).isZero();
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @Test
+  void delegatesWhenMostHostsAnswerOnlyOtherObservers() {
+    latencyMs = hostId -> hostId <= 30 ? 20 : SILENT;
+    confirmerLatencyMs = _ -> 20;
+    advanceTime(10_000);
+    assertThat(tracker.assessHosts().delegationRequired()).isTrue();
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 7000", "1000, 7000", "1000, 25000"})
+  void keepsHostOnlineThatAnswersEveryProbeLate(int hostCount, int slowLatencyMs) {
+    replaceHosts(hostCount);
+    latencyMs = hostId -> hostId == 1 ? slowLatencyMs : 20;
+    advanceTime(slowLatencyMs + 3000L);
+    assertThat(hosts.getFirst().getStatus().getOnline()).isTrue();
+    markedOffline.clear();
+    advanceTime(120_000);
+    assertThat(markedOffline).isEmpty();
+    assertThat(hosts.getFirst().getProbeLatencyMs()).isEqualTo(slowLatencyMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 3, 60, 450, 3500", "100, 8, 60, 450, 3500", "5000, 400, 2, 3000, 4500"})
+  void detectsOnlyFailedHostsOnSaturatedLossyLinks(
+      int hostCount, int failedCount, int outageCount, int maxProbesPerS, int maxDetectionMs) {
+    replaceHosts(hostCount);
+    var random = new Random(failedCount);
+    IntUnaryOperator wideArea = hostId -> drawWideAreaLatencyMs(hostId, random);
+    for (int outage = 0; outage < outageCount; outage++) {
+      latencyMs = wideArea;
+      advanceTime(15_000 + random.nextInt(2000));
+      probeCount = 0;
+      advanceTime(10_000);
+      assertThat(probeCount / 10).isLessThan(maxProbesPerS);
+      Set<Integer> failedIds =
+          random
+              .ints(1, hostCount + 1)
+              .distinct()
+              .limit(failedCount)
+              .boxed()
+              .collect(Collectors.toSet());
+      latencyMs = hostId -> failedIds.contains(hostId) ? SILENT : wideArea.applyAsInt(hostId);
+      advanceTime(maxDetectionMs);
+      assertThat(markedOffline).isEqualTo(failedIds);
+      markedOffline.clear();
+    }
+  }
+
+  /**
+   * A round trip of 20 to 200 ms, up to 400 ms of queueing, and 0.5% loss in each direction, which
+   * costs a retransmission timeout that doubles.
+   */
+  private static int drawWideAreaLatencyMs(int hostId, Random random) {
+    int delayMs = 20 + 20 * (hostId % 10) + random.nextInt(400);
+    for (int timeoutMs = delayMs + 300; random.nextInt(100) == 0; timeoutMs *= 2) {
+      delayMs += timeoutMs;
+    }
+    return delayMs;
+  }
+
   private void advanceTime(long durationMs) {
-    for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += 100) {
+    for (long endMs = nowMs + durationMs;
+        nowMs < endMs;
+        nowMs += ProbeTracker.TICK_INTERVAL.toMillis()) {
       while (!deliveries.isEmpty() && deliveries.peek().timeMs() <= nowMs) {
         deliveries.poll().action().run();
       }
       long nowNanos = nowMs * NANOS_PER_MS;
       ProbeTracker.Actions actions = tracker.handleTick(hosts, nowNanos);
       actions.probes().forEach(host -> sendProbe(host.getStatus().getHostId()));
-      long timeoutMs = SilenceConfirmer.PROBE_TIMEOUT.toMillis();
-      Set<Integer> silentIds =
-          actions.suspectHostIds().stream()
-              .filter(hostId -> confirmerLatencyMs.applyAsInt(hostId) > timeoutMs)
-              .collect(Collectors.toSet());
-      deliveries.add(
-          new Delivery(
-              nowMs + timeoutMs,
-              () -> tracker.handleConfirmation(actions.suspectHostIds(), silentIds, nowNanos)));
+      if (actions.confirmation() != null) {
+        requestConfirmation(actions.confirmation(), nowNanos);
+      }
       actions.changes().forEach(this::applyChange);
     }
   }
 
-  private void sendProbe(int hostId) {
-    int delayMs = Math.min(5000, latencyMs.applyAsInt(hostId));
-    ProbeResult result = delayMs < 5000 ? new ProbeResult(bootId, 0, false) : null;
-    long sentNanos = nowMs * NANOS_PER_MS;
-    long endMs = nowMs + delayMs;
+  private void requestConfirmation(ConfirmationRequest request, long sentNanos) {
+    long timeoutMs = SilenceConfirmer.PROBE_TIMEOUT.toMillis();
+    List<Integer> suspectIds = request.getHostIdsList();
+    Set<Integer> silentIds =
+        suspectIds.stream()
+            .filter(hostId -> confirmerLatencyMs.applyAsInt(hostId) > timeoutMs)
+            .collect(Collectors.toSet());
+    int controlMs =
+        request.getControlHostIdsList().stream()
+            .mapToInt(confirmerLatencyMs::applyAsInt)
+            .min()
+            .orElseThrow();
+    boolean reliable =
+        silentIds.size() < suspectIds.size() || controlMs <= request.getControlTimeoutMs();
     deliveries.add(
         new Delivery(
-            endMs,
-            () -> tracker.handleProbeResult(hostId, result, sentNanos, endMs * NANOS_PER_MS)));
+            nowMs + Math.clamp(controlMs, timeoutMs, request.getControlTimeoutMs()),
+            () -> tracker.handleConfirmation(suspectIds, reliable ? silentIds : null, sentNanos)));
+  }
+
+  private void sendProbe(int hostId) {
+    probeCount++;
+    int delayMs = latencyMs.applyAsInt(hostId);
+    if (delayMs < ProbeTracker.PROBE_TIMEOUT.toMillis()) {
+      var result = new ProbeResult(bootId, 0, false);
+      long sentNanos = nowMs * NANOS_PER_MS;
+      long endMs = nowMs + delayMs;
+      deliveries.add(
+          new Delivery(
+              endMs, () -> tracker.handleAnswer(hostId, result, sentNanos, endMs * NANOS_PER_MS)));
+    }
   }
 
   private void applyChange(HostChange change) {

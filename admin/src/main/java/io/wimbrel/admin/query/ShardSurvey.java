@@ -1,0 +1,117 @@
+package io.wimbrel.admin.query;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.StatusRuntimeException;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
+import io.wimbrel.protocol.v1.ShardStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * The statuses of shards, and whether they reflect the hosts' current states.
+ *
+ * @param shards the statuses of the shards that answered
+ * @param errorsByShardId the errors of the others
+ */
+record ShardSurvey(
+    ClusterSnapshot snapshot,
+    List<ShardStatus> shards,
+    NavigableMap<Integer, String> errorsByShardId,
+    HealthCertainty certainty) {
+  private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(8);
+
+  /** A shard that applies a host event within this time is awaited instead of reported. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(25);
+
+  static ShardSurvey surveyAllShards(ClusterAccess access) {
+    return surveyShards(
+        access, IntStream.range(0, access.getConfig().shardCount()).boxed().toList());
+  }
+
+  /** Reads in the order in which a host event travels: detector, cluster group, shards. */
+  static ShardSurvey surveyShards(ClusterAccess access, List<Integer> shardIds) {
+    // The first snapshot of a process supplies the current metadata nodes.
+    access.fetchSnapshot();
+    List<String> reasons = new ArrayList<>(fetchDetectionProblems(access));
+    ClusterSnapshot snapshot = access.fetchSnapshot();
+    Map<Integer, ShardStatus> statuses = new TreeMap<>();
+    NavigableMap<Integer, String> errors = new TreeMap<>();
+    long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+    Set<Integer> laggingIds = new TreeSet<>(shardIds);
+    while (true) {
+      Maps.toMap(laggingIds, shardId -> access.startShardStatusCall(shardId, SHARD_TIMEOUT))
+          .forEach((shardId, call) -> {
+            try {
+              ShardStatus status = Rpcs.await(call);
+              statuses.put(shardId, status);
+              if (status.getHostEventSequence() >= snapshot.getHostEventSequence()) {
+                laggingIds.remove(shardId);
+              }
+            } catch (StatusRuntimeException e) {
+              errors.put(shardId, String.valueOf(e.getMessage()));
+              statuses.remove(shardId);
+              laggingIds.remove(shardId);
+            }
+          });
+      if (laggingIds.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+        break;
+      }
+      Uninterruptibles.sleepUninterruptibly(CATCH_UP_POLL_INTERVAL);
+    }
+    if (!errors.isEmpty()) {
+      reasons.add("shards " + errors.keySet() + " do not answer");
+    }
+    if (!laggingIds.isEmpty()) {
+      reasons.add("shards " + laggingIds + " have not applied the latest host event");
+    }
+    return new ShardSurvey(
+        snapshot, List.copyOf(statuses.values()), errors, new HealthCertainty(reasons));
+  }
+
+  /** Returns no problem as soon as one failure detector has evidence for every online host. */
+  private static List<String> fetchDetectionProblems(ClusterAccess access) {
+    var result = new CompletableFuture<List<String>>();
+    Set<String> problems = ConcurrentHashMap.newKeySet();
+    CompletableFuture<?>[] calls =
+        access.listMetadataNodes().stream()
+            .map(node ->
+                access
+                    .startNodeCall(
+                        node,
+                        Role.METADATA,
+                        MetadataNodeServiceGrpc.getGetDetectionStatusMethod(),
+                        Empty.getDefaultInstance())
+                    .thenAccept(status -> {
+                      if (!status.getProblem().isEmpty()) {
+                        problems.add(status.getProblem());
+                      } else if (status.getActive()) {
+                        result.complete(List.of());
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(calls)
+            .whenComplete((_, _) ->
+                result.complete(
+                    problems.isEmpty()
+                        ? List.of("no reachable metadata node is probing the hosts")
+                        : problems.stream().sorted().toList()));
+    return Rpcs.await(result);
+  }
+}

@@ -1,0 +1,145 @@
+package io.wimbrel.metadata.detection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.wimbrel.transfer.host.HostClient.ProbeResult;
+import org.jspecify.annotations.Nullable;
+
+/** One observer's probes of one host, and the thresholds that follow from their latency. */
+final class HostObservation {
+  /** Exceeds TCP's minimum retransmission timeout of 200 ms. */
+  static final long SUSPICION_MARGIN_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Covers a round trip of 0.6 s, queueing included, and one retransmission. */
+  static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(1500);
+
+  static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+
+  /** The silence required during overload, and the time for which a late answer indicates it. */
+  static final long EXTENDED_SILENCE_NANOS = SECONDS.toNanos(5);
+
+  private static final long PEER_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long LATE_ANSWER_MARGIN_NANOS = SECONDS.toNanos(1);
+  private static final long LONG_SILENCE_NANOS = SECONDS.toNanos(600);
+  private static final long LONG_SILENCE_PROBE_INTERVAL_NANOS = SECONDS.toNanos(60);
+
+  enum Phase {
+    ANSWERING,
+    UNANSWERED,
+    CONFIRMING,
+    CONFIRMED_SILENT
+  }
+
+  final int hostId;
+  final LatencyWindow latency = new LatencyWindow();
+  Phase phase = Phase.ANSWERING;
+  long confirmationSentNanos;
+  @Nullable ProbeResult lastResult;
+
+  /** Some observer has reached the host since this one started, was paused or was isolated. */
+  boolean verified;
+
+  /** The host answers another observer, but not this one. */
+  boolean reachedOnlyByPeer;
+
+  private boolean expedited;
+
+  private long nextProbeNanos;
+  private long probeSentNanos;
+  private long unansweredSinceNanos;
+  private @Nullable Long lateAnswerNanos;
+
+  HostObservation(int hostId, long nowNanos) {
+    this.hostId = hostId;
+    nextProbeNanos = nowNanos;
+    confirmationSentNanos = nowNanos - MAX_PROBE_INTERVAL_NANOS;
+  }
+
+  boolean isProbeDue(boolean sweep, long nowNanos) {
+    long elapsedNanos = nowNanos - probeSentNanos;
+    if (expedited && elapsedNanos >= MIN_PROBE_INTERVAL_NANOS) {
+      return true;
+    }
+    return switch (phase) {
+      case ANSWERING -> sweep || nowNanos - nextProbeNanos >= 0;
+      case UNANSWERED -> elapsedNanos >= getRepeatIntervalNanos(nowNanos);
+      // Repeated probes keep a host online that drops requests for less than the required silence.
+      case CONFIRMING, CONFIRMED_SILENT ->
+          elapsedNanos >= (reachedOnlyByPeer ? MAX_PROBE_INTERVAL_NANOS : MIN_PROBE_INTERVAL_NANOS);
+    };
+  }
+
+  private long getRepeatIntervalNanos(long nowNanos) {
+    return !verified && getSilenceNanos(nowNanos) > LONG_SILENCE_NANOS
+        ? LONG_SILENCE_PROBE_INTERVAL_NANOS
+        : MAX_PROBE_INTERVAL_NANOS;
+  }
+
+  void recordProbe(long intervalNanos, long nowNanos) {
+    expedited = false;
+    if (phase == Phase.ANSWERING) {
+      restartSilence(nowNanos);
+    }
+    probeSentNanos = nowNanos;
+    // A fixed offset per host spreads probes evenly, so every tick samples the whole cluster.
+    nextProbeNanos =
+        nowNanos + intervalNanos - Math.floorMod(nowNanos + hostId * 0x9E3779B1L, intervalNanos);
+  }
+
+  void expediteProbe() {
+    expedited = true;
+  }
+
+  void recordAnswer(ProbeResult result, long sentNanos, long nowNanos) {
+
+    long silenceNanos = getSilenceNanos(nowNanos);
+    if (lastResult != null
+        && silenceNanos >= latency.getMinimumNanos() + LATE_ANSWER_MARGIN_NANOS
+        && silenceNanos < EXTENDED_SILENCE_NANOS) {
+      lateAnswerNanos = nowNanos;
+    }
+    if (!verified) {
+      latency.expireSamples();
+    }
+    latency.addSample(sentNanos, nowNanos);
+    lastResult = result;
+    phase = Phase.ANSWERING;
+    verified = true;
+    reachedOnlyByPeer = false;
+  }
+
+  /** Counts silence from startNanos, which may be in the future, and drops any confirmation. */
+  void restartSilence(long startNanos) {
+    phase = Phase.UNANSWERED;
+    unansweredSinceNanos = startNanos;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return phase == Phase.ANSWERING ? 0 : nowNanos - unansweredSinceNanos;
+  }
+
+  boolean isSuspect(long nowNanos) {
+    return getSilenceNanos(nowNanos) >= latency.getPeakNanos() + SUSPICION_MARGIN_NANOS;
+  }
+
+  /** Limits the rate of confirmations that fail at once, or that keep finding the host online. */
+  boolean isConfirmationDue(long nowNanos) {
+    return phase == Phase.UNANSWERED
+        && isSuspect(nowNanos)
+        && nowNanos - confirmationSentNanos
+            >= (reachedOnlyByPeer ? PEER_PROBE_INTERVAL_NANOS : MIN_PROBE_INTERVAL_NANOS);
+  }
+
+  /** Returns whether the silence suffices to mark the host offline, once it is confirmed. */
+  boolean isOverdue(long nowNanos) {
+    return getSilenceNanos(nowNanos)
+        >= latency.getPeakNanos()
+            + Math.max(latency.getPeakNanos(), SUSPICION_MARGIN_NANOS + CONFIRMATION_NANOS);
+  }
+
+  boolean hasAnsweredLateSince(long startNanos) {
+    return lateAnswerNanos != null && lateAnswerNanos - startNanos >= 0;
+  }
+}

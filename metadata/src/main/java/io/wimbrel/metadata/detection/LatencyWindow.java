@@ -1,0 +1,48 @@
+package io.wimbrel.metadata.detection;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** The latencies of a host's most recent probes. Not thread-safe. */
+final class LatencyWindow {
+  private static final int CAPACITY = 7;
+
+  /** Answers this close together were queued behind one stall, and only the last one counts. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The newest sample is first. */
+  private final long[] samplesNanos = new long[CAPACITY];
+
+  private long[] sortedNanos = {0};
+  private int sampleCount;
+  private long lastAnswerNanos;
+
+  void addSample(long sentNanos, long answerNanos) {
+    if (sampleCount == 0 || answerNanos - lastAnswerNanos >= BURST_NANOS) {
+      System.arraycopy(samplesNanos, 0, samplesNanos, 1, CAPACITY - 1);
+      sampleCount = Math.min(CAPACITY, sampleCount + 1);
+    }
+    samplesNanos[0] = answerNanos - sentNanos;
+    lastAnswerNanos = answerNanos;
+    sortedNanos = Arrays.copyOf(samplesNanos, sampleCount);
+    Arrays.sort(sortedNanos);
+  }
+
+  /** Makes the next sample replace all earlier ones. */
+  void expireSamples() {
+    sampleCount = 0;
+  }
+
+  long getMinimumNanos() {
+    return sortedNanos[0];
+  }
+
+  long getMedianNanos() {
+    return sortedNanos[(sortedNanos.length - 1) / 2];
+  }
+
+  /** Returns the second highest sample, which excludes one retransmission or handshake. */
+  long getPeakNanos() {
+    return sortedNanos[Math.max(0, sortedNanos.length - 2)];
+  }
+}
