@@ -5,25 +5,52 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.security.SecretFiles;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The CSV file that introduces hosts to a cluster. Error messages never quote a secret key. */
 public final class HostListFile {
   private static final String VERSION_PREFIX = "# wimbrel host list format ";
   private static final List<String> COLUMNS =
       List.of("address", "provider", "capacity_bytes", "identity", "secret_key");
+  private static final Pattern VERSION_PATTERN =
+      Pattern.compile("[\\s\"]*" + VERSION_PREFIX + "([^\\s\",;]*)", Pattern.CASE_INSENSITIVE);
+  private static final List<CSVFormat> FORMATS =
+      Stream.of(',', ';', '\t')
+          .map(delimiter ->
+              CSVFormat.RFC4180
+                  .builder()
+                  .setDelimiter(delimiter)
+                  .setIgnoreSurroundingSpaces(true)
+                  .setTrim(true)
+                  .get())
+          .toList();
+
+  /** A single separator could also be a decimal point. */
+  private static final Pattern GROUPED_DIGITS =
+      Pattern.compile("\\d{1,3}([,.'\u2019\\p{Zs}])(\\d{2,3}\\1){1,7}\\d{3}");
+
   private static final long MAX_FILE_BYTES = 64L << 20;
+
+  /** A header row, whose delimiter applies until the next one. */
+  private record Header(int lineNumber, CSVFormat format, List<String> names) {}
 
   private HostListFile() {}
 
@@ -52,39 +79,24 @@ public final class HostListFile {
   public static List<HostRecord> readHosts(Path file) {
     List<String> lines = readLines(file);
     Map<ByteString, HostRecord> hosts = new LinkedHashMap<>();
-    List<String> header = List.of();
+    Header header = null;
     for (int index = 0; index < lines.size(); index++) {
-      List<String> fields = splitFields(lines.get(index));
-      List<String> names = fields.stream().map(field -> field.toLowerCase(Locale.ROOT)).toList();
-      try {
-        if (names.getFirst().startsWith(VERSION_PREFIX)
-            && !names.getFirst().equals(VERSION_PREFIX + "1")) {
-          throw new IllegalArgumentException(
-              "format must be 1, but was " + names.getFirst().substring(VERSION_PREFIX.length()));
-        } else if (names.containsAll(COLUMNS)) {
-          header = names;
-        } else if (!header.isEmpty()
-            && !fields.getFirst().startsWith("#")
-            && !fields.stream().allMatch(String::isEmpty)) {
-          HostRecord host = parseHost(header, fields);
-          HostRecord previous = hosts.put(host.getIdentity(), host);
-          if (previous != null && !previous.equals(host)) {
-            throw new IllegalArgumentException(
-                "identity is already used by " + previous.getAddress());
-          }
+      Matcher version = VERSION_PATTERN.matcher(lines.get(index));
+      if (version.lookingAt() && !version.group(1).equals("1")) {
+        throw createError(file, index + 1, "format must be 1, but was " + version.group(1));
+      }
+      Header next = findHeader(lines.get(index), index + 1);
+      if (next != null) {
+        if (header != null) {
+          readRows(file, header, lines.subList(header.lineNumber(), index), hosts);
         }
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            file
-                + " line "
-                + (index + 1)
-                + ": "
-                + String.valueOf(e.getMessage()).replaceAll("\\p{XDigit}{48,}", "<redacted>"));
+        header = next;
       }
     }
-    if (header.isEmpty()) {
+    if (header == null) {
       throw new IllegalArgumentException(file + " has no header row with the columns " + COLUMNS);
     }
+    readRows(file, header, lines.subList(header.lineNumber(), lines.size()), hosts);
     return List.copyOf(hosts.values());
   }
 
@@ -116,10 +128,52 @@ public final class HostListFile {
     }
   }
 
-  private static List<String> splitFields(String line) {
-    return Arrays.stream(line.split("[,;\t]", -1))
-        .map(field -> field.replace("\"", "").strip())
-        .toList();
+  private static @Nullable Header findHeader(String line, int lineNumber) {
+    String text = line.toLowerCase(Locale.ROOT);
+    if (text.contains(COLUMNS.getFirst())) {
+      for (CSVFormat format : FORMATS) {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+          List<String> names =
+              parser.iterator().next().stream().map(name -> name.replace(' ', '_')).toList();
+          if (names.containsAll(COLUMNS)) {
+            return new Header(lineNumber, format, names);
+          }
+        } catch (IOException | UncheckedIOException _) {
+          // A quoted name is followed by another delimiter.
+        }
+      }
+    }
+    return null;
+  }
+
+  private static void readRows(
+      Path file, Header header, List<String> lines, Map<ByteString, HostRecord> hosts) {
+    long lineNumber = header.lineNumber() + 1L;
+    try (CSVParser parser = CSVParser.parse(String.join("\n", lines), header.format())) {
+      for (CSVRecord row : parser) {
+        if (!row.get(0).startsWith("#") && !row.stream().allMatch(String::isEmpty)) {
+          HostRecord host = parseHost(header.names(), row.toList());
+          HostRecord previous = hosts.put(host.getIdentity(), host);
+          if (previous != null && !previous.equals(host)) {
+            throw new IllegalArgumentException(
+                "identity is already used by " + previous.getAddress());
+          }
+        }
+        lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
+      }
+    } catch (IOException | UncheckedIOException _) {
+      throw createError(
+          file,
+          lineNumber,
+          "a quoted field must end with a quote, followed by the header's delimiter");
+    } catch (IllegalArgumentException e) {
+      throw createError(file, lineNumber, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static IllegalArgumentException createError(Path file, long lineNumber, String cause) {
+    return new IllegalArgumentException(
+        file + " line " + lineNumber + ": " + cause.replaceAll("\\p{XDigit}{48,}", "<redacted>"));
   }
 
   private static HostRecord parseHost(List<String> header, List<String> fields) {
@@ -139,10 +193,18 @@ public final class HostListFile {
         .build();
   }
 
-  /** Accepts the decimal and exponent forms in which spreadsheets save large integers. */
+  /** Accepts the grouped, decimal and exponent forms in which spreadsheets save large integers. */
   private static long parseCapacity(String text) {
-    if (text.matches("[1-9]\\d{0,17}(\\.\\d{1,18})?([eE]\\+?\\d{1,2})?")) {
-      BigDecimal value = new BigDecimal(text).stripTrailingZeros();
+    String number =
+        GROUPED_DIGITS.matcher(text).matches()
+            ? text.replaceAll("\\D", "")
+            : text.replace(',', '.');
+    if (number.matches("\\d{1,3}\\.\\d{3}")) {
+      throw new IllegalArgumentException(
+          "capacity_bytes '" + text + "' is ambiguous; write it without a separator");
+    }
+    if (number.matches("[1-9]\\d{0,17}(\\.\\d{1,18})?([eE]\\+?\\d{1,2})?")) {
+      BigDecimal value = new BigDecimal(number).stripTrailingZeros();
       if (value.scale() <= 0 && value.precision() - value.scale() <= 18) {
         return value.longValueExact();
       }

@@ -51,8 +51,23 @@ class HostListFileTest {
             "Our hosts\n" + text.replace(",", "; ").replace("address", "\"Address\"") + ";;;;\n",
             text.replace(",777,", ",7.77E+02,"),
             text.replace(",777,", ",777.0,"),
+            text.replace("secret_key", "secret_key,note")
+                .replaceAll("(\\p{XDigit}{64})", "$1,\"rack 1, \"\"top\"\";\nnew\""),
+            text.replaceAll("[^,\n]+", "\"$0\"").replace(',', '\t') + text,
+            text.replace("secret_key", "Secret Key"),
             text + text)) {
       assertThat(HostListFile.readHosts(Files.writeString(file, variant))).isEqualTo(hosts);
+    }
+  }
+
+  @Test
+  void readsQuotedCapacityWithDigitSeparators() throws IOException {
+    for (String separator : List.of(",", ".", "'", "\u202F")) {
+      String capacity = String.join(separator, "1", "099", "511", "627", "776");
+      Files.writeString(file, text.replace(",777,", ",\"" + capacity + "\","));
+      assertThat(HostListFile.readHosts(file))
+          .map(HostRecord::getCapacityBytes)
+          .containsExactly(1L << 40, 1L << 40);
     }
   }
 
@@ -75,6 +90,10 @@ class HostListFileTest {
             "line 3: capacity_bytes must be a positive integer, but was '7 TB'",
             text.replace(",777,", ",777.5,"),
             "line 3: capacity_bytes must be a positive integer, but was '777.5'",
+            text.replace(",777,", ",7.000,"),
+            "line 3: capacity_bytes '7.000' is ambiguous",
+            text.replace("Provider 2", "\"Provider 2"),
+            "line 4: a quoted field must end",
             text.replace(key, key.substring(1)),
             "line 3: secret_key must be 64",
             text.replace("127.0.0.1:1", key),
