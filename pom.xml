@@ -13,6 +13,7 @@
     <module>health</module>
     <module>protocol</module>
     <module>transfer</module>
+    <module>raft</module>
     <module>host</module>
     <module>metadata</module>
     <module>scheduler</module>

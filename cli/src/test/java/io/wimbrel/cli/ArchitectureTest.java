@@ -1,6 +1,8 @@
 package io.wimbrel.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -18,7 +20,7 @@ class ArchitectureTest {
           List.of("testkit"),
           List.of("admin"),
           List.of("gateway", "worker", "scheduler", "metadata", "host"),
-          List.of("transfer"),
+          List.of("transfer", "raft"),
           List.of("protocol"),
           List.of("health"),
           List.of("codec"));
@@ -45,8 +47,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void metadataPackagesHaveNoCycles() {
+    slices()
+        .matching("io.wimbrel.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage(getPackage("metadata"))));
+  }
+
+  @Test
   void raftLibraryIsConfinedToOnePackage() {
-    assertConfined("com.alipay..", "metadata.raft");
+    assertConfined("com.alipay..", "raft");
   }
 
   @Test

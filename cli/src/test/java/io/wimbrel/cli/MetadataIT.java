@@ -3,13 +3,13 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.metadata.backup.BackupDirectory;
-import io.wimbrel.metadata.raft.ReplicaListing;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.raft.ReplicaListing;
 import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;

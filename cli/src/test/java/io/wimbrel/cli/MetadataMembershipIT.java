@@ -3,13 +3,13 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wimbrel.metadata.raft.RaftRuntime;
-import io.wimbrel.metadata.raft.ReplicaListing;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.raft.RaftRuntime;
+import io.wimbrel.raft.ReplicaListing;
 import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.ClusterProcesses;

@@ -1,11 +1,12 @@
 package io.wimbrel.metadata;
 
-import io.wimbrel.metadata.raft.RaftRuntime;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.raft.RaftRuntime;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

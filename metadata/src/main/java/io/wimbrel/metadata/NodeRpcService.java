@@ -3,6 +3,7 @@ package io.wimbrel.metadata;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.AlertList;
 import io.wimbrel.protocol.v1.ConfirmationRequest;

@@ -1,10 +1,10 @@
 package io.wimbrel.benchmarks.failover;
 
-import io.wimbrel.metadata.raft.RaftRuntime;
-import io.wimbrel.metadata.raft.ReplicaListing;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.raft.RaftRuntime;
+import io.wimbrel.raft.ReplicaListing;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.ClusterProcesses;

@@ -1,10 +1,10 @@
 package io.wimbrel.benchmarks.turnover;
 
-import io.wimbrel.metadata.raft.DiskUsages;
-import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.raft.DiskUsages;
+import io.wimbrel.raft.RaftRuntime;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeProcess;

@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.backup;
 
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;

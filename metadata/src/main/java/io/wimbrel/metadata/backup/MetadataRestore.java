@@ -2,10 +2,10 @@ package io.wimbrel.metadata.backup;
 
 import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
-import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

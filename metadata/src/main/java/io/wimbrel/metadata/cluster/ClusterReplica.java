@@ -4,8 +4,8 @@ import com.google.protobuf.Message;
 import io.grpc.StatusOr;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.placement.PlacementBalancer;
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.protocol.v1.PlacementRecord;
+import io.wimbrel.raft.ReplicatedLog;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's replica of the cluster group. Proposals succeed only on the leader. */

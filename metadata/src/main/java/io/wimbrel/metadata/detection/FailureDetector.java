@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.detection;
 
 import io.grpc.Status;
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;

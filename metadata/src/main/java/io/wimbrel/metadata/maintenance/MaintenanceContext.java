@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.placement;
 
-import io.wimbrel.metadata.raft.ClusterSurvey;
-import io.wimbrel.metadata.raft.DiskUsages;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.DiskUsage;
+import io.wimbrel.raft.ClusterSurvey;
+import io.wimbrel.raft.DiskUsages;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

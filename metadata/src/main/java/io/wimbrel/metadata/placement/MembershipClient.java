@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.placement;
 
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.PlacementCache;
@@ -8,6 +7,7 @@ import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.MembershipChange;
+import io.wimbrel.raft.ClusterSurvey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,6 @@
 package io.wimbrel.metadata.placement;
 
 import io.grpc.Status;
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
@@ -10,6 +9,7 @@ import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.MembershipChange;
 import io.wimbrel.protocol.v1.PlacementRecord;
+import io.wimbrel.raft.ClusterSurvey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.placement;
 
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.raft.ClusterSurvey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.repair;
 
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;

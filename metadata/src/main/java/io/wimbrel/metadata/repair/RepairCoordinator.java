@@ -2,12 +2,12 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.shard.ChunkRules;
 import io.wimbrel.metadata.shard.HostTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;

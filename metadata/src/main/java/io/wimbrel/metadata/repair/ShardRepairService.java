@@ -2,10 +2,10 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;

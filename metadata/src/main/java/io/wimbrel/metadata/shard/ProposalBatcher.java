@@ -2,10 +2,10 @@ package io.wimbrel.metadata.shard;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.wimbrel.metadata.shard;
 
 import io.grpc.BindableService;
 import io.grpc.Status;
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.FeatureLevels;
@@ -11,6 +10,7 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ShardReadCounts;
+import io.wimbrel.raft.ReplicatedLog;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.backup.v1.BackupBlock;
-import io.wimbrel.metadata.raft.RaftRuntime;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.raft.RaftRuntime;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.wimbrel.metadata.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.DiskUsage;
+import io.wimbrel.raft.ClusterSurvey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;
+import io.wimbrel.raft.ClusterSurvey;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.wimbrel.metadata.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;
 import io.wimbrel.protocol.v1.MembershipChange;
+import io.wimbrel.raft.ClusterSurvey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.wimbrel.metadata.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wimbrel.metadata.AlertRegistry;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;

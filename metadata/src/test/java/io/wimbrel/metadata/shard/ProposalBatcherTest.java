@@ -3,12 +3,12 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
-import io.wimbrel.metadata.raft.ReplicatedLog;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.raft.ReplicatedLog;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,7 +3,6 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
-import io.wimbrel.metadata.raft.ReplicatedStateMachine;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -38,6 +37,7 @@ import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
+import io.wimbrel.raft.ReplicatedStateMachine;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,13 +1,13 @@
 package io.wimbrel.testkit.simulation;
 
 import io.grpc.Status;
-import io.wimbrel.metadata.AlertRegistry;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.repair.RepairCoordinator;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.nio.file.Path;
 import java.time.Instant;

@@ -1,0 +1,60 @@
+package io.wimbrel.raft;
+
+import io.grpc.MethodDescriptor;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.RpcTransport;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The answers of metadata nodes about one group.
+ *
+ * @param respondents the nodes that answered, with or without a replica
+ * @param timedOutNodes the nodes that neither answered nor refused the connection
+ * @param replicas the replicas by node, in the order in which the nodes were listed
+ * @param placementVersion the highest placement version among the respondents
+ */
+record GroupSurvey(
+    Set<Endpoint> respondents,
+    Set<Endpoint> timedOutNodes,
+    Map<Endpoint, ReplicaStatus> replicas,
+    long placementVersion) {
+  static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Asks the nodes in parallel. Reported log positions are synced. */
+  static GroupSurvey queryNodes(
+      RpcTransport transport, Collection<Endpoint> nodes, int groupIndex) {
+    var request = RaftStatusRequest.newBuilder().setGroupIndex(groupIndex).setSyncLog(true).build();
+
+    return NodeStatuses.queryNodes(transport, nodes, request).selectGroup(groupIndex);
+  }
+
+  static <Q, R> CompletableFuture<R> callNode(
+      RpcTransport transport, Endpoint node, MethodDescriptor<Q, R> method, Q request) {
+    return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, RPC_TIMEOUT);
+  }
+
+  /** Ignores a leader that has lost its majority and has not stepped down yet. */
+  Optional<ReplicaStatus> findLeader() {
+    List<String> leaderIds = replicas.values().stream().map(ReplicaStatus::getLeaderId).toList();
+    return replicas.values().stream()
+        .filter(ReplicaStatus::getLeader)
+        .filter(leader ->
+            2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
+        .findFirst();
+  }
+
+  List<ReplicaStatus> listOpenReplicas() {
+    return replicas.values().stream().filter(ReplicaStatuses::isLogOpen).toList();
+  }
+}

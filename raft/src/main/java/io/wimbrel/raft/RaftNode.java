@@ -1,0 +1,246 @@
+package io.wimbrel.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.google.protobuf.Message;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running SOFAJRaft node. It exchanges no messages until it is activated. Thread-safe. */
+final class RaftNode<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
+
+  private final RaftGroup group;
+  private final ReplicaFile replicaFile;
+  private final StateMachineDriver<R> driver;
+  private final PeerStreams streams;
+  private final NodeImpl node;
+  private final LogManager logManager;
+  private volatile long lastLeaderMessageNanos;
+
+  RaftNode(RaftGroup group, ReplicaFile replicaFile, StateMachineDriver<R> driver)
+      throws IOException {
+    this.group = group;
+    this.replicaFile = replicaFile;
+    this.driver = driver;
+    lastLeaderMessageNanos = System.nanoTime() - group.settings().electionTimeout().toNanos();
+    var options = new RaftNodeOptions(group);
+    options.setFsm(driver);
+    options.setInitialConf(createConfiguration(replicaFile.getRecord().getInitialVoterIdsList()));
+    streams = options.getStreams();
+    ReplicaPaths paths = group.getPaths();
+    for (Path directory : List.of(paths.log(), paths.vote(), paths.snapshots())) {
+      DurableFiles.createDirectories(directory);
+    }
+    PeerId peerId = PeerId.parsePeer(replicaFile.getRecord().getReplicaId());
+    NodeManager.getInstance().addAddress(peerId.getEndpoint());
+    node = new NodeImpl(group.name(), peerId);
+    driver.setNodeInitialized(false);
+    if (!node.init(options)) {
+      throw new IOException(
+          "cannot open the Raft log in " + paths.root() + "; the process log has the cause");
+    }
+    driver.setNodeInitialized(true);
+    logManager = NodeInternals.getLogManager(node);
+  }
+
+  void activateNode() {
+    streams.enableStreams();
+    driver.setLeadingAllowed(true);
+  }
+
+  boolean isActive() {
+    return streams.isEnabled();
+  }
+
+  boolean isLeader() {
+    return driver.getLeadingTerm() != 0 && node.isLeader(false);
+  }
+
+  Duration getLeaderSilence() {
+    return node.isLeader(false)
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - lastLeaderMessageNanos);
+  }
+
+  boolean hasLeader() {
+    return node.getLeaderId() != null;
+  }
+
+  StateMachineDriver.@Nullable Failure getFailure() {
+    return driver.getFailure();
+  }
+
+  CompletableFuture<R> proposeCommand(byte[] command) {
+    StateMachineDriver<R>.Proposal proposal = driver.new Proposal();
+    node.apply(new Task(ByteBuffer.wrap(command), proposal, driver.getLeadingTerm()));
+    return proposal.result;
+  }
+
+  /** Appends an entry that the state machine never sees. */
+  void appendEmptyEntry() {
+    node.apply(new Task(ByteBuffer.allocate(0), null));
+  }
+
+  /** Runs one ReadIndex round. */
+  CompletableFuture<Void> confirmLeadership() {
+    var result = new CompletableFuture<Void>();
+    long term = driver.getLeadingTerm();
+    // The library's own timeout would start a timer thread that wakes every millisecond.
+    node.readIndex(
+        new byte[0],
+        new ReadIndexClosure(-1) {
+          @Override
+          public void run(com.alipay.sofa.jraft.Status status, long index, byte[] context) {
+            createClosure(result).run(status);
+          }
+        });
+    return result.thenRun(() -> {
+      // The library counts a failed batch as applied, and asks only the new voters during a change.
+      if (term == 0 || driver.getLeadingTerm() != term || !getConfiguration().isStable()) {
+        throw group.createUnavailableError("leadership or membership is changing");
+      }
+    });
+  }
+
+  List<String> listVoterIds() {
+    ConfigurationEntry configuration = getConfiguration();
+    return configuration.isEmpty()
+        ? replicaFile.getRecord().getInitialVoterIdsList()
+        : configuration.listPeers().stream().map(PeerId::toString).sorted().toList();
+  }
+
+  /** Returns the nodes whose voters answer this leader. */
+  List<Endpoint> listResponsiveVoters() {
+    return node.listAlivePeers().stream()
+        .map(peer -> ReplicaStatuses.getAddress(peer.toString()))
+        .toList();
+  }
+
+  /** New replicas receive the log as non-voters, and become voters once they have caught up. */
+  CompletableFuture<Void> changeVoters(List<String> voterIds) {
+    var result = new CompletableFuture<Void>();
+    node.changePeers(createConfiguration(voterIds), createClosure(result));
+    return result;
+  }
+
+  void restartStalledReplicators() {
+    for (String peerId : streams.takeStalledPeers()) {
+      if (NodeInternals.restartReplicator(node, PeerId.parsePeer(peerId))) {
+        LOGGER.warn("Restarted the stalled replication of {} to {}", group.name(), peerId);
+      }
+    }
+  }
+
+  void transferLeadership(String replicaId) {
+    var status = node.transferLeadershipTo(PeerId.parsePeer(replicaId));
+    LOGGER.info("Transferring leadership of {} to {}: {}", group.name(), replicaId, status);
+  }
+
+  /** Starts an election without waiting for the election timeout. */
+  void startElection() {
+    String replicaId = replicaFile.getRecord().getReplicaId();
+    var request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(group.name())
+            .setServerId(replicaId)
+            .setPeerId(replicaId)
+            .setTerm(NodeInternals.getTerm(node));
+    handleRequest(request.build(), _ -> {});
+  }
+
+  /** Returns whether the log has outgrown its limit. */
+  boolean needsSnapshot() {
+    // Truncating while a peer catches up would make it need another snapshot, without end.
+    int multiplier = streams.isPeerCatchingUp(driver.getSnapshotIndex()) ? 16 : 1;
+    return driver.getBytesSinceSnapshot() >= multiplier * group.settings().snapshotLogBytes();
+  }
+
+  /** Saves a snapshot, and truncates the log up to the previous one. */
+  CompletableFuture<Void> saveSnapshot() {
+    var result = new CompletableFuture<Void>();
+    node.snapshot(createClosure(result));
+    return result;
+  }
+
+  /** Returns the latest snapshot, whose files remain until the reader is closed. */
+  SnapshotReader openSnapshot() {
+    return Objects.requireNonNull(
+        NodeInternals.getSnapshotExecutor(node).getSnapshotStorage().open());
+  }
+
+  void describeNode(ReplicaStatus.Builder status, boolean syncLog) {
+    LogId lastId = logManager.getLastLogId(syncLog);
+    status
+        .setPhase(isActive() ? Phase.ACTIVE : Phase.WAITING)
+        .setLeader(isLeader())
+        .setLeaderSilenceMs(getLeaderSilence().toMillis())
+        .setTerm(NodeInternals.getTerm(node))
+        .setLeaderId(Objects.toString(node.getLeaderId(), ""))
+        .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
+        .setAppliedIndex(node.getLastAppliedLogIndex())
+        .addAllVoterIds(listVoterIds());
+  }
+
+  /** Answers a peer's request. Every type except an append may block. */
+  void handleRequest(Message request, Consumer<Message> responder) {
+    if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) {
+      lastLeaderMessageNanos = System.nanoTime();
+    }
+    new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
+  }
+
+  /** Returns once the log is closed and the state machine gets no more calls. */
+  void stopNode() {
+    node.shutdown();
+    try {
+      node.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    streams.finishStreams();
+    driver.setLeadingAllowed(false);
+  }
+
+  private ConfigurationEntry getConfiguration() {
+    return logManager.getConfiguration(Long.MAX_VALUE);
+  }
+
+  private Closure createClosure(CompletableFuture<Void> result) {
+    return status -> {
+      if (status.isOk()) {
+        result.complete(null);
+      } else {
+        result.completeExceptionally(group.createUnavailableError(status.toString()));
+      }
+    };
+  }
+
+  private static Configuration createConfiguration(List<String> voterIds) {
+    return new Configuration(voterIds.stream().map(PeerId::parsePeer).toList());
+  }
+}

@@ -1,0 +1,178 @@
+package io.wimbrel.raft;
+
+import io.grpc.BindableService;
+import io.grpc.Status;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import io.wimbrel.protocol.v1.RaftStatus;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The Raft replicas of one metadata node. Thread-safe. */
+public final class RaftRuntime implements AutoCloseable {
+  private final NodeContext context;
+  private final AlertRegistry alerts;
+  private final RaftSettings settings;
+  private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, ReplicaSupervisor<?>> supervisors = new ConcurrentHashMap<>();
+  // Never shut down, because callbacks arrive after close; its idle daemon threads expire.
+  private final Executor executor =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("raft-callback", true));
+
+  public RaftRuntime(NodeContext context, AlertRegistry alerts) {
+    this(context, alerts, RaftSettings.DEFAULT);
+  }
+
+  RaftRuntime(NodeContext context, AlertRegistry alerts, RaftSettings settings) {
+    this.context = context;
+    this.alerts = alerts;
+    this.settings = settings;
+    for (int groupIndex = 0; groupIndex <= context.config().shardCount(); groupIndex++) {
+      deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex));
+    }
+  }
+
+  private void deleteRetiredReplica(ReplicaPaths paths) {
+    try {
+      String groupName =
+          Files.exists(paths.record())
+              ? ReplicaFile.readRecord(paths.record()).getRetiredGroupName()
+              : "";
+      if (!groupName.isEmpty()) {
+        // The record goes last, so that the next start completes an interrupted deletion.
+        for (Path path :
+            List.of(
+                getStateDirectory(context.dataDirectory(), groupName),
+                paths.log(),
+                paths.snapshots(),
+                paths.vote(),
+                paths.root())) {
+          DurableFiles.deleteTree(path);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot open the replica in " + paths.root() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the directory in which a group's state machine must keep all of its files. */
+  public static Path getStateDirectory(Path dataDirectory, String groupName) {
+    return dataDirectory.resolve("state", groupName);
+  }
+
+  /** Asks every metadata node, and returns the one that a majority of the group follows. */
+  public static Optional<Endpoint> findLeader(NodeContext context, int groupIndex) {
+    return GroupSurvey.queryNodes(
+            context.transport(), context.metadata().getPlacement().nodes(), groupIndex)
+        .findLeader()
+        .map(leader -> ReplicaStatuses.getAddress(leader.getReplicaId()));
+  }
+
+  /** Returns the directory with the logs, snapshots and seeds of all groups. */
+  public static Path getRaftDirectory(Path dataDirectory) {
+    return dataDirectory.toAbsolutePath().resolve("raft");
+  }
+
+  /** Returns where a restore puts the snapshot from which an empty node creates the group. */
+  public static Path getSeedDirectory(Path dataDirectory, int groupIndex) {
+    return ReplicaPaths.resolvePaths(dataDirectory, groupIndex).seed();
+  }
+
+  /** Returns the services that the node's gRPC server must offer. */
+  public List<BindableService> getServices() {
+    return List.of(new RaftService(this, executor));
+  }
+
+  /** Returns whether this node must start the group: it is placed here, or was and has its data. */
+  public boolean hostsGroup(int groupIndex) {
+    return getPlacement().getGroupNodes(groupIndex).contains(context.listenAddress())
+        || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).root());
+  }
+
+  /** Starts a replica in the background. stateMachine may be called before this method returns. */
+  public <R> ReplicatedLog<R> startGroup(
+      String groupName, int groupIndex, ReplicatedStateMachine<R> stateMachine) {
+    if (replicas.containsKey(groupIndex)) {
+      throw new IllegalArgumentException("groupIndex " + groupIndex + " is already started");
+    }
+    var group = new RaftGroup(groupName, groupIndex, context, settings, executor);
+    if (stateMachine.getAppliedIndex() > 0 && !Files.exists(group.getPaths().record())) {
+      throw new IllegalArgumentException(
+          "%s has state for %s but %s is missing; empty the directory to rejoin"
+              .formatted(context.dataDirectory(), groupName, group.getPaths().record()));
+    }
+    var replica = new RaftReplica<R>(group);
+    replicas.put(groupIndex, replica);
+    supervisors.put(groupIndex, new ReplicaSupervisor<>(replica, stateMachine, alerts));
+    return replica;
+  }
+
+  /** Returns whether the group has moved to other nodes, so that its replica here has stopped. */
+  public boolean isRetired(int groupIndex) {
+    RaftReplica<?> replica = replicas.get(groupIndex);
+    return replica != null && !replica.getFile().getRecord().getRetiredGroupName().isEmpty();
+  }
+
+  /** Deletes a retired replica's files, after which the group can be started anew. */
+  public void deleteRetiredGroup(int groupIndex, Runnable stateMachineCloser) {
+    Objects.requireNonNull(supervisors.get(groupIndex)).awaitStop();
+    stateMachineCloser.run();
+    deleteRetiredReplica(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex));
+    supervisors.remove(groupIndex);
+    replicas.remove(groupIndex);
+  }
+
+  ReplicaPlacement getPlacement() {
+    return context.metadata().getPlacement();
+  }
+
+  /** Stops every replica. Afterwards the state machines get no calls, and can be closed. */
+  @Override
+  public void close() {
+    supervisors.values().forEach(ReplicaSupervisor::requestStop);
+    supervisors.values().forEach(ReplicaSupervisor::awaitStop);
+    replicas.clear();
+  }
+
+  RaftReplica<?> getReplica(int groupIndex) {
+    RaftReplica<?> replica = replicas.get(groupIndex);
+    if (replica == null) {
+      throw Status.UNAVAILABLE
+          .withDescription(context.name() + " runs no replica of group " + groupIndex)
+          .asRuntimeException();
+    }
+    return replica;
+  }
+
+  RaftStatus getStatus(RaftStatusRequest request) {
+    var status = RaftStatus.newBuilder().setPlacementVersion(getPlacement().version());
+    if (request.getIncludeDiskUsage()) {
+      status.setDiskUsage(DiskUsages.measureUsage(context.dataDirectory(), replicas.keySet()));
+    }
+    if (!request.hasGroupIndex()) {
+      new TreeMap<>(replicas)
+          .values()
+          .forEach(replica -> status.addReplicas(replica.getStatus(request.getSyncLog())));
+    } else if (hostsGroup(request.getGroupIndex())) {
+      // Failing before startGroup keeps a node with data from being taken for one without.
+      status.addReplicas(getReplica(request.getGroupIndex()).getStatus(request.getSyncLog()));
+    }
+    return status.build();
+  }
+}

@@ -1,0 +1,101 @@
+package io.wimbrel.raft;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.v1.RaftStatus;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The replicas on all metadata nodes, for operators. */
+public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
+  /** One replica. Its role is leader, follower or non-voter; unknown while its log is closed. */
+  public record Row(
+      int groupIndex,
+      String group,
+      Endpoint node,
+      String phase,
+      String role,
+      long term,
+      long appliedIndex) {}
+
+  public static ReplicaListing queryReplicas(NodeContext context) {
+    List<Endpoint> nodes = context.metadata().getPlacementCache().refreshPlacement().nodes();
+    Map<Endpoint, RaftStatus> statuses =
+        NodeStatuses.queryNodes(context.transport(), nodes, RaftStatusRequest.getDefaultInstance())
+            .statuses();
+    var listing =
+        new ReplicaListing(
+            new ArrayList<>(), nodes.stream().filter(node -> !statuses.containsKey(node)).toList());
+    statuses.forEach((node, status) ->
+        status
+            .getReplicasList()
+            .forEach(replica -> listing.replicas.add(createRow(node, replica))));
+    listing.replicas.sort(Comparator.comparingInt(Row::groupIndex));
+    return listing;
+  }
+
+  /** Returns whether every replica is an active voter with the same applied index as its peers. */
+  public boolean hasConverged() {
+    Map<Integer, Long> appliedIndexByGroup = new HashMap<>();
+    return unreachableNodes.isEmpty()
+        && replicas.stream()
+            .allMatch(row ->
+                isActiveVoter(row)
+                    && appliedIndexByGroup.computeIfAbsent(
+                            row.groupIndex(), _ -> row.appliedIndex())
+                        == row.appliedIndex());
+  }
+
+  /**
+   * Returns whether one node may stop: every group has a leader, and every replica is an active
+   * voter that has applied all that any peer had applied in the earlier listing.
+   */
+  public boolean hasCaughtUp(ReplicaListing earlier) {
+    Map<Integer, Long> appliedIndexByGroup =
+        earlier.replicas.stream()
+            .collect(Collectors.toMap(Row::groupIndex, Row::appliedIndex, Math::max));
+    Set<Integer> groupsWithLeader =
+        replicas.stream()
+            .filter(row -> row.role().equals("leader"))
+            .map(Row::groupIndex)
+            .collect(Collectors.toSet());
+    return unreachableNodes.isEmpty()
+        && replicas.stream()
+            .filter(row -> !row.phase().equals("retired"))
+            .allMatch(row ->
+                isActiveVoter(row)
+                    && groupsWithLeader.contains(row.groupIndex())
+                    && row.appliedIndex()
+                        >= appliedIndexByGroup.getOrDefault(row.groupIndex(), 0L));
+  }
+
+  private static boolean isActiveVoter(Row row) {
+    return row.phase().equals("active") && !row.role().equals("non-voter");
+  }
+
+  private static Row createRow(Endpoint node, ReplicaStatus status) {
+    String role = "unknown";
+    if (status.getLeader()) {
+      role = "leader";
+    } else if (ReplicaStatuses.isLogOpen(status)) {
+      role = status.getVoterIdsList().contains(status.getReplicaId()) ? "follower" : "non-voter";
+    }
+    String phase = status.getPhase().name().toLowerCase(Locale.ROOT);
+    return new Row(
+        status.getGroupIndex(),
+        status.getGroupName(),
+        node,
+        phase,
+        role,
+        status.getTerm(),
+        status.getAppliedIndex());
+  }
+}

@@ -1,0 +1,37 @@
+package io.wimbrel.raft;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.LogPosition;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** Comparisons and accessors for replica statuses. */
+final class ReplicaStatuses {
+  static final Comparator<LogPosition> POSITION_ORDER =
+      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+
+  private ReplicaStatuses() {}
+
+  static LogPosition createPosition(long term, long index) {
+    return LogPosition.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  static Endpoint getAddress(String replicaId) {
+    return Endpoint.parse(replicaId.substring(0, replicaId.lastIndexOf(':')));
+  }
+
+  /** Returns whether the status includes the term, the last position and the voters. */
+  static boolean isLogOpen(ReplicaStatus status) {
+    return status.getPhase() == Phase.WAITING || status.getPhase() == Phase.ACTIVE;
+  }
+
+  /** Returns the first replica with the highest log position among those that know any voters. */
+  static Optional<ReplicaStatus> findMostAdvanced(Collection<ReplicaStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> status.getVoterIdsCount() > 0)
+        .max(Comparator.comparing(ReplicaStatus::getLastPosition, POSITION_ORDER));
+  }
+}

@@ -1,0 +1,348 @@
+package io.wimbrel.raft;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.RaiseFenceRequest;
+import io.wimbrel.protocol.v1.ReplicaRecord;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one replica through its phases, on its own thread: EMPTY until it knows whether the group
+ * exists, STARTING while it opens its log, WAITING until it has raised every voter's fence, and
+ * then ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again.
+ */
+final class ReplicaSupervisor<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+  private static final int ALERT_DELAY_ELECTION_TIMEOUTS = 5;
+  private static final String FAILED_ALERT = "metadata_replica_failed";
+  private static final String WAITING_ALERT = "metadata_replica_waiting";
+
+  private final RaftReplica<R> replica;
+  private final RaftGroup group;
+  private final NodeContext context;
+  private final ReplicaFile file;
+  private final ReplicatedStateMachine<R> stateMachine;
+  private final AlertRegistry alerts;
+  private final MembershipManager membership;
+  private final CountDownLatch stopSignal = new CountDownLatch(1);
+  private final Thread thread;
+  private CompletableFuture<Void> snapshotResult = CompletableFuture.completedFuture(null);
+  private long lastLeaderNanos = System.nanoTime();
+  private boolean earlyElectionAllowed;
+
+  ReplicaSupervisor(
+      RaftReplica<R> replica, ReplicatedStateMachine<R> stateMachine, AlertRegistry alerts) {
+    this.replica = replica;
+    this.stateMachine = stateMachine;
+    this.alerts = alerts;
+    group = replica.getGroup();
+    context = group.context();
+    file = replica.getFile();
+    membership = new MembershipManager(group);
+    thread = Thread.ofPlatform().name("raft-" + group.name()).daemon().start(this::runLoop);
+  }
+
+  void requestStop() {
+    stopSignal.countDown();
+  }
+
+  void awaitStop() {
+    Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(30));
+  }
+
+  private void runLoop() {
+    Duration delay = Duration.ZERO;
+    while (!Uninterruptibles.awaitUninterruptibly(stopSignal, delay)) {
+      RaftNode<R> node = replica.getNode();
+      StateMachineDriver.Failure failure = node == null ? null : node.getFailure();
+      delay = failure == null ? STEP_INTERVAL : group.settings().restartDelay();
+      try {
+        if (failure != null) {
+          reportFailure(failure);
+          stopNode();
+          if (failure.permanent()) {
+            return;
+          }
+        } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
+          retireReplica();
+          delay = group.settings().restartDelay();
+        } else if (node == null) {
+          startNode();
+        } else if (file.getRecord().hasPendingRebuild()) {
+          stopNode();
+        } else if (node.isActive()) {
+          maintainNode(node);
+          delay = computeActiveDelay(node);
+        } else {
+          raiseFences(node);
+        }
+      } catch (IOException | RuntimeException e) {
+        if (replica.getNode() == null) {
+          LOGGER.error("Replica of {} cannot start", group.name(), e);
+          reportFailure(new StateMachineDriver.Failure(e.toString(), true));
+          return;
+        }
+        // A peer or the leadership was lost during the step; the next step starts over.
+        LOGGER.info("Supervision of {} will be retried: {}", group.name(), e.toString());
+        reportWaiting("a retry after " + e);
+      }
+    }
+    stopNode();
+  }
+
+  private void startNode() throws IOException {
+    // A failure to open the log is permanent, so a retry first waits for disk space.
+    if (replica.getStatus(false).getPhase() == Phase.FAILED
+        && Files.getFileStore(group.getPaths().root()).getUsableSpace()
+            < DiskUsages.MIN_RESTART_FREE_BYTES) {
+      return;
+    }
+    if (!file.getRecord().getInitialized() && !initializeReplica()) {
+      return;
+    }
+    ReplicaRecord record = file.getRecord();
+    if (record.hasPendingRebuild()) {
+      GroupRebuilder.rebuildGroup(group, record.getPendingRebuild(), stateMachine);
+      file.updateRecord(ReplicaRecord.Builder::clearPendingRebuild);
+    }
+    DurableFiles.deleteTree(group.getPaths().seed());
+    var node = new RaftNode<>(group, file, new StateMachineDriver<>(group, stateMachine));
+    earlyElectionAllowed = true;
+    replica.setNode(node);
+    replica.setFailed(false);
+    // A sole voter has nobody to ask if it was rebuilt just now, or is the only metadata node.
+    if (node.listVoterIds().equals(List.of(record.getReplicaId()))
+        && (record.hasPendingRebuild() || listKnownNodes().size() == 1)) {
+      node.activateNode();
+    }
+  }
+
+  /** Decides whether this empty replica creates the group or joins it. Returns false if unknown. */
+  private boolean initializeReplica() throws IOException {
+    boolean seeded = Files.exists(group.getPaths().seed());
+    String replicaId = file.getRecord().getReplicaId();
+    List<Endpoint> nodes = listKnownNodes();
+    Optional<List<String>> voterIds =
+        nodes.equals(List.of(context.listenAddress()))
+            ? Optional.of(List.of(replicaId))
+            : StartupRules.chooseInitialVoters(
+                replicaId, queryNodes(nodes), nodes, group.getPlacement());
+    if (voterIds.isEmpty()) {
+      reportWaiting("answers from all of " + nodes + ", because its disk is empty");
+      return false;
+    }
+    var update =
+        ReplicaRecord.newBuilder().setInitialized(true).addAllInitialVoterIds(voterIds.get());
+    if (seeded && voterIds.get().isEmpty()) {
+      throw new IOException(
+          "a backup was restored to this node, but another node still has data for "
+              + group.name());
+    } else if (seeded) {
+      stateMachine.loadSnapshot(group.getPaths().seed());
+      update.setPendingRebuild(
+          GroupRebuilder.planRebuild(0, stateMachine.getAppliedIndex(), voterIds.get()));
+    }
+    LOGGER.info(
+        "Replica {} {} {}",
+        replicaId,
+        voterIds.get().isEmpty() ? "joins" : "creates",
+        group.name());
+    file.updateRecord(record -> record.mergeFrom(update.build()));
+    return true;
+  }
+
+  /** Activates node once every voter has answered and has synced the maxima of the answers. */
+  private void raiseFences(RaftNode<R> node) {
+    GroupSurvey survey = queryVoters(node);
+    if (StartupRules.isConfirmedNonVoter(file.getRecord().getReplicaId(), survey)) {
+      node.activateNode();
+      return;
+    }
+    List<Endpoint> missing =
+        StartupRules.listMissingNodes(
+            context.listenAddress(), survey, group.getPlacement(), listKnownNodes());
+    if (!missing.isEmpty()) {
+      reportWaiting("the voters at " + missing + ", which are unreachable or have lost their data");
+      return;
+    }
+    List<ReplicaStatus> peers = survey.listOpenReplicas();
+    if (StartupRules.isOutdatedSoleVoter(replica.getStatus(false), peers)) {
+      // It has already elected itself, so its log has diverged from the group's.
+      stopNode();
+      throw new IllegalStateException(context.dataDirectory() + " is an outdated copy; empty it");
+    }
+    RaftFence fence = StartupRules.computeFence(peers);
+    file.raiseFence(fence);
+    List<CompletableFuture<Empty>> calls = new ArrayList<>();
+    for (ReplicaStatus peer : peers) {
+      var request =
+          RaiseFenceRequest.newBuilder()
+              .setGroupIndex(group.index())
+              .setReplicaId(peer.getReplicaId())
+              .setFence(fence)
+              .build();
+      calls.add(
+          GroupSurvey.callNode(
+              context.transport(),
+              ReplicaStatuses.getAddress(peer.getReplicaId()),
+              RaftServiceGrpc.getRaiseFenceMethod(),
+              request));
+    }
+    calls.forEach(Rpcs::await);
+    node.activateNode();
+  }
+
+  private boolean hasGroupMoved() {
+    List<Endpoint> placement = group.getPlacement();
+    return !placement.contains(context.listenAddress())
+        && group
+            .queryPlacedNodes(placement)
+            .filter(survey -> StartupRules.isPlacementComplete(survey, placement))
+            .isPresent();
+  }
+
+  /** Ends the supervision, unless the record cannot be written. */
+  private void retireReplica() {
+    LOGGER.info(
+        "Retiring the replica of {}, which has moved to {}", group.name(), group.getPlacement());
+    // Closing the log frees its preallocated space, which a full disk needs for the record.
+    stopNode();
+    try {
+      file.updateRecord(record -> record.setRetiredGroupName(group.name()));
+      clearAlerts();
+      requestStop();
+    } catch (UncheckedIOException e) {
+      reportFailure(new StateMachineDriver.Failure(e.toString(), false));
+    }
+  }
+
+  private List<Endpoint> listKnownNodes() {
+    return context.metadata().getPlacementCache().listKnownNodes();
+  }
+
+  private void maintainNode(RaftNode<R> node) {
+    if (node.hasLeader()) {
+      clearAlerts();
+    } else {
+      reportWaiting("a leader among " + node.listVoterIds());
+    }
+    if (snapshotResult.isDone() && node.needsSnapshot()) {
+      snapshotResult = node.saveSnapshot();
+    }
+    startEarlyElection(node);
+    node.restartStalledReplicators();
+    membership.maintainGroup(node);
+  }
+
+  /**
+   * Skips the election timeout after a start or a leader's crash. It skips the pre-vote too, so it
+   * runs once per lost leader.
+   */
+  private void startEarlyElection(RaftNode<R> node) {
+    Duration minSilence = getEarlyElectionSilence();
+    if (node.getLeaderSilence().compareTo(minSilence) < 0) {
+      earlyElectionAllowed |= node.hasLeader();
+    } else if (earlyElectionAllowed
+        && StartupRules.chooseEarlyCandidate(queryVoters(node), node.listVoterIds(), minSilence)
+            .equals(Optional.of(file.getRecord().getReplicaId()))) {
+      earlyElectionAllowed = false;
+      node.startElection();
+    }
+  }
+
+  private Duration getEarlyElectionSilence() {
+    return group.settings().electionTimeout().dividedBy(5);
+  }
+
+  /**
+   * Sleeps until an early election could be due, because wake-ups dominate an idle node's CPU time.
+   */
+  private Duration computeActiveDelay(RaftNode<R> node) {
+    return membership.isChangingVoters()
+        ? STEP_INTERVAL
+        : Comparators.max(STEP_INTERVAL, getEarlyElectionSilence().minus(node.getLeaderSilence()));
+  }
+
+  private void clearAlerts() {
+    lastLeaderNanos = System.nanoTime();
+    alerts.clearAlert(WAITING_ALERT, group.name());
+    alerts.clearAlert(FAILED_ALERT, group.name());
+  }
+
+  /** Asks the placed nodes, this replica's voters, and any voters that their answers add. */
+  private GroupSurvey queryVoters(RaftNode<R> node) {
+    Set<Endpoint> nodes = new LinkedHashSet<>(group.getPlacement());
+    nodes.add(context.listenAddress());
+    List<String> voterIds = node.listVoterIds();
+    if (voterIds.size() <= 1) {
+      nodes.addAll(listKnownNodes());
+    }
+    GroupSurvey survey;
+    do {
+      survey = queryNodes(nodes);
+      Optional<ReplicaStatus> mostAdvanced =
+          ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas());
+      if (mostAdvanced.isPresent()) {
+        voterIds = mostAdvanced.get().getVoterIdsList();
+      }
+    } while (nodes.addAll(voterIds.stream().map(ReplicaStatuses::getAddress).toList()));
+    return survey;
+  }
+
+  private GroupSurvey queryNodes(Collection<Endpoint> nodes) {
+    return GroupSurvey.queryNodes(context.transport(), nodes, group.index());
+  }
+
+  private void stopNode() {
+    RaftNode<R> node = replica.getNode();
+    replica.setNode(null);
+    if (node != null) {
+      node.stopNode();
+    }
+  }
+
+  private void reportFailure(StateMachineDriver.Failure failure) {
+    replica.setFailed(true);
+    String action = failure.permanent() ? "Fix the cause and restart the node" : "It will retry";
+    alerts.raiseAlert(
+        FAILED_ALERT,
+        group.name(),
+        "The replica of %s on %s stopped: %s. %s."
+            .formatted(group.name(), context.name(), failure.message(), action));
+  }
+
+  private void reportWaiting(String condition) {
+    long delayNanos = group.settings().electionTimeout().toNanos() * ALERT_DELAY_ELECTION_TIMEOUTS;
+    if (System.nanoTime() - lastLeaderNanos > delayNanos) {
+      alerts.raiseAlert(
+          WAITING_ALERT,
+          group.name(),
+          "The replica of %s on %s waits for %s. If replicas are lost, run 'wimbrel metadata recover'."
+              .formatted(group.name(), context.name(), condition));
+    }
+  }
+}

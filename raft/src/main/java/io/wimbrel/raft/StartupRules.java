@@ -1,0 +1,158 @@
+package io.wimbrel.raft;
+
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.LogPosition;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Decides when a replica may create its group, take part in it or leave it. No I/O. */
+final class StartupRules {
+  private StartupRules() {}
+
+  /**
+   * Returns the initial voters for an empty replica: all placed or seeded replicas if the group is
+   * new, an empty list if it must join an existing group, and nothing while that is unknown. A
+   * group is new only if every metadata node answers that it has no data for it, and none has seen
+   * a committed placement.
+   */
+  static Optional<List<String>> chooseInitialVoters(
+      String replicaId, GroupSurvey survey, List<Endpoint> allNodes, List<Endpoint> placement) {
+    for (ReplicaStatus peer : survey.replicas().values()) {
+      if (peer.getInitialVoterIdsList().contains(replicaId)) {
+        return Optional.of(peer.getInitialVoterIdsList());
+      }
+    }
+    if (survey.replicas().values().stream().anyMatch(peer -> peer.getPhase() != Phase.EMPTY)) {
+      return Optional.of(List.of());
+    }
+    if (survey.placementVersion() > 0
+        || !survey.respondents().containsAll(allNodes)
+        || !survey.replicas().keySet().containsAll(placement)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        survey.replicas().entrySet().stream()
+            .filter(entry -> placement.contains(entry.getKey()) || entry.getValue().getSeeded())
+            .map(entry -> entry.getValue().getReplicaId())
+            .toList());
+  }
+
+  /**
+   * Returns the nodes whose answers the replica at address still needs. Its disk may be an old
+   * copy, so it needs every voter that the most advanced log names. A replica that lost its disk
+   * answers under another id, which does not count.
+   */
+  static List<Endpoint> listMissingNodes(
+      Endpoint address, GroupSurvey survey, List<Endpoint> placement, List<Endpoint> allNodes) {
+    List<ReplicaStatus> answers = survey.listOpenReplicas();
+    Optional<ReplicaStatus> mostAdvanced = ReplicaStatuses.findMostAdvanced(answers);
+    if (mostAdvanced.isEmpty()) {
+      return placement;
+    }
+    List<String> voterIds = mostAdvanced.get().getVoterIdsList();
+    List<Endpoint> missing =
+        new ArrayList<>(voterIds.stream().map(ReplicaStatuses::getAddress).distinct().toList());
+    boolean soleVoter = missing.equals(List.of(address));
+    if (soleVoter) {
+      // Only the other nodes can tell whether voters were added after this disk was copied.
+      missing = new ArrayList<>(allNodes);
+      missing.removeIf(
+          node -> survey.respondents().contains(node) && !survey.replicas().containsKey(node));
+    }
+    for (ReplicaStatus answer : answers) {
+      Endpoint node = ReplicaStatuses.getAddress(answer.getReplicaId());
+      if (soleVoter || node.equals(address) || voterIds.contains(answer.getReplicaId())) {
+        missing.remove(node);
+      }
+    }
+    return missing;
+  }
+
+  /**
+   * Returns whether a leader with a majority does not count replicaId as a voter. Nothing that such
+   * a replica may have forgotten matters, and it becomes a voter only by catching up with a leader.
+   * It needs no startup check, so it can replace a voter that is down.
+   */
+  static boolean isConfirmedNonVoter(String replicaId, GroupSurvey survey) {
+    return survey.findLeader().isPresent()
+        && survey.replicas().values().stream()
+            .noneMatch(replica -> replica.getVoterIdsList().contains(replicaId));
+  }
+
+  /** Returns whether replica takes itself for the only voter although a longer log has others. */
+  static boolean isOutdatedSoleVoter(ReplicaStatus replica, Collection<ReplicaStatus> peers) {
+    long lastIndex = replica.getLastPosition().getIndex();
+    return replica.getVoterIdsList().equals(List.of(replica.getReplicaId()))
+        && peers.stream()
+            .anyMatch(peer ->
+                peer.getVoterIdsCount() > 1 && peer.getLastPosition().getIndex() >= lastIndex);
+  }
+
+  /**
+   * Returns the replica that should start an election before the election timeout, if it is already
+   * certain that no voter leads: each one either refuses connections or hears from no leader.
+   */
+  static Optional<String> chooseEarlyCandidate(
+      GroupSurvey survey, List<String> voterIds, Duration minSilence) {
+    List<ReplicaStatus> voters =
+        survey.replicas().values().stream()
+            .filter(replica -> voterIds.contains(replica.getReplicaId()))
+            .toList();
+    boolean leaderless =
+        voters.stream()
+            .allMatch(voter ->
+                voter.getPhase() == Phase.ACTIVE
+                    && voter.getLeaderSilenceMs() >= minSilence.toMillis());
+    return leaderless && survey.timedOutNodes().isEmpty() && 2 * voters.size() > voterIds.size()
+        ? ReplicaStatuses.findMostAdvanced(voters).map(ReplicaStatus::getReplicaId)
+        : Optional.empty();
+  }
+
+  /** Returns whether the placed replicas all agree that they are the only voters, and one leads. */
+  static boolean isPlacementComplete(GroupSurvey survey, List<Endpoint> placement) {
+    List<ReplicaStatus> replicas =
+        survey.listOpenReplicas().stream()
+            .filter(
+                replica -> placement.contains(ReplicaStatuses.getAddress(replica.getReplicaId())))
+            .toList();
+    Set<String> replicaIds =
+        replicas.stream().map(ReplicaStatus::getReplicaId).collect(Collectors.toSet());
+    return replicas.size() == placement.size()
+        && replicas.stream().anyMatch(ReplicaStatus::getLeader)
+        && replicas.stream()
+            .allMatch(replica -> Set.copyOf(replica.getVoterIdsList()).equals(replicaIds));
+  }
+
+  /** Returns the maxima of the replicas' terms, log positions and fences. */
+  static RaftFence computeFence(Collection<ReplicaStatus> replicas) {
+    RaftFence fence = RaftFence.getDefaultInstance();
+    for (ReplicaStatus replica : replicas) {
+      var current =
+          RaftFence.newBuilder().setTerm(replica.getTerm()).setPosition(replica.getLastPosition());
+      fence = mergeFences(fence, mergeFences(replica.getFence(), current.build()));
+    }
+    return fence;
+  }
+
+  static RaftFence mergeFences(RaftFence first, RaftFence second) {
+    LogPosition position =
+        Collections.max(
+            List.of(first.getPosition(), second.getPosition()), ReplicaStatuses.POSITION_ORDER);
+    long term = Math.max(first.getTerm(), second.getTerm());
+    return RaftFence.newBuilder().setTerm(term).setPosition(position).build();
+  }
+
+  static boolean allowsVote(RaftFence fence, long term, LogPosition candidatePosition) {
+    return term > fence.getTerm()
+        && ReplicaStatuses.POSITION_ORDER.compare(candidatePosition, fence.getPosition()) >= 0;
+  }
+}

@@ -1,0 +1,378 @@
+package io.wimbrel.raft;
+
+import static io.wimbrel.raft.TestGroup.waitUntilAsserted;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import io.wimbrel.raft.GroupRecovery.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftRuntimeTest {
+  @TempDir Path directory;
+  private TestGroup group;
+
+  @BeforeEach
+  void createGroup() {
+    group = new TestGroup(directory, TestGroup.SETTINGS);
+  }
+
+  @AfterEach
+  void closeGroup() {
+    group.close();
+  }
+
+  @Test
+  void singleNodeKeepsWritesAcrossRestartAndGrowsToThree() {
+    group.configureNodes(0);
+    group.startNodes(0);
+    group.writeValue("first");
+    group.stopNodes(0);
+    group.startNodes(0);
+    group.writeValue("second");
+    group.stopNodes(0);
+    group.configureNodes(0, 1, 2);
+    group.startNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void isolatedLeaderServesNothingAndLeadsAgainAfterReconnecting() {
+    startGroup();
+    ReplicatedLog<Long> oldLeader = group.getMember(0).log();
+    assertUnavailable(group.getMember(1).log().awaitReadIndex());
+    group.isolateNode(0);
+    CompletableFuture<Void> read = oldLeader.awaitReadIndex();
+    assertUnavailable(oldLeader.proposeCommand("unacknowledged".getBytes(UTF_8)));
+    assertUnavailable(read);
+    group.writeValue("second");
+    group.reconnectNode(0);
+    waitUntilAsserted(() -> Rpcs.await(oldLeader.awaitReadIndex()));
+    assertThat(group.getMember(0).state().listValues()).containsOnly("first", "marker", "second");
+  }
+
+  @Test
+  void emptyReplicaInstallsSnapshotUnderNewIdAndSurvivesRestart() throws IOException {
+    startGroup();
+    String oldId = group.getMember(2).getStatus().getReplicaId();
+    eraseNodes(2);
+    // The second snapshot truncates the log.
+    for (int count = 0; count < 2; count++) {
+      long logIndex = writeLargeValue();
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        Path snapshots =
+            ReplicaPaths.resolvePaths(group.getDataDirectory(nodeIndex), 0).snapshots();
+        waitUntilAsserted(() ->
+            assertThat(snapshots.toFile().list())
+                .anyMatch(name ->
+                    name.startsWith("snapshot_") && Long.parseLong(name.substring(9)) >= logIndex));
+      }
+    }
+    group.startNodes(2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+    assertThat(group.getMember(2).state().loadedSnapshotCount).hasPositiveValue();
+    assertThat(group.getMember(2).getStatus().getReplicaId()).isNotEqualTo(oldId);
+    Path received = ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).snapshots();
+    String[] receivedNames = received.toFile().list((_, name) -> name.startsWith("snapshot_"));
+    writeLargeValue();
+    waitUntilAsserted(
+        () -> assertThat(received.toFile().list()).isNotEmpty().doesNotContain(receivedNames));
+    group.stopNodes(0, 1, 2);
+    group.startNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+  }
+
+  @Test
+  void oldDiskAndLaggingReplicaNeverFormMajority() throws IOException {
+    startGroup();
+    Path oldDisk = copyDisk(1);
+    group.isolateNode(2);
+    group.writeValue("only on nodes 0 and 1");
+    restoreDisk(1, oldDisk);
+    group.stopNodes(0);
+    group.reconnectNode(2);
+
+    // Node 0 is down, so node 1 must wait.
+    group.startNodes(1);
+    group.awaitAlert(1, "metadata_replica_waiting");
+    assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.WAITING);
+    assertThat(group.listLeaders()).isEmpty();
+
+    assertFencesPreventElection(0, 1);
+
+    group.reconnectNode(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+  }
+
+  @Test
+  void twoEmptyReplicasWaitForRecovery() throws IOException {
+    startGroup();
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.HAS_LEADER);
+    eraseNodes(0, 1);
+    group.stopNodes(2);
+    group.startNodes(0, 1);
+    group.awaitAlert(0, "metadata_replica_waiting");
+    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.EMPTY);
+    group.startNodes(2);
+    waitUntilAsserted(() ->
+        assertThat(List.of(0, 1, 2))
+            .allMatch(index -> group.getMember(index).getStatus().getPhase() == Phase.WAITING));
+    GroupRecovery.Result result = recoverGroup(2);
+    assertThat(result.outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(result.lostVoterIds()).hasSize(2);
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void replicasThatReturnAfterRecoveryDiscardDivergentEntries() {
+    startGroup();
+    group.isolateNode(2);
+    long lostIndex = group.writeValue("lost with the majority");
+    group.stopNodes(0, 1);
+    group.reconnectNode(2);
+    waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(group.writeValue("second")).isGreaterThan(lostIndex);
+    group.startNodes(0, 1);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void seededNodeCreatesGroupFromItsSnapshot() throws IOException {
+    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(3), 0);
+    Files.createDirectories(seed.getParent());
+    try (var source = new ListStateMachine(directory.resolve("source"))) {
+      source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
+      source.saveSnapshot(seed);
+    }
+    // The group is not placed on the seeded node.
+    group.configureNodes(0, 1, 2, 3);
+    group.startNodes(0, 1, 2, 3);
+    group.configureNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("restored");
+  }
+
+  @Test
+  void applyErrorStopsReplicaUntilRestart() {
+    startGroup();
+    group.getMember(0).state().applyFails = true;
+    assertUnavailable(group.getMember(0).log().proposeCommand("second".getBytes(UTF_8)));
+    assertUnavailable(group.getMember(0).log().awaitReadIndex());
+    group.writeValue("second");
+    group.awaitAlert(0, "metadata_replica_failed");
+    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.FAILED);
+    group.stopNodes(0);
+    group.startNodes(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void replicaResumesAfterSnapshotErrorEnds() {
+    startGroup();
+    group.getMember(1).state().snapshotError = new IOException("injected full disk");
+    writeLargeValue();
+    group.awaitAlert(1, "metadata_replica_failed");
+    group.getMember(1).state().snapshotError = null;
+    assertThat(group.awaitConvergence()).containsExactly("first", "large");
+    waitUntilAsserted(() -> assertThat(group.getMember(1).alerts().listAlerts()).isEmpty());
+  }
+
+  @Test
+  void uncheckedSnapshotErrorRequiresRestart() {
+    startGroup();
+    group.getMember(1).state().snapshotError = new IllegalStateException("injected damage");
+    writeLargeValue();
+    group.awaitAlert(1, "metadata_replica_failed");
+
+    assertThat(group.getMember(1).alerts().listAlerts())
+        .anyMatch(alert -> alert.getMessage().contains("restart the node"));
+  }
+
+  @Test
+  void movedReplicaStopsAndRetiresOnceItsRecordIsWritable() throws IOException {
+    startGroup();
+    Path recordFile = ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).record();
+    Files.delete(recordFile);
+    Files.createDirectory(recordFile);
+    group.configureNodes(0, 1, 3);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    group.awaitAlert(2, "metadata_replica_failed");
+
+    Files.delete(recordFile);
+    waitUntilAsserted(() -> {
+      assertThat(group.getMember(2).runtime().isRetired(0)).isTrue();
+      assertThat(group.getMember(2).alerts().listAlerts()).isEmpty();
+    });
+  }
+
+  @Test
+  void groupMovesToAnotherNodeUnderLoad() {
+    startGroup();
+    var finished = new AtomicBoolean();
+    var writer =
+        CompletableFuture.supplyAsync(() -> {
+          List<String> acknowledged = new ArrayList<>(List.of("first"));
+          while (!finished.get()) {
+            String value = "value-" + acknowledged.size();
+            group.writeValue(value);
+            acknowledged.add(value);
+          }
+          return acknowledged;
+        });
+    group.configureNodes(3, 1, 2, 0);
+    group.startNodes(3);
+    for (int index : List.of(0, 1, 2)) {
+      group.stopNodes(index);
+      group.startNodes(index);
+      waitUntilAsserted(() ->
+          assertThat(group.getMember(index).getStatus().getPhase())
+              .isIn(Phase.ACTIVE, Phase.RETIRED));
+    }
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.RETIRED));
+    finished.set(true);
+    List<String> expected = writer.join();
+    NodeContext retiredContext = group.getMember(0).context();
+    group.stopNodes(0);
+    group.configureNodes(3, 1, 2);
+    assertThat(group.awaitConvergence()).isEqualTo(expected);
+    try (var restarted = new RaftRuntime(retiredContext, new AlertRegistry())) {
+      assertThat(restarted.hostsGroup(0)).isFalse();
+      assertThat(RaftRuntime.getStateDirectory(group.getDataDirectory(0), "test")).doesNotExist();
+    }
+  }
+
+  @Test
+  void snapshotWithTruncatedManifestStopsReplica() throws IOException {
+    startGroup();
+    Rpcs.await(group.getMember(2).runtime().getReplica(0).getActiveNode().saveSnapshot());
+    group.stopNodes(2);
+    DurableFiles.deleteTree(RaftRuntime.getStateDirectory(group.getDataDirectory(2), "test"));
+    try (Stream<Path> files =
+        Files.walk(ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).snapshots())) {
+      Path manifest =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))
+              .findFirst()
+              .orElseThrow();
+      Files.write(
+          manifest, Arrays.copyOf(Files.readAllBytes(manifest), (int) Files.size(manifest) - 10));
+    }
+
+    group.startNodes(2);
+    group.awaitAlert(2, "metadata_replica_failed");
+  }
+
+  @Test
+  void replacesStoppedVoterWithAnotherNode() {
+    startGroup();
+    group.stopNodes(2);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void diskFromBeforeMoveAndLaggingNewVoterNeverFormMajority() throws IOException {
+    startGroup();
+    Path oldDisk = copyDisk(1);
+    // Node 2 never learns that it was removed.
+    group.stopNodes(2);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 3);
+    group.awaitConvergence();
+    group.isolateNode(3);
+    group.writeValue("only on nodes 0 and 1");
+    restoreDisk(1, oldDisk);
+    group.stopNodes(0);
+    group.reconnectNode(3);
+
+    // Nodes 1 and 2 are a majority of the old voters, and nodes 1 and 3 of the new ones.
+    group.configureNodes(0, 1, 2);
+    group.startNodes(1, 2);
+    group.awaitAlert(1, "metadata_replica_waiting");
+    assertThat(group.listLeaders()).isEmpty();
+    assertFencesPreventElection(0, 1);
+
+    group.placeGroup(0, 1, 3);
+    group.reconnectNode(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+  }
+
+  private void startGroup() {
+    group.startNodes(0, 1, 2);
+    group.writeValue("first");
+    group.awaitConvergence();
+    waitUntilAsserted(() -> assertThat(group.listLeaders()).containsExactly(0));
+  }
+
+  /**
+   * Copies the node's disk while it is stopped, and returns the copy once the node has rejoined.
+   */
+  private Path copyDisk(int nodeIndex) throws IOException {
+    group.stopNodes(nodeIndex);
+    Path copy = directory.resolve("old-disk");
+    FileUtils.copyDirectory(group.getDataDirectory(nodeIndex).toFile(), copy.toFile());
+    group.startNodes(nodeIndex);
+    group.awaitConvergence();
+    return copy;
+  }
+
+  private void restoreDisk(int nodeIndex, Path copy) throws IOException {
+    eraseNodes(nodeIndex);
+    Files.move(copy, group.getDataDirectory(nodeIndex));
+  }
+
+  /** Starts the node at currentIndex so that it answers the startup check but no Raft message. */
+  private void assertFencesPreventElection(int currentIndex, int rolledBackIndex) {
+    group.isolateNode(currentIndex);
+    group.startNodes(currentIndex);
+    waitUntilAsserted(() ->
+        assertThat(group.getMember(rolledBackIndex).getStatus().getPhase())
+            .isEqualTo(Phase.ACTIVE));
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+        .until(() -> group.listLeaders().isEmpty());
+  }
+
+  private long writeLargeValue() {
+    return group.writeValue("large" + " ".repeat((int) TestGroup.SETTINGS.snapshotLogBytes()));
+  }
+
+  private void eraseNodes(int... nodeIndexes) throws IOException {
+    group.stopNodes(nodeIndexes);
+    for (int index : nodeIndexes) {
+      DurableFiles.deleteTree(group.getDataDirectory(index));
+    }
+  }
+
+  private GroupRecovery.Result recoverGroup(int nodeIndex) {
+    return new GroupRecovery(group.getMember(nodeIndex).context(), Duration.ZERO)
+        .recoverGroup(0, false);
+  }
+
+  private static void assertUnavailable(CompletableFuture<?> future) {
+    assertThatThrownBy(() -> Rpcs.await(future)).hasMessageStartingWith("UNAVAILABLE");
+  }
+}
