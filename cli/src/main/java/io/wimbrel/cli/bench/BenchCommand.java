@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClientBenchCommand.class,
       CodecBenchCommand.class,
+      DiskBenchCommand.class,
       FailoverBenchCommand.class,
       HealthBenchCommand.class,
       PolicyBenchCommand.class,

@@ -81,8 +81,6 @@ final class AppendBuffer implements AutoCloseable {
           openDirectChannel(target),
           buffer.slice(alignedStart, alignedEnd - alignedStart),
           originOffset + alignedStart);
-      target.unloadedRegions.markRange(
-          originOffset + alignedStart, originOffset + alignedEnd, true);
       start = alignedEnd;
     }
     target.writeFully(buffer.slice(start, end - start), originOffset + start);
@@ -103,20 +101,19 @@ final class AppendBuffer implements AutoCloseable {
   }
 
   /** Returns the segment's ordinary channel if its file system has no direct I/O of BLOCK_BYTES. */
-  private FileChannel openDirectChannel(Segment target) {
+  private FileChannel openDirectChannel(Segment target) throws IOException {
     if (directChannel == null && directIoSupported) {
       try {
         directIoSupported = BLOCK_BYTES % Files.getFileStore(target.path).getBlockSize() == 0;
         if (directIoSupported) {
-          directChannel =
-              FileChannel.open(target.path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+          directChannel = target.openChannel(StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
         }
       } catch (IOException | UnsupportedOperationException e) {
         LOG.debug("Cannot open {} for direct I/O: {}", target.path, e.toString());
         directIoSupported = false;
       }
     }
-    return directChannel == null ? target.channel : directChannel;
+    return directChannel == null ? target.getChannel() : directChannel;
   }
 
   private void moveTo(int offset) {

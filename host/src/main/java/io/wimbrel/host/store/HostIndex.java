@@ -74,7 +74,7 @@ public final class HostIndex {
     boolean fits =
         length <= space.freeBytes()
             && (write.rank() != RankedQueue.CLIENT_RANK || space.acceptsUploads());
-    if (length > fileSystemFreeBytes || (!fits && length > getPieceLength(write.key(), false))) {
+    if (!fits && length > getPieceLength(write.key(), false)) {
       return false;
     }
     reservedBytes += length;
@@ -92,17 +92,28 @@ public final class HostIndex {
 
   PieceTable.@Nullable Entry findReadableEntry(PieceKey key, boolean includeTrash) {
     PieceTable.Entry entry = findEntry(key);
-    return entry == null || (entry.trashed() && !includeTrash) ? null : entry;
+    return entry == null || (entry.isTrashed() && !includeTrash) ? null : entry;
   }
 
-  synchronized void putEntry(PieceKey key, PieceTable.Entry entry) {
+  /** Returns the replaced entry. */
+  synchronized PieceTable.@Nullable Entry putEntry(PieceKey key, PieceTable.Entry entry) {
     largestPieceBytes = Math.max(largestPieceBytes, entry.length());
-    updateUsage(getTable(key.shardId()).putEntry(key, entry), -1);
+    PieceTable.Entry previous = getTable(key.shardId()).putEntry(key, entry);
+    updateUsage(previous, -1);
     updateUsage(entry, 1);
+    return previous;
   }
 
-  synchronized void removeEntry(PieceKey key) {
-    updateUsage(getTable(key.shardId()).removeEntry(key), -1);
+  synchronized PieceTable.@Nullable Entry removeEntry(PieceKey key) {
+    PieceTable.Entry previous = getTable(key.shardId()).removeEntry(key);
+    updateUsage(previous, -1);
+    return previous;
+  }
+
+  synchronized void listSegmentPieces(int segmentId, List<IndexedPiece> pieces) {
+    tablesByShard.forEach((shardId, table) ->
+        table.forEachInSegment(
+            shardId, segmentId, (key, entry) -> pieces.add(new IndexedPiece(diskId, key, entry))));
   }
 
   private PieceTable getTable(int shardId) {
@@ -110,7 +121,7 @@ public final class HostIndex {
   }
 
   private void updateUsage(PieceTable.@Nullable Entry entry, long sign) {
-    if (entry != null && entry.trashed()) {
+    if (entry != null && entry.isTrashed()) {
       trashBytes += sign * entry.length();
     } else if (entry != null) {
       pieceCount += sign;

@@ -1,102 +1,102 @@
 package io.wimbrel.host.store;
 
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * The indexes of all hosts in a log. Writes, compaction and recovery update them by the same rule.
- */
+/** The indexes of all hosts in a log. Only the writer thread changes them. */
 final class LogIndex {
-  private static final Logger LOG = LoggerFactory.getLogger(LogIndex.class);
-
   private final PieceLog log;
+  private final IndexJournal journal;
   private final Map<Long, HostIndex> hosts = new ConcurrentHashMap<>();
+  private long pieceCount;
 
-  LogIndex(PieceLog log) {
+  LogIndex(PieceLog log, IndexJournal journal) {
     this.log = log;
+    this.journal = journal;
   }
 
   boolean hasPieces() {
     return hosts.values().stream().anyMatch(host -> host.getUsage().pieceCount() > 0);
   }
 
+  /** Counts stored and trashed pieces. */
+  long countPieces() {
+    return pieceCount;
+  }
+
   HostIndex getHost(long diskId) {
     return hosts.computeIfAbsent(diskId, HostIndex::new);
   }
 
+  PieceTable.@Nullable Entry findEntry(IndexedPiece piece) {
+    return getHost(piece.diskId()).findEntry(piece.key());
+  }
+
+  /** Returns piece in its present state, or null if its record is no longer the current one. */
+  @Nullable IndexedPiece findCurrentPiece(IndexedPiece piece) {
+    PieceTable.Entry current = findEntry(piece);
+    return current != null && current.location() == piece.entry().location()
+        ? new IndexedPiece(piece.diskId(), piece.key(), current)
+        : null;
+  }
+
+  /** Lists the pieces of a damaged segment. It scans every table. */
+  List<IndexedPiece> listPieces(Segment segment) {
+    List<IndexedPiece> pieces = new ArrayList<>();
+    hosts.values().forEach(host -> host.listSegmentPieces(segment.id, pieces));
+    return pieces;
+  }
+
   /**
-   * Makes a synced record the current one for its key, unless the current one has a higher epoch.
-   * The other record is marked deleted. Returns whether the new record became current.
+   * Makes a synced record the current one for its key, unless the current one has a higher epoch,
+   * or the same epoch and a later location. Returns whether the record is current.
    */
-  boolean installRecord(HostIndex host, RecordHeader header, long location) throws IOException {
-    PieceTable.Entry previous = host.findEntry(header.key());
-    if (previous != null) {
-      RecordHeader previousHeader = log.readHeader(previous.location());
-      if (previousHeader != null && previousHeader.epoch() > header.epoch()) {
-        log.writeState(location, RecordHeader.DELETED);
-        return false;
-      }
+  boolean installRecord(IndexedPiece piece) {
+    PieceTable.Entry entry = piece.entry();
+    PieceTable.Entry previous = findEntry(piece);
+    if (previous != null
+        && (previous.epoch() > entry.epoch()
+            || (previous.epoch() == entry.epoch() && previous.location() > entry.location()))) {
+      return false;
     }
-    replaceEntry(host, previous, header, location);
-    if (previous != null) {
-      log.writeState(previous.location(), RecordHeader.DELETED);
-    }
+    changePiece(piece);
     return true;
   }
 
-  void replaceEntry(
-      HostIndex host, PieceTable.@Nullable Entry previous, RecordHeader header, long location) {
-    host.putEntry(
-        header.key(), new PieceTable.Entry(location, header.payloadLength(), header.isTrashed()));
-    log.getSegment(location).liveBytes += RecordHeader.getRecordBytes(header.payloadLength());
-    if (previous != null) {
-      releaseRecord(previous);
+  /** As {@link #installRecord}, for the records of a committed batch in their order. */
+  boolean installAppendedRecord(RecordHeader header, long location) {
+    var piece = IndexedPiece.fromHeader(header, location);
+    boolean installed = installRecord(piece);
+    journal.extendRange(piece.getEndOffset());
+    return installed;
+  }
+
+  /** Applies a change, which is durable after {@link IndexJournal#syncChanges}. */
+  void changePiece(IndexedPiece piece) {
+    journal.addChange(piece);
+    applyChange(piece);
+  }
+
+  /** Replaces the entry of piece, or removes it if its state is DELETED. */
+  void applyChange(IndexedPiece piece) {
+    HostIndex host = getHost(piece.diskId());
+    PieceTable.Entry entry = piece.entry();
+    if (entry.state() == RecordHeader.DELETED) {
+      updateUsage(host.removeEntry(piece.key()), -1);
+    } else if (log.findSegment(entry.location()) != null) {
+      updateUsage(host.putEntry(piece.key(), entry), -1);
+      updateUsage(entry, 1);
     }
   }
 
-  void releaseRecord(PieceTable.Entry entry) {
-    log.getSegment(entry.location()).liveBytes -= RecordHeader.getRecordBytes(entry.length());
-  }
-
-  /** Rebuilds the indexes from the log, and removes the torn tail of the active segment. */
-  void recoverLog() throws IOException {
-    for (Segment segment : log.listSegments()) {
-      boolean active = log.isActive(segment);
-      if (active) {
-        // After a process crash, records may be only in the page cache. They must be durable
-        // before the records that they replace are marked deleted.
-        segment.channel.force(false);
-      }
-      var scanner = new SegmentScanner(segment);
-      int damagedBytes = 0;
-      for (RecordHeader header = scanner.readNextHeader();
-          header != null;
-          header = scanner.readNextHeader()) {
-        if (header.state() == RecordHeader.DELETED) {
-          continue;
-        }
-        if (active
-            && RecordHeader.computeChecksum(scanner.readPayload(header))
-                != header.payloadChecksum()) {
-          damagedBytes += RecordHeader.getRecordBytes(header.payloadLength());
-          log.writeState(scanner.getLocation(), RecordHeader.DELETED);
-        } else {
-          installRecord(getHost(header.diskId()), header, scanner.getLocation());
-        }
-      }
-      damagedBytes += scanner.getSkippedBytes() + segment.length - scanner.getRecordEnd();
-      if (damagedBytes > 0) {
-        LOG.warn("Skipped {} bytes of torn or damaged records in {}", damagedBytes, segment.path);
-      }
-      if (active) {
-        segment.length = scanner.getRecordEnd();
-        segment.channel.truncate(segment.length).force(false);
-      }
+  private void updateUsage(PieceTable.@Nullable Entry entry, int sign) {
+    if (entry != null) {
+      pieceCount += sign;
+      log.getSegment(entry.location()).liveBytes +=
+          sign * RecordHeader.getRecordBytes(entry.length());
     }
-    log.syncStates();
   }
 }

@@ -2,20 +2,15 @@ package io.wimbrel.host.store;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
-import io.wimbrel.protocol.piece.InventoryEntry;
-import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies writes and state changes to the log and then to the index. Runs on the writer thread. */
+/** Applies writes to the log and then to the index. Runs on the writer thread. */
 final class LogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
 
@@ -24,14 +19,12 @@ final class LogWriter {
 
   private final PieceLog log;
   private final LogIndex index;
-  private final InstantSource clock;
   private final EventSink events;
   private boolean failing;
 
-  LogWriter(PieceLog log, LogIndex index, InstantSource clock, EventSink events) {
+  LogWriter(PieceLog log, LogIndex index, EventSink events) {
     this.log = log;
     this.index = index;
-    this.clock = clock;
     this.events = events;
   }
 
@@ -60,7 +53,7 @@ final class LogWriter {
       }
       log.commitBatch();
       for (int i = 0; i < headers.length; i++) {
-        boolean installed = index.installRecord(writes.get(i).host(), headers[i], locations[i]);
+        boolean installed = index.installAppendedRecord(headers[i], locations[i]);
         statuses[i] = installed ? Frame.Type.OK : Frame.Type.STALE_EPOCH;
         if (installed) {
           stored.add(writes.get(i));
@@ -88,82 +81,5 @@ final class LogWriter {
       byteCount += write.uncached() ? write.payload().remaining() : 0;
     }
     return byteCount;
-  }
-
-  /** Returns the pieces that met the change's condition. */
-  List<InventoryEntry> changePieces(HostIndex host, List<PieceKey> keys, StateChange change)
-      throws IOException {
-    long nowSeconds =
-        Math.clamp(
-            clock.instant().getEpochSecond(), RecordHeader.LIVE + 1, RecordHeader.DELETED - 1);
-    Map<PieceKey, PieceTable.Entry> selected = new LinkedHashMap<>();
-    for (PieceKey key : keys) {
-      PieceTable.Entry entry = host.findEntry(key);
-      if (entry != null && meetsCondition(entry, change, nowSeconds)) {
-        selected.put(key, entry);
-      }
-    }
-    switch (change) {
-      case StateChange.Trash trash ->
-          writeStates(
-              host,
-              trash.dryRun() ? Map.of() : selected,
-              nowSeconds,
-              HostPiecesChanged.Change.TRASHED);
-      case StateChange.Restore _ ->
-          writeStates(host, selected, RecordHeader.LIVE, HostPiecesChanged.Change.RESTORED);
-      case StateChange.Expire expire ->
-          writeStates(
-              host,
-              expire.dryRun() ? Map.of() : selected,
-              RecordHeader.DELETED,
-              HostPiecesChanged.Change.EXPIRED);
-      case StateChange.Drop _ ->
-          writeStates(host, selected, RecordHeader.DELETED, HostPiecesChanged.Change.DROPPED);
-    }
-    List<InventoryEntry> result = new ArrayList<>();
-    selected.forEach((key, entry) ->
-        result.add(
-            new InventoryEntry(key.chunkId(), key.pieceIndex(), entry.length(), entry.trashed())));
-    return result;
-  }
-
-  private boolean meetsCondition(PieceTable.Entry entry, StateChange change, long nowSeconds)
-      throws IOException {
-    RecordHeader header = log.readHeader(entry.location());
-    return switch (change) {
-      case StateChange.Trash trash ->
-          !entry.trashed() && header != null && header.epoch() < trash.fenceEpoch();
-      case StateChange.Restore _ -> entry.trashed();
-      case StateChange.Expire expire ->
-          entry.trashed()
-              && header != null
-              && header.isTrashed()
-              && nowSeconds - header.state() >= expire.retentionSeconds();
-      case StateChange.Drop _ -> true;
-    };
-  }
-
-  private void writeStates(
-      HostIndex host,
-      Map<PieceKey, PieceTable.Entry> pieces,
-      long state,
-      HostPiecesChanged.Change change)
-      throws IOException {
-    for (PieceTable.Entry entry : pieces.values()) {
-      log.writeState(entry.location(), state);
-    }
-    log.syncStates();
-    PieceEvents.recordChange(events, change, host, List.copyOf(pieces.keySet()));
-    pieces.forEach((key, entry) -> {
-      if (state == RecordHeader.DELETED) {
-        host.removeEntry(key);
-        index.releaseRecord(entry);
-      } else {
-        host.putEntry(
-            key,
-            new PieceTable.Entry(entry.location(), entry.length(), state != RecordHeader.LIVE));
-      }
-    });
   }
 }

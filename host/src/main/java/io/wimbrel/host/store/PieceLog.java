@@ -6,23 +6,19 @@ import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The segment files. Only {@link #findSegment} may be called outside the writer thread. */
 final class PieceLog implements AutoCloseable {
-  private final Path directory;
+  private final NumberedFiles files;
+  private final IndexJournal journal;
   private final int segmentBytes;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
-  private final Set<Segment> unsyncedSegments = new HashSet<>();
   private final AppendBuffer buffer = new AppendBuffer();
   private final ByteBuffer encodedHeader = ByteBuffer.allocate(RecordHeader.BYTES);
   private final ByteBuffer padding = ByteBuffer.allocate(RecordHeader.ALIGNMENT);
@@ -30,24 +26,21 @@ final class PieceLog implements AutoCloseable {
 
   private boolean rollbackNeeded;
 
-  PieceLog(Path directory, int segmentBytes) throws IOException {
-    this.directory = directory;
+  /** No record is appended to a segment with this id or a lower one. */
+  private int lastSealedId;
+
+  PieceLog(NumberedFiles files, int segmentBytes, IndexJournal journal) throws IOException {
+    this.files = files;
     this.segmentBytes = segmentBytes;
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
-        String name = file.getFileName().toString();
-        if (name.matches("\\d{10}\\.log")) {
-          int id = Integer.parseInt(name, 0, 10, 10);
-          segments.put(id, Segment.open(id, file));
-        }
-      }
-      active = segments.isEmpty() ? createSegment(1) : listSegments().getLast();
-      DurableFiles.syncPath(directory);
-      DurableFiles.syncPath(requireNonNull(directory.toAbsolutePath().getParent()));
-    } catch (IOException | RuntimeException e) {
-      close();
-      throw e;
-    }
+    this.journal = journal;
+    files.listIds().forEach(id -> segments.put(id, new Segment(files, id)));
+    active = segments.isEmpty() ? createSegment(1) : listSegments().getLast();
+    files.syncDirectory();
+    DurableFiles.syncPath(requireNonNull(files.directory().toAbsolutePath().getParent()));
+  }
+
+  long sumSegments(ToLongFunction<Segment> measure) {
+    return segments.values().stream().mapToLong(measure).sum();
   }
 
   /** Returns the segments, oldest first. */
@@ -58,7 +51,11 @@ final class PieceLog implements AutoCloseable {
   }
 
   @Nullable Segment findSegment(long location) {
-    return segments.get(Segment.getSegmentId(location));
+    return findSegmentById(Segment.getSegmentId(location));
+  }
+
+  @Nullable Segment findSegmentById(int id) {
+    return segments.get(id);
   }
 
   Segment getSegment(long location) {
@@ -69,10 +66,19 @@ final class PieceLog implements AutoCloseable {
     return segment.id == active.id;
   }
 
+  boolean isAppendable(Segment segment) {
+    return isActive(segment) && segment.id > lastSealedId;
+  }
+
+  /** Ends appends to the segments up to lastId, so that no lost or damaged location is reused. */
+  void sealSegments(int lastId) {
+    lastSealedId = Math.max(lastSealedId, lastId);
+  }
+
   /** Starts a batch of appends. It discards an earlier batch that failed before its commit. */
   void beginBatch() throws IOException {
     discardBatch();
-    if (active.length >= segmentBytes) {
+    if (active.length >= segmentBytes || !isAppendable(active)) {
       rollSegment();
     }
     buffer.resetBuffer(active);
@@ -95,7 +101,7 @@ final class PieceLog implements AutoCloseable {
   void commitBatch() throws IOException {
     buffer.writeBytes();
     if (buffer.getEndOffset() > active.length) {
-      active.channel.force(false);
+      active.getChannel().force(false);
     }
     active.length = buffer.getEndOffset();
     rollbackNeeded = false;
@@ -104,38 +110,19 @@ final class PieceLog implements AutoCloseable {
   /** Seals the active segment. A sealed segment never has a torn record. */
   void rollSegment() throws IOException {
     discardBatch();
-    active.channel.force(false);
-    active = createSegment(active.id + 1);
-  }
-
-  @Nullable RecordHeader readHeader(long location) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(RecordHeader.BYTES);
-    getSegment(location).readFully(bytes, Segment.getOffset(location));
-    return RecordHeader.decodeHeader(bytes.flip(), location);
-  }
-
-  /** Rewrites a record's state, which is durable after {@link #syncStates}. */
-  void writeState(long location, long state) throws IOException {
-    Segment segment = getSegment(location);
-    segment.writeFully(
-        ByteBuffer.allocate(Long.BYTES).putLong(0, RecordHeader.encodeState(state)),
-        Segment.getOffset(location));
-    unsyncedSegments.add(segment);
-  }
-
-  void syncStates() throws IOException {
-    for (Segment segment : unsyncedSegments) {
-      segment.channel.force(false);
+    Segment next = createSegment(Math.max(active.id, lastSealedId) + 1);
+    if (isAppendable(active)) {
+      journal.sealRange(active.length);
     }
-    unsyncedSegments.clear();
+    active = next;
+    journal.beginRange(active, active.length);
   }
 
   void deleteSegment(Segment segment) throws IOException {
     Files.delete(segment.path);
     segments.remove(segment.id);
-    unsyncedSegments.remove(segment);
     segment.release();
-    DurableFiles.syncPath(directory);
+    files.syncDirectory();
   }
 
   @Override
@@ -147,24 +134,19 @@ final class PieceLog implements AutoCloseable {
 
   private void discardBatch() throws IOException {
     if (rollbackNeeded) {
-
-      active.channel.truncate(active.length).force(false);
+      active.getChannel().truncate(active.length).force(false);
       rollbackNeeded = false;
     }
   }
 
   private Segment createSegment(int id) throws IOException {
-    Path path = directory.resolve(String.format(Locale.ROOT, "%010d.log", id));
-    Segment segment = null;
+    var segment = new Segment(files, id);
     try {
-      segment = Segment.open(id, path);
-      DurableFiles.syncPath(directory);
+      segment.writeHeader();
+      files.syncDirectory();
     } catch (IOException e) {
       // Recovery treats the file with the highest id as the only one that can be torn.
-      if (segment != null) {
-        segment.release();
-      }
-      Files.deleteIfExists(path);
+      Files.deleteIfExists(segment.path);
       throw e;
     }
     segments.put(id, segment);

@@ -1,10 +1,10 @@
 package io.wimbrel.host.store;
 
 import io.netty.channel.DefaultFileRegion;
+import io.netty.channel.FileRegion;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -18,9 +18,11 @@ public final class PieceRange extends DefaultFileRegion {
   private static final FileChannel NULL_DEVICE = openNullDevice();
 
   private final Segment segment;
+  private final FileChannel channel;
 
-  PieceRange(Segment segment, long position, long count) {
-    super(segment.channel, position, count);
+  PieceRange(Segment segment, long position, long count) throws IOException {
+    super(segment.getChannel(), position, count);
+    channel = segment.getChannel();
     this.segment = segment;
   }
 
@@ -28,54 +30,52 @@ public final class PieceRange extends DefaultFileRegion {
     return count() <= MAX_SMALL_BYTES;
   }
 
+  /**
+   * Returns length bytes of this range from offset. The range stays open until they are released.
+   */
+  public FileRegion openSlice(long offset, int length) {
+    retain();
+    return new DefaultFileRegion(channel, position() + offset, length) {
+      @Override
+      protected void deallocate() {
+        PieceRange.this.release();
+      }
+    };
+  }
+
+  /** As {@link #readBytes}, for a range that {@link #isCached}. */
+  public void readCachedBytes(ByteBuffer target) throws IOException {
+    readBytes(target);
+  }
+
   /** Fills target, which has at most count() bytes remaining, from the start of the range. */
   public void readBytes(ByteBuffer target) throws IOException {
     segment.readFully(target, position());
   }
 
-  /**
-   * As {@link #readBytes}, into a direct buffer.
-   *
-   * @throws PageCacheMissException instead of waiting for the disk
-   */
-  public void readCachedBytes(ByteBuffer target) throws IOException {
-    segment.readCachedBytes(target, position());
-  }
-
-  /** Returns whether the whole range is expected to be in the page cache. It does not block. */
+  /** Returns whether the whole range is in the page cache. It does not wait for the disk. */
   public boolean isCached() {
-    if (isSmall()) {
-      return !segment.unloadedRegions.intersectsRange(position(), position() + count());
-    }
-    try (var arena = Arena.ofConfined()) {
-      // Mapping a range beyond the end of a damaged segment would extend the file.
-      return position() + count() <= segment.channel.size()
-          && segment
-              .channel
-              .map(FileChannel.MapMode.READ_ONLY, position(), count(), arena)
-              .isLoaded();
+    try {
+      return segment.residency.isLoaded(channel, position(), count(), isSmall());
     } catch (IOException e) {
       return false;
     }
   }
 
   /**
-   * Brings the regions of the range into the page cache, so that sendfile does not block an event
-   * loop. A transfer to the null device copies nothing.
+   * Brings the range into the page cache, so that sendfile does not block an event loop. A transfer
+   * to the null device copies nothing.
    */
   public void loadPages() throws IOException {
     long rangeEnd = position() + count();
-    long regionEnd = rangeEnd + Math.floorMod(-rangeEnd, UnloadedRegions.REGION_BYTES);
-    long offset = position() - position() % UnloadedRegions.REGION_BYTES;
-    long loadedBytes;
-    do {
-      loadedBytes = segment.channel.transferTo(offset, regionEnd - offset, NULL_DEVICE);
+    long offset = position();
+    while (offset < rangeEnd) {
+      long loadedBytes = channel.transferTo(offset, rangeEnd - offset, NULL_DEVICE);
+      if (loadedBytes <= 0) {
+        throw new EOFException(segment.path + " ends before offset " + rangeEnd);
+      }
       offset += loadedBytes;
-    } while (loadedBytes > 0 && offset < regionEnd);
-    if (offset < rangeEnd) {
-      throw new EOFException(segment.path + " ends before offset " + rangeEnd);
     }
-    segment.unloadedRegions.markRange(position(), rangeEnd, false);
   }
 
   private static FileChannel openNullDevice() {

@@ -14,17 +14,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -35,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /** Durable piece storage for the hosts of one process, with group commit. Thread-safe. */
 public final class PieceStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PieceStore.class);
-  private static final int DEFAULT_SEGMENT_BYTES = 256 << 20;
+  public static final int DEFAULT_SEGMENT_BYTES = 256 << 20;
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final long HOUSEKEEPING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,46 +41,60 @@ public final class PieceStore implements AutoCloseable {
   private static final int SMALL_BATCH_BYTES = 256 << 10;
 
   private final FileChannel lockFile;
-  private final FileStore fileSystem;
+  private final DiskAccess disk;
+  private final Path directory;
   private final int segmentBytes;
   private final PieceLog log;
   private final LogIndex index;
   private final LogWriter writer;
-  private final LogCompactor compactor;
+  private final IndexJournal journal;
+  private final StoreMaintenance maintenance;
   private final RankedQueue<PieceWrite> writes = new RankedQueue<>();
-  private final Queue<Runnable> stateChanges = new ConcurrentLinkedQueue<>();
+  private final StateChangeQueue stateChanges;
   private final AtomicLong fileSystemFreeBytes = new AtomicLong();
   private final Thread writerThread = new Thread(this::runWriter, "piece-log-writer");
+  private volatile long garbageBytes;
   private volatile boolean delayingWrites;
   private volatile boolean closed;
 
   private PieceStore(
-      Path directory, FileChannel lockFile, int segmentBytes, InstantSource clock, EventSink events)
+      DiskAccess disk,
+      Path directory,
+      FileChannel lockFile,
+      int segmentBytes,
+      InstantSource clock,
+      EventSink events)
       throws IOException {
+    this.disk = disk;
+    this.directory = directory;
     this.lockFile = lockFile;
     this.segmentBytes = segmentBytes;
-    fileSystem = Files.getFileStore(directory);
-    log = new PieceLog(directory, segmentBytes);
-    index = new LogIndex(log);
-    writer = new LogWriter(log, index, clock, events);
-    compactor = new LogCompactor(log, index);
+    journal = new IndexJournal(new NumberedFiles(disk, directory, ".index"));
+    log = new PieceLog(new NumberedFiles(disk, directory, ".log"), segmentBytes, journal);
+    index = new LogIndex(log, journal);
+    writer = new LogWriter(log, index, events);
+    stateChanges = new StateChangeQueue(index, journal, clock, events);
+    var recovery = new LogRecovery(log, index, journal);
     try {
-      index.recoverLog();
-    } catch (IOException e) {
+      recovery.recoverLog();
+    } catch (IOException | RuntimeException e) {
+      journal.close();
       log.close();
       throw e;
     }
+    maintenance = new StoreMaintenance(log, index, journal, recovery, stateChanges, clock);
     measureFreeSpace();
     writerThread.start();
   }
 
   public static PieceStore open(Path directory, EventSink events) {
-    return open(directory, DEFAULT_SEGMENT_BYTES, InstantSource.system(), events);
+    return open(
+        DiskAccess.SYSTEM, directory, DEFAULT_SEGMENT_BYTES, InstantSource.system(), events);
   }
 
-  /** Opens or creates the log in directory. The clock times only the trash. */
+  /** Opens or creates the log in directory. The clock times the trash and maintenance. */
   public static PieceStore open(
-      Path directory, int segmentBytes, InstantSource clock, EventSink events) {
+      DiskAccess disk, Path directory, int segmentBytes, InstantSource clock, EventSink events) {
     try {
       DurableFiles.createDirectories(directory);
       var lockFile =
@@ -94,7 +104,7 @@ public final class PieceStore implements AutoCloseable {
         if (lockFile.tryLock() == null) {
           throw new OverlappingFileLockException();
         }
-        return new PieceStore(directory, lockFile, segmentBytes, clock, events);
+        return new PieceStore(disk, directory, lockFile, segmentBytes, clock, events);
       } catch (IOException | RuntimeException e) {
         lockFile.close();
         throw e;
@@ -118,19 +128,21 @@ public final class PieceStore implements AutoCloseable {
   }
 
   public HostSpace getSpace(HostIndex host) {
-    return host.getSpace(fileSystemFreeBytes.get());
+    return host.getSpace(getAvailableBytes());
   }
 
   /** Returns whether the host would refuse the largest piece that it has been offered. */
   public boolean isFull(HostIndex host) {
-    return closed || getSpace(host).freeBytes() < host.getLargestPieceBytes();
+    return closed
+        || host.getSpace(fileSystemFreeBytes.get()).freeBytes() < host.getLargestPieceBytes();
   }
 
   /** Queues a write. The caller bounds the bytes in progress. */
   public void writePiece(PieceWrite write) {
     if (closed) {
       write.callback().accept(Frame.Type.STORAGE_ERROR);
-    } else if (!write.host().tryReserveBytes(write, fileSystemFreeBytes.get())) {
+    } else if (write.payload().remaining() > fileSystemFreeBytes.get()
+        || !write.host().tryReserveBytes(write, getAvailableBytes())) {
       write.callback().accept(Frame.Type.FULL);
     } else {
       writes.addRequest(write.rank(), write);
@@ -156,10 +168,15 @@ public final class PieceStore implements AutoCloseable {
       Segment segment = log.findSegment(entry.location());
       if (segment != null && segment.tryRetain()) {
         long start = Math.min(offset, entry.length());
-        return new PieceRange(
-            segment,
-            start + Segment.getOffset(entry.location()) + RecordHeader.BYTES,
-            Math.min(length, entry.length() - start));
+        try {
+          return new PieceRange(
+              segment,
+              start + Segment.getOffset(entry.location()) + RecordHeader.BYTES,
+              Math.min(length, entry.length() - start));
+        } catch (IOException e) {
+          segment.release();
+          throw e;
+        }
       }
     }
     throw new IOException("the piece store is closed");
@@ -169,14 +186,7 @@ public final class PieceStore implements AutoCloseable {
   public CompletableFuture<List<InventoryEntry>> changePieces(
       HostIndex host, List<PieceKey> keys, StateChange change) {
     var result = new CompletableFuture<List<InventoryEntry>>();
-    stateChanges.add(() -> {
-      try {
-        result.complete(writer.changePieces(host, keys, change));
-      } catch (IOException e) {
-        LOG.error("Cannot apply {} to {} pieces", change, keys.size(), e);
-        result.completeExceptionally(e);
-      }
-    });
+    stateChanges.addRequest(new StateChangeQueue.Request(host, keys, change, result));
     LockSupport.unpark(writerThread);
     if (closed) {
       result.completeExceptionally(new IOException("the piece store is closed"));
@@ -189,6 +199,8 @@ public final class PieceStore implements AutoCloseable {
     closed = true;
     LockSupport.unpark(writerThread);
     Uninterruptibles.joinUninterruptibly(writerThread);
+    maintenance.close();
+    journal.close();
     log.close();
     try {
       lockFile.close();
@@ -204,14 +216,12 @@ public final class PieceStore implements AutoCloseable {
         if (System.nanoTime() - housekeepingTimeNanos >= 0) {
           housekeepingTimeNanos = System.nanoTime() + HOUSEKEEPING_NANOS;
           measureFreeSpace();
-          compactor.selectSegment();
+          maintenance.handleTick(fileSystemFreeBytes.get());
         }
         int batchBytes = writeBatch();
-        Runnable stateChange = stateChanges.poll();
-        if (stateChange != null) {
-          stateChange.run();
-        }
-        if (!compactor.runStep() && stateChange == null && batchBytes < SMALL_BATCH_BYTES) {
+        if (closed) {
+          stateChanges.applyBatch();
+        } else if (!maintenance.runStep() && batchBytes < SMALL_BATCH_BYTES) {
           awaitWork(batchBytes > 0);
         }
       }
@@ -226,7 +236,7 @@ public final class PieceStore implements AutoCloseable {
         System.nanoTime() + (afterBatch ? BACKGROUND_DELAY_NANOS : HOUSEKEEPING_NANOS);
     while (!closed
         && !writes.hasRequest(afterBatch ? CLIENT_RANK : MAINTENANCE_RANK)
-        && stateChanges.isEmpty()
+        && !maintenance.hasRunnableStateChange()
         && deadlineNanos - System.nanoTime() > 0) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }
@@ -251,12 +261,18 @@ public final class PieceStore implements AutoCloseable {
     return batchBytes;
   }
 
+  /** Includes the garbage, which compaction frees before the file system is full. */
+  private long getAvailableBytes() {
+    return fileSystemFreeBytes.get() + garbageBytes;
+  }
+
   /** Keeps two segments of space free, so that compaction can run on a full disk. */
   private void measureFreeSpace() {
+    garbageBytes = log.sumSegments(Segment::getGarbageBytes);
     try {
-      fileSystemFreeBytes.set(fileSystem.getUsableSpace() - 2L * segmentBytes);
+      fileSystemFreeBytes.set(disk.getUsableBytes(directory) - 2L * segmentBytes);
     } catch (IOException e) {
-      LOG.warn("Cannot measure the free space of {}: {}", fileSystem, e.toString());
+      LOG.warn("Cannot measure the free space of {}: {}", directory, e.toString());
     }
   }
 }

@@ -9,13 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a log record; see docs/formats/host-log.md. The state is LIVE, DELETED, or the Unix
- * second at which the piece was trashed. It is the only field that is rewritten in place.
+ * second at which the piece was trashed. The index files hold its later changes.
  */
 record RecordHeader(
     long state, long diskId, PieceKey key, long epoch, int payloadLength, int payloadChecksum) {
   static final int BYTES = 48;
 
-  /** Records are aligned so that the state word never spans two sectors. */
   static final int ALIGNMENT = 8;
 
   static final long LIVE = 0;
@@ -26,7 +25,7 @@ record RecordHeader(
     return (BYTES + payloadLength + ALIGNMENT - 1) & -ALIGNMENT;
   }
 
-  static long encodeState(long state) {
+  private static long encodeState(long state) {
     return (state << 32) | (state ^ DELETED);
   }
 
@@ -36,8 +35,8 @@ record RecordHeader(
     return (int) checksum.getValue();
   }
 
-  boolean isTrashed() {
-    return state != LIVE && state != DELETED;
+  boolean matchesPayload(ByteBuffer payload) {
+    return computeChecksum(payload.duplicate()) == payloadChecksum;
   }
 
   /** The checksum depends on location, so a header inside a payload is not taken for a record. */

@@ -1,66 +1,47 @@
 package io.wimbrel.host.store;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** One log file. It stays open until the log and every reader have released it. */
+/**
+ * One log file. It is opened at its first use, and closed once the log and every reader release it.
+ */
 final class Segment {
   static final int HEADER_BYTES = 8;
-  private static final int MAGIC = 0x5742484C;
-  private static final int VERSION = 1;
+  static final int MAGIC = 0x5742484C;
+  static final int VERSION = 1;
 
   final int id;
   final Path path;
-  final FileChannel channel;
-  final UnloadedRegions unloadedRegions = new UnloadedRegions();
+  final PageResidency residency = new PageResidency();
+  private final NumberedFiles files;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
-  private @Nullable PageCacheReader cacheReader;
+  private @Nullable FileChannel channel;
 
-  /** The synced length. This field and the next two belong to the writer thread. */
-  int length;
+  /** The synced length. This field and the following ones belong to the writer thread. */
+  int length = HEADER_BYTES;
 
   /** Bytes of the records that the index refers to. */
   int liveBytes;
 
-  boolean compactionFailed;
+  /** Bytes that recovery could not read. They may hold pieces, so they are not garbage. */
+  int unreadableBytes;
 
-  private Segment(int id, Path path, FileChannel channel) {
+  /** When compaction last failed, or null. */
+  @Nullable Instant compactionFailureTime;
+
+  Segment(NumberedFiles files, int id) {
+    this.files = files;
     this.id = id;
-    this.path = path;
-    this.channel = channel;
-  }
-
-  static Segment open(int id, Path path) throws IOException {
-    var file = new RandomAccessFile(path.toFile(), "rw");
-    var segment = new Segment(id, path, file.getChannel());
-    try {
-      if (segment.channel.size() <= HEADER_BYTES) {
-        segment.writeFully(
-            ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).flip(), 0);
-        segment.channel.force(false);
-      }
-      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      segment.readFully(header, 0);
-      if (header.getInt(0) != MAGIC || header.getInt(4) != VERSION) {
-        throw new IOException(
-            "%s is not a piece log of format %d: its header is %016x"
-                .formatted(path, VERSION, header.getLong(0)));
-      }
-      segment.length = Math.toIntExact(segment.channel.size());
-      segment.unloadedRegions.markRange(0, segment.length, segment.length > HEADER_BYTES);
-      segment.cacheReader = PageCacheReader.tryCreate(file.getFD());
-      return segment;
-    } catch (IOException | RuntimeException e) {
-      segment.release();
-      throw e;
-    }
+    path = files.getPath(id);
   }
 
   static int getSegmentId(long location) {
@@ -75,30 +56,43 @@ final class Segment {
     return ((long) id << 32) | offset;
   }
 
-  int getGarbageBytes() {
-    return length - HEADER_BYTES - liveBytes;
+  long getRetainedBytes() {
+    return (long) liveBytes + unreadableBytes;
   }
 
-  void readFully(ByteBuffer target, long offset) throws IOException {
-    long origin = offset - target.position();
-    while (target.hasRemaining()) {
-      if (channel.read(target, origin + target.position()) < 0) {
-        throw new EOFException(path + " ends before offset " + (origin + target.limit()));
-      }
+  long getGarbageBytes() {
+    return Math.max(0, length - getRetainedBytes() - HEADER_BYTES);
+  }
+
+  synchronized FileChannel getChannel() throws IOException {
+    if (channel == null) {
+      channel = openChannel(StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+    return channel;
+  }
+
+  /** Opens a further channel, which the caller closes. */
+  FileChannel openChannel(OpenOption... options) throws IOException {
+    return files.openFile(id, options);
+  }
+
+  /** Creates the file if necessary. The header is synced with the first records. */
+  void writeHeader() throws IOException {
+    try (FileChannel file = openChannel(StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      writeFully(file, ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).flip(), 0);
     }
   }
 
-  /** Waits for the disk only if the file system has no non-blocking reads. */
-  void readCachedBytes(ByteBuffer target, long offset) throws IOException {
-    if (cacheReader == null) {
-      readFully(target, offset);
-    } else if (!cacheReader.tryReadFully(target, offset)) {
-      throw new PageCacheMissException();
+  void readFully(ByteBuffer target, long offset) throws IOException {
+    try {
+      FileWindow.readFully(getChannel(), target, offset);
+    } catch (IOException e) {
+      throw new IOException("cannot read %s at offset %d: %s".formatted(path, offset, e), e);
     }
   }
 
   void writeFully(ByteBuffer source, long offset) throws IOException {
-    writeFully(channel, source, offset);
+    writeFully(getChannel(), source, offset);
   }
 
   static void writeFully(FileChannel channel, ByteBuffer source, long offset) throws IOException {
@@ -115,11 +109,18 @@ final class Segment {
 
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      try {
+      closeFile();
+    }
+  }
+
+  private synchronized void closeFile() {
+    residency.close();
+    try {
+      if (channel != null) {
         channel.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot close " + path, e);
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot close " + path, e);
     }
   }
 }

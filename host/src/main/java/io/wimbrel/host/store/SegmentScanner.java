@@ -9,27 +9,28 @@ final class SegmentScanner {
   private static final int WINDOW_BYTES = 32 << 10;
 
   final Segment segment;
-  private ByteBuffer window = ByteBuffer.allocate(0);
-  private int windowOffset;
+  private final FileWindow window;
+  private final int endOffset;
   private int recordOffset;
-  private int recordEnd = Segment.HEADER_BYTES;
-  private int skippedBytes;
+  private int recordEnd;
 
-  SegmentScanner(Segment segment) {
+  SegmentScanner(Segment segment, int startOffset, int endOffset) throws IOException {
     this.segment = segment;
+    this.endOffset = endOffset;
+    window = new FileWindow(segment.getChannel(), endOffset, WINDOW_BYTES);
+    recordEnd = startOffset;
   }
 
-  /** Returns the next header whose record lies wholly in the segment, or null at the end. */
-  @Nullable RecordHeader readNextHeader() throws IOException {
-    for (int offset = recordEnd;
-        offset + RecordHeader.BYTES <= segment.length;
-        offset += RecordHeader.ALIGNMENT) {
-      RecordHeader header =
-          RecordHeader.decodeHeader(
-              readRange(offset, RecordHeader.BYTES), segment.toLocation(offset));
+  long readSegmentHeader() {
+    return window.readRange(0, Segment.HEADER_BYTES).getLong();
+  }
+
+  /** Returns the next header whose record lies wholly in the range, or null at the end. */
+  @Nullable RecordHeader readNextHeader() {
+    for (int offset = recordEnd; offset < endOffset; offset += RecordHeader.ALIGNMENT) {
+      RecordHeader header = readHeader(offset);
       if (header != null
-          && offset + RecordHeader.getRecordBytes(header.payloadLength()) <= segment.length) {
-        skippedBytes += offset - recordEnd;
+          && offset + RecordHeader.getRecordBytes(header.payloadLength()) <= endOffset) {
         recordOffset = offset;
         recordEnd = offset + RecordHeader.getRecordBytes(header.payloadLength());
         return header;
@@ -38,9 +39,17 @@ final class SegmentScanner {
     return null;
   }
 
+  /** Returns null unless a valid header starts at offset. */
+  @Nullable RecordHeader readHeader(int offset) {
+    return offset + RecordHeader.BYTES > endOffset
+        ? null
+        : RecordHeader.decodeHeader(
+            window.readRange(offset, RecordHeader.BYTES), segment.toLocation(offset));
+  }
+
   /** Returns the current record's payload, valid until the next call. */
-  ByteBuffer readPayload(RecordHeader header) throws IOException {
-    return readRange(recordOffset + RecordHeader.BYTES, header.payloadLength());
+  ByteBuffer readPayload(RecordHeader header) {
+    return window.readRange((long) recordOffset + RecordHeader.BYTES, header.payloadLength());
   }
 
   long getLocation() {
@@ -51,17 +60,7 @@ final class SegmentScanner {
     return recordEnd;
   }
 
-  int getSkippedBytes() {
-    return skippedBytes;
-  }
-
-  private ByteBuffer readRange(int offset, int length) throws IOException {
-    if (offset < windowOffset || offset + length > windowOffset + window.limit()) {
-      int count = Math.min(Math.max(length, WINDOW_BYTES), segment.length - offset);
-      window = count > window.capacity() ? ByteBuffer.allocate(count) : window.clear().limit(count);
-      windowOffset = offset;
-      segment.readFully(window, offset);
-    }
-    return window.slice(offset - windowOffset, length);
+  boolean hasReadFailed() {
+    return window.hasReadFailed();
   }
 }

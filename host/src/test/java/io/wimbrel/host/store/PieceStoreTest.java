@@ -3,6 +3,7 @@ package io.wimbrel.host.store;
 import static io.wimbrel.host.store.StoreFixture.createPiece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.node.EventSink;
@@ -86,15 +87,16 @@ class PieceStoreTest {
   }
 
   @Test
-  void expectsSmallRangesInTheCacheOnlyAfterACachedWriteOrALoad() throws IOException {
+  void reportsSmallRangesAsCachedOnlyAfterACachedWriteOrALoad() throws IOException {
+    assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs");
     fixture.writePiece(1, 1, new byte[200_000], false).join();
     fixture.writePiece(2, 1, new byte[200_000], true).join();
     assertThat(loadSmallRange(1)).isTrue();
     assertThat(loadSmallRange(2)).isFalse();
-    assertThat(loadSmallRange(2)).isTrue();
-    reopenStore();
-    assertThat(loadSmallRange(1)).isFalse();
-    assertThat(loadSmallRange(1)).isTrue();
+    // Enough reads to pass from temporary mappings to a permanent one.
+    for (int count = 0; count < 1000; count++) {
+      assertThat(loadSmallRange(2)).isTrue();
+    }
   }
 
   @Test

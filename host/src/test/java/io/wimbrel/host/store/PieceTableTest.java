@@ -24,7 +24,10 @@ class PieceTableTest {
       var key = new PieceKey(0, random.nextInt(100), random.nextInt(62));
       var entry =
           new PieceTable.Entry(
-              step, random.nextInt(Frame.MAX_PIECE_BYTES + 1), random.nextBoolean());
+              step,
+              random.nextInt(Frame.MAX_PIECE_BYTES + 1),
+              random.nextLong(),
+              random.nextLong(RecordHeader.DELETED));
       if (random.nextInt(10) < (step / 50_000 % 2 == 0 ? 9 : 1)) {
         assertThat(table.putEntry(key, entry)).isEqualTo(expected.put(key, entry));
       } else {
@@ -35,7 +38,7 @@ class PieceTableTest {
 
   @Test
   void listsEachUnchangedPieceOnceWhileTheTableGrowsAndShrinks() {
-    var entry = new PieceTable.Entry(8, 1, false);
+    var entry = new PieceTable.Entry(8, 1, 1, RecordHeader.LIVE);
     LongStream.range(0, 10_000).forEach(id -> table.putEntry(new PieceKey(0, id, 0), entry));
     List<InventoryEntry> listed = new ArrayList<>();
     long cursor = 0;

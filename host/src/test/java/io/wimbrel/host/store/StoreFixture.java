@@ -34,6 +34,7 @@ final class StoreFixture implements AutoCloseable {
   void openStore() {
     store =
         PieceStore.open(
+            DiskAccess.SYSTEM,
             directory,
             segmentBytes,
             () -> Instant.ofEpochSecond(timeSeconds.get()),

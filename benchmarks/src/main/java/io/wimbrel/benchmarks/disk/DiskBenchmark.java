@@ -1,0 +1,79 @@
+package io.wimbrel.benchmarks.disk;
+
+import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.config.Ranges;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Measures the start-up and the maintenance of a full host on a {@link HardDiskModel}. */
+public final class DiskBenchmark {
+  /**
+   * docs/hosts.md defines the fields. Those with "disk" in their name count the model's time, which
+   * does not depend on the machine.
+   */
+  public record Result(
+      int pieceCount,
+      double indexBuildDiskS,
+      double startS,
+      double startDiskS,
+      Maintenance maintenance,
+      double restartS,
+      boolean verified) {}
+
+  /** What collection, compaction, listings and audits cost the concurrent writes. */
+  public record Maintenance(
+      int deletedPieceCount,
+      double collectionS,
+      double diskTimePercent,
+      int writeCount,
+      double maxWriteDelayDiskMs,
+      double p99WriteDelayMs,
+      double maxWriteDelayMs) {}
+
+  private DiskBenchmark() {}
+
+  /** Rounds pieceCount up to whole segments. */
+  public static Result runBenchmark(
+      Path directory, int pieceCount, int durationS, Consumer<String> progress) throws IOException {
+    Ranges.checkRange("pieces", pieceCount, 1, 20_000_000);
+    Ranges.checkRange("duration-s", durationS, 1, 3600);
+    var log =
+        new SyntheticLog(directory, Math.ceilDiv(pieceCount, SyntheticLog.PIECES_PER_SEGMENT));
+    log.createFiles();
+    progress.accept("Building the index of " + log.countPieces() + " pieces");
+    var buildDisk = new HardDiskModel(false);
+    log.openStore(buildDisk).close();
+
+    progress.accept("Starting, and then writing for " + durationS + " s during maintenance");
+    var disk = new HardDiskModel(true);
+    var workload = new DiskWorkload(log.countPieces(), disk);
+    long startTimeNanos = System.nanoTime();
+    double startS;
+    double startDiskS;
+    Maintenance maintenance;
+    try (PieceStore store = log.openStore(disk)) {
+      startS = (System.nanoTime() - startTimeNanos) / 1e9;
+      startDiskS = disk.getBusyNanos() / 1e9;
+      maintenance = workload.runWorkload(store, Duration.ofSeconds(durationS));
+    }
+
+    // A store saves nothing when it closes, so this is also the start after a crash.
+    startTimeNanos = System.nanoTime();
+    double restartS;
+    try (var _ = log.openStore(new HardDiskModel(true))) {
+      restartS = (System.nanoTime() - startTimeNanos) / 1e9;
+    }
+    try (PieceStore store = log.openStore(new HardDiskModel(false))) {
+      return new Result(
+          log.countPieces(),
+          buildDisk.getBusyNanos() / 1e9,
+          startS,
+          startDiskS,
+          maintenance,
+          restartS,
+          workload.verifyStore(store));
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package io.wimbrel.host.store;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds the indexes from the index files, and scans the ranges of the log that no intact block
+ * covers. That one rule handles a crash, a damaged index file and a log without index files.
+ */
+final class LogRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+  private static final int SCANS_PER_PROGRESS_MESSAGE = 100;
+
+  private final PieceLog log;
+  private final LogIndex index;
+  private final IndexJournal journal;
+
+  /** Segments whose length is known only from the index files. */
+  private final SequencedSet<Segment> uncheckedSegments = new LinkedHashSet<>();
+
+  private int scanCount;
+
+  LogRecovery(PieceLog log, LogIndex index, IndexJournal journal) {
+    this.log = log;
+    this.index = index;
+    this.journal = journal;
+  }
+
+  void recoverLog() throws IOException {
+    Map<Integer, RangeSet<Integer>> coveredRanges = new HashMap<>();
+    journal.replayBlocks(block -> {
+      block.pieces().forEach(index::applyChange);
+      coveredRanges
+          .computeIfAbsent(block.segmentId(), _ -> TreeRangeSet.create())
+          .add(Range.closedOpen(block.startOffset(), block.endOffset()));
+      Segment segment = log.findSegmentById(block.segmentId());
+      if (segment == null || block.sealed()) {
+        log.sealSegments(block.segmentId());
+      }
+      if (segment != null) {
+        segment.length = Math.max(segment.length, block.endOffset());
+        if (block.sealed()) {
+          uncheckedSegments.add(segment);
+        }
+      }
+    });
+    List<Segment> segments = log.listSegments();
+    for (Segment segment : segments) {
+      try {
+        recoverSegment(segment, coveredRanges.getOrDefault(segment.id, TreeRangeSet.create()));
+      } catch (IOException e) {
+        LOG.error("Cannot recover {}; the other segments are served", segment.path, e);
+        segment.unreadableBytes = Integer.MAX_VALUE;
+        log.sealSegments(segment.id);
+      }
+    }
+    journal.beginRange(segments.getLast(), segments.getLast().length);
+  }
+
+  /** Checks one segment that recovery has not opened. Returns false when none remains. */
+  boolean checkNextSegment() {
+    if (uncheckedSegments.isEmpty()) {
+      return false;
+    }
+    Segment segment = uncheckedSegments.removeFirst();
+    try {
+      if (log.findSegmentById(segment.id) != null) {
+        checkLength(segment);
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot open {}", segment.path, e);
+    }
+    return true;
+  }
+
+  /** Removes the pieces that a truncation has destroyed, so that inventories omit them. */
+  private void checkLength(Segment segment) throws IOException {
+    int fileBytes =
+        Math.clamp(segment.getChannel().size(), Segment.HEADER_BYTES, Integer.MAX_VALUE);
+    if (fileBytes < segment.length) {
+      LOG.error("{} must have {} bytes, but has {}", segment.path, segment.length, fileBytes);
+      log.sealSegments(segment.id);
+      index.listPieces(segment).stream()
+          .filter(piece -> piece.getEndOffset() > fileBytes)
+          .forEach(piece -> index.changePiece(piece.withState(RecordHeader.DELETED)));
+    }
+    segment.length = fileBytes;
+  }
+
+  private void recoverSegment(Segment segment, RangeSet<Integer> covered) throws IOException {
+    if (!uncheckedSegments.contains(segment)) {
+      checkLength(segment);
+    }
+    if (log.isAppendable(segment)) {
+      // After a process crash, records may be only in the page cache.
+      segment.getChannel().force(false);
+    }
+    for (Range<Integer> range :
+        covered
+            .complement()
+            .subRangeSet(Range.closedOpen(Segment.HEADER_BYTES, segment.length))
+            .asRanges()) {
+      scanRange(segment, range.lowerEndpoint(), range.upperEndpoint());
+    }
+    if (log.isAppendable(segment)) {
+      if (segment.length == Segment.HEADER_BYTES) {
+        segment.writeHeader();
+      }
+    } else if (!uncheckedSegments.contains(segment)) {
+      journal.beginRange(segment, segment.length);
+      journal.sealRange(segment.length);
+    }
+  }
+
+  private void scanRange(Segment segment, int startOffset, int endOffset) throws IOException {
+    if (++scanCount % SCANS_PER_PROGRESS_MESSAGE == 0) {
+      LOG.info("Building the index, now for {}", segment.path);
+    }
+    var scanner = new SegmentScanner(segment, startOffset, endOffset);
+    if (startOffset == Segment.HEADER_BYTES) {
+      checkFormat(segment, scanner.readSegmentHeader());
+    }
+    journal.beginRange(segment, startOffset);
+    int damagedBytes = endOffset - startOffset;
+    for (RecordHeader header = scanner.readNextHeader();
+        header != null;
+        header = scanner.readNextHeader()) {
+      if (recoverRecord(scanner, header)) {
+        damagedBytes -= RecordHeader.getRecordBytes(header.payloadLength());
+      }
+      // A read error may be temporary, so the rest of the range is scanned again at the next start.
+      if (!scanner.hasReadFailed()) {
+        journal.extendRange(scanner.getRecordEnd());
+      }
+    }
+    if (damagedBytes > 0) {
+      LOG.warn("Skipped {} bytes of torn or damaged records in {}", damagedBytes, segment.path);
+    }
+    if (scanner.hasReadFailed()) {
+      segment.unreadableBytes += damagedBytes;
+      log.sealSegments(segment.id);
+    } else if (log.isAppendable(segment) && endOffset == segment.length) {
+      segment.getChannel().truncate(scanner.getRecordEnd()).force(false);
+      segment.length = scanner.getRecordEnd();
+    } else {
+      journal.extendRange(endOffset);
+    }
+  }
+
+  /** Returns false if the record's payload is damaged. */
+  private boolean recoverRecord(SegmentScanner scanner, RecordHeader header) {
+    if (header.state() == RecordHeader.DELETED) {
+      return true;
+    }
+    var piece = IndexedPiece.fromHeader(header, scanner.getLocation());
+    IndexedPiece current = index.findCurrentPiece(piece);
+    // Only the last segment can be torn, but a torn record must never replace an intact one.
+    if (current == null
+        && (log.isActive(scanner.segment) || index.findEntry(piece) != null)
+        && !header.matchesPayload(scanner.readPayload(header))) {
+      return false;
+    }
+    index.installRecord(current == null ? piece : current);
+    return true;
+  }
+
+  /** A valid record shows that an unexpected header is damage, and not another format. */
+  private static void checkFormat(Segment segment, long header) throws IOException {
+    boolean magicMatches = (int) (header >>> 32) == Segment.MAGIC;
+    if (magicMatches && (int) header == Segment.VERSION) {
+      return;
+    }
+    // A torn header has version 0.
+    if (magicMatches
+        && (int) header != 0
+        && new SegmentScanner(segment, Segment.HEADER_BYTES, segment.length).readNextHeader()
+            == null) {
+      throw new IllegalStateException(
+          "the format version of %s must be %d, but was %d"
+              .formatted(segment.path, Segment.VERSION, (int) header));
+    }
+    LOG.warn(
+        "{} has the damaged header {}; its intact records are served",
+        segment.path,
+        Long.toHexString(header));
+  }
+}

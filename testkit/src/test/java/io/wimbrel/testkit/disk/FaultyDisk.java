@@ -1,0 +1,53 @@
+package io.wimbrel.testkit.disk;
+
+import com.google.common.collect.Range;
+import io.wimbrel.host.store.DiskAccess;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/** A disk with unreadable sectors, failing writes, a size limit and a record of what is synced. */
+final class FaultyDisk implements DiskAccess, DiskObserver {
+  final Map<Path, Range<Long>> unreadableRanges = new ConcurrentHashMap<>();
+  final Set<Path> readFiles = ConcurrentHashMap.newKeySet();
+  final Map<Path, Long> syncedLengths = new ConcurrentHashMap<>();
+  final AtomicInteger syncCount = new AtomicInteger();
+  volatile Predicate<Path> unwritableFiles = _ -> false;
+  volatile Runnable syncListener = () -> {};
+  volatile long usableBytes = 1L << 40;
+
+  @Override
+  public FileChannel openFile(Path path, OpenOption... options) throws IOException {
+    return new ObservedChannel(this, path, options);
+  }
+
+  @Override
+  public long getUsableBytes(Path directory) {
+    return usableBytes;
+  }
+
+  @Override
+  public void observeOperation(Operation operation, Path path, long offset, long length)
+      throws IOException {
+    if (operation == Operation.READ) {
+      readFiles.add(path);
+      Range<Long> unreadable = unreadableRanges.get(path);
+      if (unreadable != null && unreadable.isConnected(Range.closed(offset, offset + length - 1))) {
+        throw new IOException("Input/output error");
+      }
+    } else if (operation == Operation.WRITE && unwritableFiles.test(path)) {
+      throw new IOException("Input/output error");
+    } else if (operation == Operation.SYNC) {
+      syncListener.run();
+      syncCount.incrementAndGet();
+      syncedLengths.put(path, Files.size(path));
+    }
+  }
+}
