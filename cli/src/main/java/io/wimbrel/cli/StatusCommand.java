@@ -5,6 +5,7 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterStatus;
+import io.wimbrel.admin.query.SpreadStatus;
 import io.wimbrel.admin.query.StatusQuery;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -73,6 +74,7 @@ final class StatusCommand extends ClientCommand implements Runnable {
                 status.startedChunks(),
                 status.blockedChunks(),
                 status.unavailableChunks()));
+    text.append("Spread:  ").append(formatSpread(status.spread())).append('\n');
     text.append(
         "Repair:  %s, %,.0f chunks/s, %,d repaired, %s%n%n"
             .formatted(
@@ -107,6 +109,18 @@ final class StatusCommand extends ClientCommand implements Runnable {
             })
         .map(entry -> "%,d %s".formatted(entry.getValue(), entry.getKey()))
         .collect(Collectors.joining(", "));
+  }
+
+  private static String formatSpread(SpreadStatus spread) {
+    return "the hosts allow a cap of %s per provider; %s"
+        .formatted(
+            formatCount(spread.providerCap(), "piece"),
+            spread.recounting()
+                ? "recounting after a change of providers"
+                : "%s misplaced, %,d above max_pieces_per_provider"
+                    .formatted(
+                        formatCount(spread.misplacedChunks(), "chunk"),
+                        spread.concentratedChunks()));
   }
 
   private static String formatRepairMode(ClusterStatus status) {

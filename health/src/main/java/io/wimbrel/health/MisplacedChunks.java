@@ -1,15 +1,21 @@
 package io.wimbrel.health;
 
-/** Keeps {@link ChunkStates#MOVING} set on every chunk that exceeds the enforced provider cap. */
+import java.util.BitSet;
+
+/**
+ * Keeps {@link ChunkStates#MOVING} set on every chunk that exceeds the enforced provider cap,
+ * unless its move is postponed.
+ */
 final class MisplacedChunks {
   private final HealthOptions options;
   private final ChunkStates chunks;
   private final RequiredCaps requiredCaps;
+  private final BitSet postponed = new BitSet();
 
   /** 0 until the providers are known. */
   private int attainableCap;
 
-  private int toleratedCap;
+  private boolean allPostponed;
   private int enforcedCap;
 
   MisplacedChunks(HealthOptions options, ChunkStates chunks, RequiredCaps requiredCaps) {
@@ -31,23 +37,35 @@ final class MisplacedChunks {
     attainableCap = cap;
   }
 
-  void setToleratedCap(int cap) {
-    toleratedCap = cap;
+  void setPostponed(int chunkIndex, boolean isPostponed) {
+    postponed.set(chunkIndex, isPostponed);
   }
 
-  boolean isMisplaced(int chunkIndex) {
-    return requiredCaps.getCap(chunkIndex) > enforcedCap;
+  void postponeAll() {
+    allPostponed = true;
+  }
+
+  /** Ends every postponement, and returns whether {@link #restoreFlags} is needed. */
+  boolean resumeAll() {
+    boolean flagsCleared = !postponed.isEmpty();
+    postponed.clear();
+    allPostponed = false;
+    return flagsCleared;
+  }
+
+  boolean needsMove(int chunkIndex) {
+    return requiredCaps.getCap(chunkIndex) > enforcedCap && !postponed.get(chunkIndex);
   }
 
   /**
-   * Enforces the greater of the attainable and the tolerated cap. It updates neither the tree nor
-   * the flags of draining chunks, which it may clear.
+   * Enforces the attainable cap, or none while all moves are postponed or required caps are stale.
+   * It updates neither the tree nor the flags of draining chunks, which it may clear.
    *
    * @return the change in the number of misplaced chunks
    */
-  long enforceCap() {
+  long enforceCap(boolean stale) {
     int oldCap = enforcedCap;
-    enforcedCap = Math.max(getAttainableCap(), toleratedCap);
+    enforcedCap = Math.max(getAttainableCap(), allPostponed || stale ? options.totalPieces() : 0);
     long countChange =
         requiredCaps.countChunksAbove(enforcedCap) - requiredCaps.countChunksAbove(oldCap);
     if (countChange > 0) {
@@ -58,7 +76,10 @@ final class MisplacedChunks {
     return countChange;
   }
 
-  /** Sets the flags that the end of a drain cleared. Returns false if no chunk is misplaced. */
+  /**
+   * Sets the flags that a postponement or the end of a drain cleared. Returns false if no chunk is
+   * misplaced.
+   */
   boolean restoreFlags() {
     if (requiredCaps.countChunksAbove(enforcedCap) == 0) {
       return false;
@@ -83,6 +104,10 @@ final class MisplacedChunks {
     requiredCaps.visitChunks(
         lowerCap,
         upperCap,
-        index -> chunks.setState(index, change.computeState(chunks.getState(index))));
+        index -> {
+          if (!postponed.get(index)) {
+            chunks.setState(index, change.computeState(chunks.getState(index)));
+          }
+        });
   }
 }

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * needs repair and is not marked. Marks and forced unavailability are local to this instance and
  * not checkpointed.
  *
- * <p>A chunk is <em>misplaced</em> when its required provider cap exceeds both the attainable and
- * the tolerated cap. The caller computes all three.
+ * <p>A chunk is <em>misplaced</em> when its required provider cap exceeds the attainable one. The
+ * caller computes both.
  *
  * <p>Health can exceed totalPieces. Histograms and scheduling count such a chunk at totalPieces.
  */
@@ -86,7 +86,8 @@ public final class ShardHealth implements AutoCloseable {
       if (reader.hasProviders()) {
         health.misplaced.readCheckpoint(reader);
         health.staleChunks.readCheckpoint(reader);
-        health.setToleratedCap(0);
+        health.restoreMovingFlags();
+        health.enforceProviderCap();
       }
       JitWarmup.startIfLarge(health.chunks.getCapacity());
       return health;
@@ -164,6 +165,7 @@ public final class ShardHealth implements AutoCloseable {
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
     requiredCaps.setCap(chunkIndex, 0);
+    misplaced.setPostponed(chunkIndex, false);
     unavailable.setReadable(chunkIndex, false);
     for (int i = 0; i < pieces.hostIds().length; i++) {
       appendIndexEntry(pieces.getListKey(i), chunkIndex, true);
@@ -209,8 +211,8 @@ public final class ShardHealth implements AutoCloseable {
     if (batch.applyBatch(index, chunks, tree)) {
       heap.resetToRoot();
     }
-    if (batch.clearsMovingFlags() && misplaced.restoreFlags()) {
-      recomputeTree();
+    if (batch.clearsMovingFlags()) {
+      restoreMovingFlags();
     }
   }
 
@@ -220,6 +222,7 @@ public final class ShardHealth implements AutoCloseable {
     chunks.checkPresent(chunkIndex);
     int oldFlag = getMisplacedFlag(chunkIndex);
     requiredCaps.setCap(chunkIndex, cap);
+    misplaced.setPostponed(chunkIndex, false);
     if (getMisplacedFlag(chunkIndex) != oldFlag) {
       updateChunk(chunkIndex, pieces, pieces);
     }
@@ -233,14 +236,40 @@ public final class ShardHealth implements AutoCloseable {
     enforceProviderCap();
   }
 
-  /** Exempts the chunks that meet cap from being misplaced. It is local, like a mark. */
-  public synchronized void setToleratedCap(int cap) {
-    misplaced.setToleratedCap(cap);
+  /**
+   * Makes a misplaced chunk without a draining host need no move, until its required cap is set or
+   * {@link #resumeMoves}. That is local, like a mark. Returns false if the chunk needs no move.
+   */
+  public synchronized boolean postponeMove(int chunkIndex) {
+    if (!misplaced.needsMove(chunkIndex)) {
+      return false;
+    }
+    misplaced.setPostponed(chunkIndex, true);
+    tree.setChunkState(chunkIndex, chunks.getState(chunkIndex) & ~ChunkStates.MOVING);
+    return true;
+  }
+
+  /** Postpones the moves of all misplaced chunks, future ones included. */
+  public synchronized void postponeAllMoves() {
+    misplaced.postponeAll();
     enforceProviderCap();
   }
 
+  public synchronized void resumeMoves() {
+    if (misplaced.resumeAll()) {
+      restoreMovingFlags();
+    }
+    enforceProviderCap();
+  }
+
+  private void restoreMovingFlags() {
+    if (misplaced.restoreFlags()) {
+      recomputeTree();
+    }
+  }
+
   private void enforceProviderCap() {
-    long countChange = misplaced.enforceCap();
+    long countChange = misplaced.enforceCap(!staleChunks.isEmpty());
     if (countChange != 0) {
       recomputeTree();
     }
@@ -249,21 +278,35 @@ public final class ShardHealth implements AutoCloseable {
     }
   }
 
-  /** Makes the required caps of the hosts' chunks stale, because the hosts' providers changed. */
+  /**
+   * Makes the required caps of the hosts' chunks stale, because the hosts' providers changed. No
+   * chunk needs a move until all are polled.
+   */
   public synchronized void invalidateRequiredCaps(Collection<Integer> hostIds) {
     if (!hostIds.isEmpty()) {
       staleChunks.addHosts(hostIds);
+      enforceProviderCap();
     }
   }
 
   /** Returns up to maxCount stale chunks. Set their required caps before the next checkpoint. */
   public synchronized int[] pollStaleChunks(int maxCount) {
-    return staleChunks.isEmpty() ? new int[0] : staleChunks.pollChunks(maxCount);
+    if (staleChunks.isEmpty()) {
+      return new int[0];
+    }
+    int[] chunkIndexes = staleChunks.pollChunks(maxCount);
+    enforceProviderCap();
+    return chunkIndexes;
   }
 
   /** Returns the lowest provider cap that the chunk meets, and at least maxPiecesPerProvider. */
   public synchronized int getRequiredCap(int chunkIndex) {
     return requiredCaps.getCap(chunkIndex);
+  }
+
+  /** Returns whether the chunk is misplaced, also while its move is postponed. */
+  public synchronized boolean isMisplaced(int chunkIndex) {
+    return requiredCaps.getCap(chunkIndex) > misplaced.getAttainableCap();
   }
 
   public synchronized ProviderSpread getProviderSpread() {
@@ -275,7 +318,7 @@ public final class ShardHealth implements AutoCloseable {
   }
 
   private int getMisplacedFlag(int chunkIndex) {
-    return misplaced.isMisplaced(chunkIndex) ? ChunkStates.MOVING : 0;
+    return misplaced.needsMove(chunkIndex) ? ChunkStates.MOVING : 0;
   }
 
   private void recomputeTree() {

@@ -238,14 +238,24 @@ final class RandomWorkload implements AutoCloseable {
           Chunk chunk = entry.getValue();
           chunk.requiredCap = random.nextInt(TOTAL_PIECES + 1);
           health.setRequiredCap(entry.getKey(), chunk.pieces, chunk.requiredCap);
+          chunk.postponed = false;
+          if (random.nextInt(4) == 0 && model.drainingHosts.stream().noneMatch(chunk::hasHost)) {
+            chunk.postponed = model.needsMove(chunk);
+            assertThat(health.postponeMove(entry.getKey())).isEqualTo(chunk.postponed);
+          }
         });
   }
 
   private void changeEnforcedCap() {
     model.attainableCap = random.nextInt(1, TOTAL_PIECES + 1);
-    model.toleratedCap = random.nextInt(TOTAL_PIECES);
     health.setAttainableCap(model.attainableCap);
-    health.setToleratedCap(model.toleratedCap);
+    if (random.nextInt(5) == 0) {
+      model.movesPostponed = true;
+      health.postponeAllMoves();
+    } else if (random.nextBoolean()) {
+      model.resumeMoves();
+      health.resumeMoves();
+    }
   }
 
   private void popChunks() {
@@ -318,7 +328,7 @@ final class RandomWorkload implements AutoCloseable {
     health.close();
     health = ShardHealth.openCheckpoint(directory.resolve("working"), createOptions(), checkpoint);
     assertThat(health.getCheckpointLogIndex()).isEqualTo(checkpointCount);
-    model.toleratedCap = 0;
+    model.resumeMoves();
     for (Chunk chunk : model.chunks.values()) {
       chunk.marked = false;
       chunk.forcedUnavailable = false;

@@ -21,6 +21,7 @@ final class ReferenceModel {
     int fileIndex;
     ChunkPieces pieces;
     int requiredCap;
+    boolean postponed;
     boolean marked;
     boolean forcedUnavailable;
 
@@ -42,7 +43,7 @@ final class ReferenceModel {
   final Set<Integer> drainingHosts = new HashSet<>();
   int repairThreshold = 6;
   int attainableCap = 1;
-  int toleratedCap;
+  boolean movesPostponed;
 
   Chunk getChunk(int chunkIndex) {
     return requireNonNull(chunks.get(chunkIndex));
@@ -71,6 +72,17 @@ final class ReferenceModel {
     return chunks.values().stream().filter(chunk -> chunk.requiredCap > cap).count();
   }
 
+  boolean needsMove(Chunk chunk) {
+    return chunk.requiredCap > Math.max(PROVIDER_CAP, attainableCap)
+        && !chunk.postponed
+        && !movesPostponed;
+  }
+
+  void resumeMoves() {
+    movesPostponed = false;
+    chunks.values().forEach(chunk -> chunk.postponed = false);
+  }
+
   boolean isUnavailable(Chunk chunk) {
     return chunk.forcedUnavailable || countLivePieces(chunk) < DATA_PIECES;
   }
@@ -78,7 +90,7 @@ final class ReferenceModel {
   boolean needsRepair(Chunk chunk) {
     return !isUnavailable(chunk)
         && (countLivePieces(chunk) <= repairThreshold
-            || chunk.requiredCap > Math.max(PROVIDER_CAP, Math.max(attainableCap, toleratedCap))
+            || needsMove(chunk)
             || Arrays.stream(chunk.pieces.hostIds()).anyMatch(drainingHosts::contains));
   }
 

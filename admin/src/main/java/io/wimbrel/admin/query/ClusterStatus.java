@@ -30,6 +30,7 @@ public record ClusterStatus(
     long startedChunks,
     long blockedChunks,
     long unavailableChunks,
+    SpreadStatus spread,
     long repairedChunks,
     double repairsPerS,
     @Nullable Double estimatedTimeToSafetyS,

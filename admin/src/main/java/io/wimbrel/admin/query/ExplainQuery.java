@@ -19,6 +19,7 @@ public final class ExplainQuery {
    *
    * @param path the least healthy file under the requested path
    * @param chunksAhead recoverable chunks in the cluster that are less healthy
+   * @param misplacedChunks the file's chunks with pieces to move to a less used provider
    */
   public record Explanation(
       String path,
@@ -26,7 +27,8 @@ public final class ExplainQuery {
       @JsonUnwrapped HealthCertainty certainty,
       String state,
       String reason,
-      long chunksAhead) {}
+      long chunksAhead,
+      int misplacedChunks) {}
 
   private record Diagnosis(String state, String reason) {}
 
@@ -57,8 +59,25 @@ public final class ExplainQuery {
         file.health(),
         file.certainty(),
         diagnosis.state(),
-        diagnosis.reason(),
-        chunksAhead);
+        diagnosis.reason() + describeSpread(config, status.spread(), file),
+        chunksAhead,
+        file.misplacedChunks());
+  }
+
+  /** Returns a sentence with a leading space, or nothing if the file meets the provider cap. */
+  private static String describeSpread(
+      ClusterConfig config, SpreadStatus spread, HealthQuery.Result file) {
+    if (file.misplacedChunks() > 0) {
+      return " It has %s: one provider holds at least %d pieces of a chunk, and the hosts allow a cap of %d."
+          .formatted(
+              formatCount(file.misplacedChunks(), "misplaced chunk"),
+              file.requiredProviderCap(),
+              spread.providerCap());
+    }
+    return file.requiredProviderCap() > config.maxPiecesPerProvider()
+        ? " One provider holds at least %d pieces of a chunk, because too few providers accept pieces."
+            .formatted(file.requiredProviderCap())
+        : "";
   }
 
   /** Returns null when no scheduler answers. */
@@ -110,7 +129,9 @@ public final class ExplainQuery {
           "Pieces rebuilt for one of its chunks fail their checksums. Upload the file again.");
     } else if (state == ChunkState.CHUNK_STATE_STARTED) {
       return new Diagnosis("started", "A worker is repairing it now.");
-    } else if (health > config.repairThreshold() && !hasDrainingHost(access, file)) {
+    } else if (health > config.repairThreshold()
+        && file.misplacedChunks() == 0
+        && !hasDrainingHost(access, file)) {
       return new Diagnosis(
           "healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
     } else if (status.repairPaused()) {

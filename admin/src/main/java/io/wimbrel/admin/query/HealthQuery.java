@@ -45,6 +45,8 @@ public final class HealthQuery {
    * An entry with its least healthy children or chunks.
    *
    * @param undecodable a chunk of this file is unavailable after repeated checksum mismatches
+   * @param misplacedChunks this file's chunks with pieces to move to a less used provider
+   * @param requiredProviderCap the lowest cap, from max_pieces_per_provider, that this file meets
    */
   public record Result(
       String path,
@@ -52,6 +54,8 @@ public final class HealthQuery {
       int health,
       @JsonUnwrapped HealthCertainty certainty,
       boolean undecodable,
+      int misplacedChunks,
+      int requiredProviderCap,
       List<Entry> children,
       List<Chunk> chunks) {}
 
@@ -70,6 +74,8 @@ public final class HealthQuery {
           subscribers.isEmpty() ? totalPieces : subscribers.getFirst().health(),
           certainty,
           false,
+          0,
+          0,
           subscribers,
           List.of());
     }
@@ -100,6 +106,8 @@ public final class HealthQuery {
         entry.health(),
         certainty,
         response.getUndecodable(),
+        response.getMisplacedChunks(),
+        response.getRequiredProviderCap(),
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
         response.getChunksList().stream().map(HealthQuery::convertChunk).toList());
   }

@@ -103,6 +103,7 @@ public final class StatusQuery {
         scheduler.getStartedChunks(),
         scheduler.getBlockedChunks(),
         unavailableCount,
+        SpreadStatus.fromShards(shards, config.maxPiecesPerProvider()),
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
         scheduler.getRepairsPerS(),
         estimateSeconds(safety, unsafeCount, scheduler.getRepairsPerS()),

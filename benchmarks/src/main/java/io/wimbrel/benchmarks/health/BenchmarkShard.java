@@ -1,6 +1,7 @@
 package io.wimbrel.benchmarks.health;
 
 import static io.wimbrel.benchmarks.health.HealthBenchmarkOptions.DATA_PIECES;
+import static io.wimbrel.benchmarks.health.HealthBenchmarkOptions.PROVIDER_CAP;
 import static io.wimbrel.benchmarks.health.HealthBenchmarkOptions.REPAIR_THRESHOLD;
 import static io.wimbrel.benchmarks.health.HealthBenchmarkOptions.TOTAL_PIECES;
 
@@ -16,12 +17,12 @@ import java.util.List;
 /** One shard's health state, with the generators of its contents. */
 final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor {
   private static final HealthOptions OPTIONS =
-      new HealthOptions(DATA_PIECES, TOTAL_PIECES, REPAIR_THRESHOLD);
+      new HealthOptions(DATA_PIECES, TOTAL_PIECES, REPAIR_THRESHOLD).withProviderCap(PROVIDER_CAP);
 
   private final SyntheticNamespace namespace;
   private final SyntheticPlacement placement;
   private final Path directory;
-  private final ChunkPieces pieces = new ChunkPieces(new int[TOTAL_PIECES], 0, 0);
+  private final ChunkPieces pieces;
 
   /** Pairs of chunk index and reported health. */
   private final IntList poppedChunks = new IntArrayList();
@@ -33,6 +34,8 @@ final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor 
     this.directory = directory;
     placement = new SyntheticPlacement(namespace.getSeed(), options);
     health = ShardHealth.createEmpty(directory.resolve("working"), OPTIONS);
+    health.setAttainableCap(PROVIDER_CAP);
+    pieces = new ChunkPieces(new int[placement.getMaxPieces()], 0, 0);
   }
 
   ShardHealth getHealth() {
@@ -45,7 +48,7 @@ final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor 
 
   /** Applies the placement's repairs in scattered chunk order. */
   void applyRepairs() {
-    var after = new ChunkPieces(new int[TOTAL_PIECES], 0, 0);
+    var after = new ChunkPieces(new int[placement.getMaxPieces()], 0, 0);
     for (int i = 0; i < namespace.getChunkCount(); i++) {
       int chunkIndex = (int) (i * SyntheticNamespace.PERMUTATION_PRIME % namespace.getChunkCount());
       if (placement.isRepaired(chunkIndex)) {
@@ -96,6 +99,10 @@ final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor 
     for (int i = 0; i < chunkCount; i++) {
       placement.generateHosts(firstChunkIndex + i, false, pieces.hostIds());
       health.addChunk(firstChunkIndex + i, fileIndex, pieces);
+      if (placement.isMisplaced()) {
+        int requiredCap = TOTAL_PIECES - (firstChunkIndex + i) % (TOTAL_PIECES - PROVIDER_CAP);
+        health.setRequiredCap(firstChunkIndex + i, pieces, requiredCap);
+      }
     }
   }
 

@@ -19,7 +19,7 @@ final class Recount implements SyntheticNamespace.Visitor {
   private final ShardHealth health;
   private final SyntheticPlacement placement;
   private final boolean[] onlineByHostId;
-  private final int[] hostIds = new int[TOTAL_PIECES];
+  private final int[] hostIds;
   private final long[] histogram = new long[TOTAL_PIECES + 1];
   private final IntList parentByDirectory = new IntArrayList();
   private final IntList healthByDirectory = new IntArrayList();
@@ -28,6 +28,7 @@ final class Recount implements SyntheticNamespace.Visitor {
   Recount(ShardHealth health, SyntheticPlacement placement, boolean[] onlineByHostId) {
     this.health = health;
     this.placement = placement;
+    hostIds = new int[placement.getMaxPieces()];
     this.onlineByHostId = onlineByHostId;
   }
 
@@ -60,7 +61,7 @@ final class Recount implements SyntheticNamespace.Visitor {
     int fileHealth = NO_HEALTH;
     for (int i = 0; i < chunkCount; i++) {
       int livePieceCount = countLivePieces(firstChunkIndex + i);
-      histogram[livePieceCount]++;
+      histogram[Math.min(livePieceCount, TOTAL_PIECES)]++;
       fileHealth = Math.min(fileHealth, livePieceCount);
       recordComparison(livePieceCount == health.getChunkHealth(firstChunkIndex + i));
     }
@@ -70,16 +71,17 @@ final class Recount implements SyntheticNamespace.Visitor {
 
   private void comparePoppedChunks(IntList poppedChunks, int lastPoppedHealth) {
     long[] remainingCounts = histogram.clone();
+    int maxWaitingHealth = placement.isMisplaced() ? TOTAL_PIECES : REPAIR_THRESHOLD;
     var seenChunks = new IntOpenHashSet();
     for (int i = 0; i < poppedChunks.size(); i += 2) {
-      int livePieceCount = countLivePieces(poppedChunks.getInt(i));
+      int livePieceCount = Math.min(countLivePieces(poppedChunks.getInt(i)), TOTAL_PIECES);
       remainingCounts[livePieceCount]--;
       recordComparison(seenChunks.add(poppedChunks.getInt(i)));
       recordComparison(livePieceCount == poppedChunks.getInt(i + 1));
-      recordComparison(livePieceCount >= DATA_PIECES && livePieceCount <= REPAIR_THRESHOLD);
+      recordComparison(livePieceCount >= DATA_PIECES && livePieceCount <= maxWaitingHealth);
     }
     int remainingMinimum = NO_HEALTH;
-    for (int count = REPAIR_THRESHOLD; count >= DATA_PIECES; count--) {
+    for (int count = maxWaitingHealth; count >= DATA_PIECES; count--) {
       remainingMinimum = remainingCounts[count] > 0 ? count : remainingMinimum;
     }
     recordComparison(remainingMinimum >= lastPoppedHealth);

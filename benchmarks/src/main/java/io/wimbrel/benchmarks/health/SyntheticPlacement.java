@@ -14,13 +14,25 @@ final class SyntheticPlacement {
 
   private final long seed;
   private final int repairedPercent;
+  private final int surplusPieces;
+  private final boolean misplaced;
   private final long[] lastDrawByHost;
   private long drawCount;
 
   SyntheticPlacement(long seed, HealthBenchmarkOptions options) {
     this.seed = seed;
     repairedPercent = options.repairedPercent();
+    surplusPieces = options.surplusPieces();
+    misplaced = options.misplaced();
     lastDrawByHost = new long[options.hosts()];
+  }
+
+  int getMaxPieces() {
+    return TOTAL_PIECES + surplusPieces;
+  }
+
+  boolean isMisplaced() {
+    return misplaced;
   }
 
   boolean isRepaired(int chunkIndex) {
@@ -30,9 +42,9 @@ final class SyntheticPlacement {
   /** Fills hostIds with the chunk's hosts before or after its repair, which moves five pieces. */
   void generateHosts(int chunkIndex, boolean afterRepair, int[] hostIds) {
     var random = new SplittableRandom(seed + chunkIndex + 1);
-    int storedCount = TOTAL_PIECES - random.nextInt(REPLACED_PIECES);
+    int storedCount = hostIds.length - random.nextInt(REPLACED_PIECES + surplusPieces);
     drawCount++;
-    for (int i = 0; i < TOTAL_PIECES; i++) {
+    for (int i = 0; i < hostIds.length; i++) {
       boolean replaced = afterRepair && i >= storedCount - REPLACED_PIECES;
       hostIds[i] = i < storedCount ? drawUnusedHost(random, replaced ? Integer.SIZE : 0) : 0;
     }

@@ -13,12 +13,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthBenchmarkTest {
   @ParameterizedTest
-  @CsvSource({"1, 1, 30, 30", "2000, 2000, 30, 5", "40000, 5001, 200, 16"})
+  @CsvSource({
+    "1, 1, 30, 30, 0, false",
+    "2000, 2000, 30, 5, 0, false",
+    "40000, 5001, 200, 16, 0, false",
+    "4000, 501, 200, 16, 10, true"
+  })
   void verifiesResultsAndDeletesItsFiles(
-      int chunks, int files, int hosts, int offlineHosts, @TempDir Path directory)
+      int chunks,
+      int files,
+      int hosts,
+      int offlineHosts,
+      int surplusPieces,
+      boolean misplaced,
+      @TempDir Path directory)
       throws Exception {
     var options =
-        new HealthBenchmarkOptions(chunks, files, hosts, offlineHosts, 3, 20, false, 7, directory);
+        new HealthBenchmarkOptions(
+            chunks,
+            files,
+            hosts,
+            offlineHosts,
+            3,
+            20,
+            surplusPieces,
+            misplaced,
+            false,
+            7,
+            directory);
 
     assertThat(HealthBenchmark.runBenchmark(options, _ -> {}).verified()).isTrue();
     assertThat(directory).isEmptyDirectory();
@@ -26,7 +48,8 @@ class HealthBenchmarkTest {
 
   @Test
   void detectsStaleHealthAndSkippedChunks(@TempDir Path directory) {
-    var options = new HealthBenchmarkOptions(5000, 500, 100, 0, 1, 0, false, 7, directory);
+    var options =
+        new HealthBenchmarkOptions(5000, 500, 100, 0, 1, 0, 0, false, false, 7, directory);
     boolean[] onlineByHostId = new boolean[101];
     Arrays.fill(onlineByHostId, 1, 91, true);
     try (var shard =

@@ -36,6 +36,12 @@ final class HealthBenchCommand implements Callable<Integer> {
       description = "Percentage of chunks repaired before the outage, which fragments the index.")
   int repairedPercent = 10;
 
+  @Option(names = "--surplus-pieces", description = "The most returned pieces of a chunk, 0 to 10.")
+  int surplusPieces;
+
+  @Option(names = "--misplaced", description = "Make every chunk exceed the provider cap.")
+  boolean misplaced;
+
   @Option(
       names = "--cold-cache",
       description = "Evict the index from the page cache before each timed host event.")
@@ -59,6 +65,8 @@ final class HealthBenchCommand implements Callable<Integer> {
             offlineHosts,
             shards,
             repairedPercent,
+            surplusPieces,
+            misplaced,
             coldCache,
             seed,
             dataDirectory);

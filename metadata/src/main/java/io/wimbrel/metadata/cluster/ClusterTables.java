@@ -10,6 +10,8 @@ import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreBatch;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -97,6 +99,7 @@ final class ClusterTables {
     if (newLevel > getFeatureLevel()) {
       store.raiseFeatureLevel(newLevel);
       version.setVersion(logIndex).setFeatureLevel(newLevel);
+      List.copyOf(hosts.values()).forEach(host -> putHost(host.toBuilder(), logIndex));
     }
     return getVersion();
   }
@@ -218,8 +221,16 @@ final class ClusterTables {
     commitChanges(logIndex);
   }
 
-  /** Stores host. A status whose event sequence is logIndex is a new host event. */
+  /**
+   * Stores host. A status whose event sequence is logIndex is a new host event, and so is a changed
+   * provider.
+   */
   HostRecord putHost(HostRecord.Builder builder, long logIndex) {
+    int providerId = HostStatuses.computeProviderId(builder.getProvider());
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_2
+        && builder.getStatus().getProviderId() != providerId) {
+      builder.getStatusBuilder().setProviderId(providerId).setEventSequence(logIndex);
+    }
     HostRecord host = builder.setVersion(logIndex).build();
     indexHost(host);
     writeRecord(HOST_TABLE, host.getStatus().getHostId(), host);

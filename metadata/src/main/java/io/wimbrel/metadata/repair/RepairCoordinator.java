@@ -7,6 +7,7 @@ import io.wimbrel.metadata.shard.HostTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
@@ -50,18 +51,23 @@ public final class RepairCoordinator {
 
   /** The state of one Raft term as leader. */
   private record Leadership(
-      ChunkMarks marks, BlockedChunks blocked, SchedulerSession session, FailedAttempts failures) {}
+      ChunkMarks marks,
+      BlockedChunks blocked,
+      SchedulerSession session,
+      FailedAttempts failures,
+      ProviderMoves moves) {}
 
   /** For this long after a committed repair, targets are assumed to exist. */
   private static final long CAPACITY_EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Shard shard;
-  private final int totalPieces;
+  private final ClusterConfig config;
   private final LongSupplier clock;
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
   private final ClientActivity clientActivity;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
+  private volatile int providerCap;
   private boolean hostsChanged;
   private long lastCommitNanos;
   private @Nullable Leadership leadership;
@@ -69,12 +75,12 @@ public final class RepairCoordinator {
   /** Registers with shard. The clock returns monotonic nanoseconds. */
   public RepairCoordinator(
       Shard shard,
-      int totalPieces,
+      ClusterConfig config,
       LongSupplier clock,
       AlertRegistry alerts,
       SourceChecker sourceChecker) {
     this.shard = shard;
-    this.totalPieces = totalPieces;
+    this.config = config;
     this.clock = clock;
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
@@ -86,6 +92,7 @@ public final class RepairCoordinator {
   public PollShardResponse pollShard(PollShardRequest request) {
     return shard.callLocked(health -> {
       Leadership current = requireLeadership(health);
+      current.moves().refreshState(health, clock.getAsLong());
       return request.getTerm() == 0
           ? PollShardResponse.getDefaultInstance()
           : current
@@ -184,11 +191,13 @@ public final class RepairCoordinator {
     return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
   }
 
-  private static BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
+  private BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
     ChunkRecord record = repair.getRecord();
     return repair
         .setLiveMask(hosts.computeLiveMask(record))
-        .setDrainingMask(hosts.computeDrainingMask(record));
+        .setDrainingMask(
+            hosts.computeDrainingMask(record)
+                | ProviderMoves.selectPieces(config, hosts, record, providerCap));
   }
 
   /**
@@ -204,6 +213,7 @@ public final class RepairCoordinator {
       Leadership current = requireLeadership(health);
       // A chunk that depends on offline hosts is unavailable again until they serve another read.
       request.getRetriesList().forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
+      request.getRetriesList().forEach(retry -> postponeFailedMove(health, current, retry));
       IntStream waitingIndexes =
           request.getRetriesList().stream()
               .mapToInt(RepairRetry::getChunkIndex)
@@ -227,6 +237,17 @@ public final class RepairCoordinator {
     });
   }
 
+  private void postponeFailedMove(ShardHealth health, Leadership current, RepairRetry retry) {
+    int chunkIndex = retry.getChunkIndex();
+    if ((retry.getReassignable() || current.blocked().isBlocked(chunkIndex))
+        && current
+            .moves()
+            .tryPostponeMove(
+                health, shard.getHostTable(), chunkIndex, retry.getRecord(), clock.getAsLong())) {
+      current.blocked().removeChunk(health, chunkIndex);
+    }
+  }
+
   /** Adds the record to repair, unless the record is outdated or the repair is reassigned. */
   private void admitRetry(
       BegunRepair.Builder repair,
@@ -239,7 +260,7 @@ public final class RepairCoordinator {
       record = ChunkRules.applyReport(hosts, record, report);
     }
     // An outdated record of equal health is harmless, because each replacement is conditional.
-    if (Math.min(hosts.computeHealth(record), totalPieces) != repair.getHealth()) {
+    if (Math.min(hosts.computeHealth(record), config.totalPieces()) != repair.getHealth()) {
       return;
     }
     if (retry.getTransportErrorMask() != 0) {
@@ -281,7 +302,8 @@ public final class RepairCoordinator {
       int chunkIndex = request.getAttempts(i).getCommit().getChunkIndex();
       if (chunkIndex >= 0
           && !health.needsRepair(chunkIndex)
-          && health.getChunkHealth(chunkIndex) >= totalPieces) {
+          && !health.isMisplaced(chunkIndex)
+          && health.getChunkHealth(chunkIndex) >= config.totalPieces()) {
         builder.getAttemptsBuilder(i).getCommitBuilder().clearReplacements();
       }
     }
@@ -290,7 +312,8 @@ public final class RepairCoordinator {
 
   private CommitRepairsResponse finishAttempts(
       ShardHealth health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
-    FailedAttempts failures = requireLeadership(health).failures();
+    Leadership current = requireLeadership(health);
+    FailedAttempts failures = current.failures();
     var response = CommitRepairsResponse.newBuilder();
     var remainingResults = results.iterator();
     for (RepairAttempt attempt : request.getAttemptsList()) {
@@ -300,6 +323,7 @@ public final class RepairCoordinator {
       if (replacedCount > 0) {
         lastCommitNanos = clock.getAsLong();
         failures.recordCommit(health, chunkIndex);
+        current.moves().recordCommit();
       } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
         failures.recordFailure(health, attempt, clock.getAsLong());
       }
@@ -334,6 +358,7 @@ public final class RepairCoordinator {
     }
     if (hostsChanged) {
       hostsChanged = false;
+      providerCap = health.getProviderSpread().attainableCap();
       AcceptingHosts previous = acceptingHosts;
       acceptingHosts = new AcceptingHosts(shard.getHostTable());
       current.failures().getReassignments().handleHostEvent();
@@ -341,6 +366,7 @@ public final class RepairCoordinator {
       current.blocked().invalidateMinimum();
       if (!previous.containsAll(acceptingHosts)) {
         current.blocked().resumeAll(health);
+        current.moves().resumeMoves(health);
       }
     }
     return current;
@@ -357,7 +383,8 @@ public final class RepairCoordinator {
               marks,
               blocked,
               new SchedulerSession(term, marks, blocked),
-              new FailedAttempts(shard.getShardId(), blocked, alerts));
+              new FailedAttempts(shard.getShardId(), blocked, alerts),
+              new ProviderMoves(config));
       hostsChanged = true;
     }
 
@@ -366,6 +393,7 @@ public final class RepairCoordinator {
       updateLeadership((health, current) -> {
         current.failures().clearUndecodableChunks(health);
         health.clearMarks();
+        health.resumeMoves();
       });
       leadership = null;
     }

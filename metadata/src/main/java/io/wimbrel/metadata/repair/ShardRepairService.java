@@ -76,7 +76,7 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
             host -> hostClient.probeHost(host, PROBE_TIMEOUT));
     coordinators.put(
         shard.getShardId(),
-        new RepairCoordinator(shard, config.totalPieces(), System::nanoTime, alerts, confirmer));
+        new RepairCoordinator(shard, config, System::nanoTime, alerts, confirmer));
   }
 
   public void removeShard(Shard shard) {

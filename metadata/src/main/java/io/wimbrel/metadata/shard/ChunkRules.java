@@ -54,7 +54,7 @@ public final class ChunkRules {
           && new ChunkLocations(record).getHostId(pieceIndex) == replacement.getReplacedHostId()
           && (hostId == ChunkLocations.NO_HOST
               ? isSurplus(hosts, record, pieceIndex, totalPieces)
-              : isReplaceable(hosts, record, replacement))) {
+              : isReplaceable(hosts, record, replacement, totalPieces))) {
         pieceMask |= 1L << pieceIndex;
         ChunkLocations.setHostId(record, pieceIndex, hostId);
       }
@@ -72,7 +72,7 @@ public final class ChunkRules {
   }
 
   private static boolean isReplaceable(
-      HostTable hosts, ChunkRecord.Builder record, PieceReplacement replacement) {
+      HostTable hosts, ChunkRecord.Builder record, PieceReplacement replacement, int totalPieces) {
     StoredPiece piece = replacement.getPiece();
     int pieceIndex = piece.getPieceIndex();
     int replacedHostId = replacement.getReplacedHostId();
@@ -81,7 +81,9 @@ public final class ChunkRules {
     }
     if (hosts.isPieceLive(record, pieceIndex)
         && (piece.getHostId() == replacedHostId
-            || !HostTable.isDraining(hosts.getStatus(replacedHostId)))) {
+            || !(HostTable.isDraining(hosts.getStatus(replacedHostId))
+                || new ProviderRules(hosts, totalPieces)
+                    .improvesSpread(record.build(), replacedHostId, piece.getHostId())))) {
       return false;
     }
     int heldIndex = new ChunkLocations(record).findPieceIndex(piece.getHostId());

@@ -144,8 +144,9 @@ final class ChunkTable {
       ChunkRecord record = records.get(offset);
       int chunkIndex = firstIndex + offset;
       context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex), record);
-      context.deferHealthUpdate(
-          health -> health.addChunk(chunkIndex, fileIndex, HealthInputs.toChunkPieces(record)));
+      ChunkPieces pieces = HealthInputs.toChunkPieces(record);
+      context.deferHealthUpdate(health -> health.addChunk(chunkIndex, fileIndex, pieces));
+      updateRequiredCap(chunkIndex, record, pieces);
     }
     Extent extent =
         Extent.newBuilder()
@@ -192,6 +193,14 @@ final class ChunkTable {
     ChunkPieces oldPieces = HealthInputs.toChunkPieces(before);
     ChunkPieces newPieces = HealthInputs.toChunkPieces(after);
     context.deferHealthUpdate(health -> health.updateChunk(chunkIndex, oldPieces, newPieces));
+    updateRequiredCap(chunkIndex, after, newPieces);
+  }
+
+  private void updateRequiredCap(int chunkIndex, ChunkRecord record, ChunkPieces pieces) {
+    int cap =
+        new ProviderRules(context.hosts, context.counters.getTotalPieces())
+            .computeRequiredCap(record);
+    context.deferHealthUpdate(health -> health.setRequiredCap(chunkIndex, pieces, cap));
   }
 
   private static boolean hasMarks(ChunkRecord record) {

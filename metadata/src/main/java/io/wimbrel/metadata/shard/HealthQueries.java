@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.wimbrel.health.ChunkHealth;
 import io.wimbrel.health.HostImpact;
 import io.wimbrel.health.NodeHealth;
+import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.FileRow;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers health queries. Each holds the shard's lock, so indexes and names agree. */
@@ -40,7 +42,12 @@ final class HealthQueries {
   ShardStatus getShardStatus(String nodeName) {
     return stateMachine.callLocked(health -> {
       ShardCounters counters = rows.readCounters();
+      ProviderSpread spread = health.getProviderSpread();
       return ShardStatus.newBuilder()
+          .setProviderCap(spread.attainableCap())
+          .setMisplacedChunks(spread.misplacedCount())
+          .setConcentratedChunks(spread.concentratedCount())
+          .setRecountingProviders(spread.stale())
           .addAllHealthHistogram(Longs.asList(health.getHistogram()))
           .putAllUndecodableChunksByHealth(
               health.listForcedUnavailableChunks().stream()
@@ -90,7 +97,15 @@ final class HealthQueries {
         health.listWorstChunks(index, maxEntries).stream()
             .map(ChunkHealth::chunkIndex)
             .collect(Collectors.toSet());
+    int[] chunkIndexes =
+        file.getExtentsList().stream()
+            .map(Extents::listChunkIndexes)
+            .flatMapToInt(IntStream::of)
+            .toArray();
     return PathHealth.newBuilder()
+        .setMisplacedChunks((int) IntStream.of(chunkIndexes).filter(health::isMisplaced).count())
+        .setRequiredProviderCap(
+            IntStream.of(chunkIndexes).map(health::getRequiredCap).max().orElse(0))
         .setEntry(describeNode(new NodeHealth(false, index, health.getFileHealth(index))))
         .setUndecodable(streamUndecodableFiles(health).anyMatch(node -> node.index() == index))
         .addAllChunks(

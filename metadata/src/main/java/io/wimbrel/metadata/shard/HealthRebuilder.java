@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.NameRow;
@@ -10,7 +11,9 @@ final class HealthRebuilder {
 
   /** Adds every host, directory, file and chunk of rows to health, which is empty. */
   static void rebuildHealth(ShardRows rows, ShardHealth health) {
-    health.updateHosts(HealthInputs.toHostStates(rows.readHostTable().getStatuses()));
+    var providers = new ProviderRules(rows.readHostTable(), rows.readCounters().getTotalPieces());
+    health.updateHosts(HealthInputs.toHostStates(providers.hosts().getStatuses()));
+    health.setAttainableCap(providers.computeAttainableCap());
     // A parent's path is a prefix of its children's, so key order visits parents first.
     rows.forEachRow(
         ShardKeys.DIRECTORIES,
@@ -31,7 +34,9 @@ final class HealthRebuilder {
           rows.scanChunks(
               0,
               (chunkIndex, record) -> {
-                health.addChunk(chunkIndex, owners[chunkIndex], HealthInputs.toChunkPieces(record));
+                ChunkPieces pieces = HealthInputs.toChunkPieces(record);
+                health.addChunk(chunkIndex, owners[chunkIndex], pieces);
+                health.setRequiredCap(chunkIndex, pieces, providers.computeRequiredCap(record));
                 return true;
               }));
     }

@@ -158,10 +158,30 @@ final class PieceCommands {
       context.publishedHosts = hosts;
       context.listeners.forEach(listener -> listener.handleHostEvent(statuses));
     });
+    updateProviders(previous, command);
     context.traceChange(() -> ShardChanges.describeHostStatuses(eventSequence, statuses));
     if (!releasedHostIds.isEmpty()) {
       clearVerifiedMarks(releasedHostIds);
     }
+  }
+
+  private void updateProviders(HostTable previous, UpdateHostStatuses command) {
+    List<Integer> relabelledHostIds =
+        command.getStatusesList().stream()
+            .filter(status ->
+                status.getProviderId() != previous.getStatus(status.getHostId()).getProviderId())
+            .map(HostStatus::getHostId)
+            .toList();
+    int cap =
+        new ProviderRules(context.hosts, context.counters.getTotalPieces()).computeAttainableCap();
+    context.deferHealthUpdate(health -> {
+      health.invalidateRequiredCaps(relabelledHostIds);
+      health.invalidateRequiredCaps(
+          command.getExpiredHostIdsList().stream()
+              .filter(hostId -> health.countHostPieces(hostId) > 0)
+              .toList());
+      health.setAttainableCap(cap);
+    });
   }
 
   /** A verification holds for one quarantine only, so the next one distrusts every piece again. */

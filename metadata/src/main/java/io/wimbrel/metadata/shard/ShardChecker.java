@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.HealthCopy;
 import io.wimbrel.health.IndexCheck;
+import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
@@ -37,12 +38,18 @@ final class ShardChecker {
   private static final byte ABSENT = HealthCopy.ABSENT;
 
   private record FrozenState(
-      HealthCopy health, List<Long> histogram, IndexCheck indexCheck, StoreSnapshot snapshot) {}
+      HealthCopy health,
+      List<Long> histogram,
+      ProviderSpread spread,
+      IndexCheck indexCheck,
+      StoreSnapshot snapshot) {}
 
   private final ShardRows rows;
   private final ShardCounters counters;
   private final ShardCheck.Builder result = ShardCheck.newBuilder();
   private final byte[] chunkHealth;
+  private final byte[] requiredCaps;
+  private final ProviderRules providers;
   private final byte[] fileHealth;
   private final int[] fileParents;
   private final byte[] directoryHealth;
@@ -53,6 +60,8 @@ final class ShardChecker {
     this.rows = rows;
     counters = rows.readCounters();
     chunkHealth = createHealthArray(counters.getChunkIndexes());
+    requiredCaps = new byte[chunkHealth.length];
+    providers = new ProviderRules(rows.readHostTable(), totalPieces);
     fileHealth = createHealthArray(counters.getFileIndexes());
     fileParents = new int[fileHealth.length];
     directoryHealth = createHealthArray(counters.getDirectoryIndexes());
@@ -65,6 +74,7 @@ final class ShardChecker {
             new FrozenState(
                 health.copyHealth(),
                 Arrays.stream(health.getHistogram()).boxed().toList(),
+                health.getProviderSpread(),
                 health.openIndexCheck(),
                 stateMachine.getStore().openSnapshot()));
     try (StoreSnapshot snapshot = state.snapshot();
@@ -75,6 +85,7 @@ final class ShardChecker {
       checker.recountChunksAndFiles(indexCheck);
       indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
+      checker.compareSpread(state, stateMachine.getConfig().maxPiecesPerProvider());
       return checker.compareWithCache(state);
     }
   }
@@ -87,7 +98,7 @@ final class ShardChecker {
 
   /** Scans ranges of the chunk table on other threads, while this one reads the file tables. */
   private void recountChunksAndFiles(IndexCheck indexCheck) {
-    HostTable hosts = rows.readHostTable();
+    HostTable hosts = providers.hosts();
     int threadCount = Math.min(1 + chunkHealth.length / CHUNKS_PER_THREAD, MAX_THREAD_COUNT);
     // Closing the executor waits for its tasks, so none outlives the snapshot.
     try (var executor =
@@ -134,6 +145,7 @@ final class ShardChecker {
               return true;
             }
             chunkHealth[chunkIndex] = (byte) hosts.computeHealth(record);
+            requiredCaps[chunkIndex] = (byte) providers.computeRequiredCap(record);
             storedBytes.add(record.getLength());
             ChunkPieces pieces = HealthInputs.toChunkPieces(record);
             hostIds.clear();
@@ -215,6 +227,24 @@ final class ShardChecker {
     }
     compareValue("stored_bytes", counters.getStoredBytes(), storedBytes.sum());
     return result.build();
+  }
+
+  private void compareSpread(FrozenState state, int configuredCap) {
+    int attainableCap = Math.max(configuredCap, providers.computeAttainableCap());
+    compareValue("attainable provider cap", state.spread().attainableCap(), attainableCap);
+    if (state.spread().stale()) {
+      return;
+    }
+    byte[] cachedCaps = state.health().requiredCaps();
+    long misplacedCount = 0;
+    for (int index = 0; index < Math.min(cachedCaps.length, requiredCaps.length); index++) {
+      int requiredCap = Math.max(configuredCap, requiredCaps[index]);
+      misplacedCount += requiredCap > attainableCap ? 1 : 0;
+      if (cachedCaps[index] != requiredCap) {
+        compareValue("required provider cap of chunk " + index, cachedCaps[index], requiredCap);
+      }
+    }
+    compareValue("misplaced chunk count", state.spread().misplacedCount(), misplacedCount);
   }
 
   private void compareHealth(String kind, byte[] cached, byte[] recounted) {

@@ -456,6 +456,11 @@ public final class ShardReplica implements Shard {
         .thenAccept(_ -> {});
   }
 
+  /** Recounts some chunks whose hosts changed provider, and returns whether more remain. */
+  public boolean recountProviders() {
+    return ProviderRecount.recountBatch(stateMachine);
+  }
+
   /** Recounts this replica's health from its tables, and compares it with the cache. */
   public ShardCheck checkShard() {
     return ShardChecker.checkShard(stateMachine);

@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.raft.ReplicatedLog;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ShardReplicas implements AutoCloseable {
   private static final Duration LEADER_TASK_INTERVAL = Duration.ofMillis(100);
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
+  private static final Duration RECOUNT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration READ_COUNT_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
@@ -66,6 +68,15 @@ public final class ShardReplicas implements AutoCloseable {
         PeriodicTask.start("shard-upload-expiry", EXPIRY_INTERVAL, this::expireUploads));
     resources.addResource(
         PeriodicTask.start("shard-read-counts", READ_COUNT_INTERVAL, this::recordReadCounts));
+    resources.addResource(
+        PeriodicTask.start("shard-provider-recount", RECOUNT_INTERVAL, this::recountProviders));
+  }
+
+  private void recountProviders() {
+    var remaining = new ArrayList<>(replicas.values());
+    while (!remaining.isEmpty() && !Thread.currentThread().isInterrupted()) {
+      remaining.removeIf(replica -> !replica.recountProviders());
+    }
   }
 
   private void synchronizeHosts(ClusterSnapshot snapshot) {

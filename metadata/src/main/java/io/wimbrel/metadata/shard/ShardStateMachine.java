@@ -276,6 +276,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     return config;
   }
 
+  boolean isStopped() {
+    return stopped;
+  }
+
   boolean isLeading() {
     return leading && !stopped;
   }

@@ -36,7 +36,8 @@ final class ShardStorage implements AutoCloseable {
     this.directory = directory;
     checkpointDirectory = directory.resolve("checkpoint");
     options =
-        new HealthOptions(config.dataPieces(), config.totalPieces(), config.repairThreshold());
+        new HealthOptions(config.dataPieces(), config.totalPieces(), config.repairThreshold())
+            .withProviderCap(config.maxPiecesPerProvider());
     store = MetadataStore.open(directory.resolve("store"), FORMAT_VERSION);
     try {
       health = recoverHealth();

@@ -3,50 +3,26 @@ package io.wimbrel.metadata.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.Alert;
-import io.wimbrel.protocol.v1.BeginRepairsRequest;
-import io.wimbrel.protocol.v1.BegunRepair;
-import io.wimbrel.protocol.v1.CommitRepairsRequest;
-import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairRetry;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RepairCoordinatorTest {
-  private final AlertRegistry alerts = new AlertRegistry();
-  private final PollShardRequest.Builder poll =
-      PollShardRequest.newBuilder().setTerm(1).setRefillMaxHealth(Healths.NONE);
-  private ShardFixture fixture;
-  private RepairCoordinator coordinator;
-  private long timeNanos;
-
-  @BeforeEach
-  void openShard(@TempDir Path directory) {
-    fixture = new ShardFixture(directory);
-    coordinator = new RepairCoordinator(fixture.shard, 5, () -> timeNanos, alerts, (_, _, _) -> {});
-  }
-
-  @AfterEach
-  void closeShard() {
-    fixture.close();
+class RepairCoordinatorTest extends CoordinatorTestBase {
+  RepairCoordinatorTest() {
+    super(Map.of());
   }
 
   @Test
@@ -329,53 +305,5 @@ class RepairCoordinatorTest {
     confirmer.confirmSuspects(0, beginRepair(3).getRecord(), 0b111);
 
     assertThat(beginRepair(3).getRecord().getUnreadableMask()).isEqualTo(0b010);
-  }
-
-  private PollShardResponse pollShard(int refillCount) {
-    PollShardResponse response =
-        coordinator.pollShard(
-            poll.setSequence(poll.getSequence() + 1).setRefillCount(refillCount).build());
-    poll.setAcceptedSequence(poll.getSequence())
-        .setSession(response.getSession())
-        .clearReleasedMarkIds();
-    return response;
-  }
-
-  private BegunRepair beginRepair(int grantedHealth, Integer... fullHostIds) {
-    return coordinator
-        .beginRepairs(
-            BeginRepairsRequest.newBuilder()
-                .addChunkIndexes(0)
-                .addGrantedHealths(grantedHealth)
-                .build(),
-            Set.of(fullHostIds))
-        .getRepairs(0);
-  }
-
-  private BegunRepair retryRepair(RepairRetry.Builder retry, boolean sourcesReachable) {
-    return coordinator
-        .retryRepairs(
-            RetryRepairsRequest.newBuilder().addRetries(retry).build(), _ -> sourcesReachable)
-        .getRepairs(0);
-  }
-
-  private RepairAttempt.Builder createReplacement(int pieceIndex, int hostId) {
-    var attempt = RepairAttempt.newBuilder();
-    attempt
-        .getCommitBuilder()
-        .setChunkId(1)
-        .setEpoch(fixture.shard.getWriteEpoch())
-        .addReplacementsBuilder()
-        .getPieceBuilder()
-        .setPieceIndex(pieceIndex)
-        .setHostId(hostId)
-        .setBootId(1);
-    return attempt;
-  }
-
-  private CommitRepairsResponse commitAttempt(RepairAttempt.Builder attempt) {
-    return coordinator
-        .commitRepairs(CommitRepairsRequest.newBuilder().addAttempts(attempt).build())
-        .join();
   }
 }

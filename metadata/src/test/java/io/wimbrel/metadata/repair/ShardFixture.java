@@ -21,17 +21,20 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** A real 2-of-5 shard with repair threshold 4 and six hosts, whose log commits at once. */
 final class ShardFixture implements AutoCloseable {
+  final ClusterConfig config;
   final ShardStateMachine stateMachine;
   final ShardReplica shard;
 
-  ShardFixture(Path directory) {
-    ClusterConfig config =
-        ConfigFiles.createStandaloneConfig(ConfigFiles.createErasureOverrides(2, 5, 2, 4));
+  ShardFixture(Path directory, Map<String, ?> configOverrides) {
+    Map<String, Object> overrides = ConfigFiles.createErasureOverrides(2, 5, 2, 4);
+    overrides.putAll(configOverrides);
+    config = ConfigFiles.createStandaloneConfig(overrides);
     stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED);
     shard =
         new ShardReplica(

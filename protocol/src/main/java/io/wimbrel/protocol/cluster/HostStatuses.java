@@ -1,14 +1,22 @@
 package io.wimbrel.protocol.cluster;
 
+import com.google.common.hash.Hashing;
 import io.wimbrel.protocol.v1.HostStatus;
+import java.nio.charset.StandardCharsets;
 
-/** Predicates over a host's status. */
+/** Functions of a host's status. */
 public final class HostStatuses {
   private HostStatuses() {}
 
   /** Returns whether pieces on the host count toward health. */
   public static boolean isLive(HostStatus status) {
     return status.getOnline() && !status.getQuarantined() && !status.getRemoved();
+  }
+
+  /** Returns the provider_id of a provider. Two providers with equal hashes share one cap. */
+  public static int computeProviderId(String provider) {
+    int hash = Hashing.murmur3_32_fixed().hashString(provider, StandardCharsets.UTF_8).asInt();
+    return hash == 0 ? 1 : hash;
   }
 
   /** Returns whether placement may choose the host. */

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.checker;
 
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.v1.ScenarioStarted;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,8 +45,23 @@ final class ChunkModel {
   /** Committed, valid pieces on hosts that answer now or later. */
   int durablePieceCount;
 
-  /** By the committed metadata: recoverable, and at or below the threshold or being drained. */
+  /**
+   * By the committed metadata: recoverable, and at or below the threshold, being drained or
+   * misplaced.
+   */
   boolean needsRepair;
+
+  /** The recorded pieces exceed the attainable provider cap. */
+  boolean misplaced;
+
+  /** The chunk is above the threshold and has no draining piece. */
+  boolean otherwiseHealthy;
+
+  /** No piece was committed since the chunk's last grant. */
+  boolean unchangedSinceGrant;
+
+  /** A grant ended without a commit, so the shard may have postponed the move. */
+  boolean moveFailed;
 
   /** The end of the last period with too few reachable valid pieces for a read. */
   long unreadableUntil = Times.ORIGIN;
@@ -121,6 +137,8 @@ final class ChunkModel {
 
   void setLocation(int piece, @Nullable ShardHost location) {
     locations[piece] = location;
+    unchangedSinceGrant = false;
+    moveFailed = false;
     unreadableMask &= ~(1L << piece);
     verifiedMask &= ~(1L << piece);
     updateValidity(piece);
@@ -131,6 +149,12 @@ final class ChunkModel {
     if (copies.isValid(getHostId(piece), piece)) {
       validMask |= 1L << piece;
     }
+  }
+
+  void recountProviders(SpreadModel spread) {
+    misplaced =
+        spread.isMisplaced(
+            Stream.of(locations).filter(Objects::nonNull).map(host -> host.status).toList());
   }
 
   /** Recounts every derived value from the pieces. */
@@ -162,10 +186,11 @@ final class ChunkModel {
     }
     recordedHealth = Math.min(recordedHealth, parameters.getTotalPieces());
     actualHealth = Math.min(actualHealth, parameters.getTotalPieces());
+    otherwiseHealthy = recordedHealth > parameters.getRepairThreshold() && !draining;
     needsRepair =
         committed
             && recordedHealth >= parameters.getDataPieces()
-            && (recordedHealth <= parameters.getRepairThreshold() || draining);
+            && (!otherwiseHealthy || (misplaced && !moveFailed));
     unreadableUntil =
         readableCount < parameters.getDataPieces() ? Times.NEVER : Math.min(unreadableUntil, time);
     if (recordedHealth > oldHealth) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The checker's own view of shards, chunks and hosts at the time of the current event. */
 final class ClusterModel {
+  /** After this many failed moves, a shard may postpone all of its moves. */
+  private static final int MAX_FAILED_MOVE_COUNT = 100;
+
   final ScenarioStarted parameters;
   final HealthTotals totals;
 
@@ -118,6 +121,33 @@ final class ClusterModel {
     chunk.activeGrantCount += delta;
     getShard(chunk.shardId).waitingIndex.updateChunk(chunk, wasWaiting, time);
     totals.countChunk(chunk, 1);
+    if (delta > 0) {
+      chunk.unchangedSinceGrant = true;
+    } else if (chunk.misplaced && chunk.otherwiseHealthy && chunk.unchangedSinceGrant) {
+      updateChunk(chunk, () -> chunk.moveFailed = true);
+      if (++getShard(chunk.shardId).failedMoveCount == MAX_FAILED_MOVE_COUNT) {
+        updateSpread(getShard(chunk.shardId), false);
+      }
+    }
+  }
+
+  /** Recomputes the shard's provider cap, and recounts its chunks if that or a provider changed. */
+  void updateSpread(ShardModel shard, boolean providersChanged) {
+    int totalPieces = parameters.getTotalPieces();
+    boolean spreading =
+        parameters.getMaxPiecesPerProvider() > 0 && shard.failedMoveCount < MAX_FAILED_MOVE_COUNT;
+    var spread =
+        SpreadModel.fromHosts(
+            shard.hosts.values().stream().map(host -> host.status).toList(),
+            spreading ? parameters.getMaxPiecesPerProvider() : totalPieces,
+            totalPieces);
+    if (providersChanged || !spread.equals(shard.spread)) {
+      shard.spread = spread;
+      shard
+          .chunksByIndex
+          .values()
+          .forEach(chunk -> updateChunk(chunk, () -> chunk.recountProviders(spread)));
+    }
   }
 
   /** Returns whether enough valid pieces exist on hosts that answer now or later. */

@@ -39,12 +39,16 @@ final class MetadataReplay implements EventHandler {
 
   private void applyStatuses(ShardModel shard, HostStatusesApplied applied) {
     var changedHosts = new ArrayList<ShardHost>();
+    boolean providersChanged = false;
     for (HostStatus status : applied.getStatusesList()) {
       ShardHost host = shard.getHost(model.getHost(status.getHostId()));
+      providersChanged |=
+          host.status.getHostId() != 0 && host.status.getProviderId() != status.getProviderId();
       host.status = status;
       changedHosts.add(host);
     }
     model.recountChunks(changedHosts);
+    model.updateSpread(shard, providersChanged);
   }
 
   private void addChunks(ShardModel shard, ChunksAdded added) {
@@ -95,10 +99,10 @@ final class MetadataReplay implements EventHandler {
 
   private void replacePieces(ShardModel shard, Replacement replacement) {
     ChunkModel chunk = replacement.chunk();
-    setLocations(shard, chunk, chunk.locations.length, replacement.newHostIds()::getInt);
     for (int piece : PieceMasks.toIndexes(replacement.releasedMask())) {
       chunk.setLocation(piece, null);
     }
+    setLocations(shard, chunk, chunk.locations.length, replacement.newHostIds()::getInt);
   }
 
   /** Host id 0 leaves a piece unchanged. */
@@ -112,6 +116,7 @@ final class MetadataReplay implements EventHandler {
         shard.chunksByHost.addPiece(hostId, chunk);
       }
     }
+    chunk.recountProviders(shard.spread);
   }
 
   private void updateCommittedChunk(ChunkModel chunk, Runnable mutation) {

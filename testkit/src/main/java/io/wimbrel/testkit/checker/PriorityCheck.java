@@ -162,7 +162,9 @@ final class PriorityCheck implements EventHandler {
     int healthLimit = Math.min(report.getOverallMinimum(), model.parameters.getTotalPieces() + 1);
     for (int health = 0; health < healthLimit; health++) {
       WaitingIndex.Entry entry = shard.waitingIndex.findOldestEntry(health);
+      // A shard postpones moves before the failed grants that cause it have ended.
       if (entry != null
+          && !entry.chunk().otherwiseHealthy
           && entry.time() < cutoff
           && !reachability.hasControlPlaneFault(cutoff, time)) {
         findings.addViolation(

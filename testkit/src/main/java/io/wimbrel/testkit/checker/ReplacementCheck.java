@@ -77,6 +77,38 @@ final class ReplacementCheck implements EventHandler {
     }
   }
 
+  /**
+   * Returns whether the source's provider has at least two live pieces more than the target's, in
+   * some order of the commit's replacements. The history does not record their order.
+   */
+  private boolean movesToLessUsedProvider(
+      ChunkModel chunk, IntList newHostIds, ShardHost source, int targetHostId) {
+    int sourceProviderId = source.status.getProviderId();
+    int targetProviderId = getProviderId(chunk, targetHostId);
+    int sourceCount = 0;
+    int targetCount = 0;
+    for (int piece = 0; piece < newHostIds.size(); piece++) {
+      ShardHost location = chunk.locations[piece];
+      boolean kept =
+          location != null && chunk.isRecordedLive(piece) && !location.status.getDraining();
+      int oldProviderId = kept ? getProviderId(chunk, chunk.getHostId(piece)) : 0;
+      int newHostId = newHostIds.getInt(piece);
+      sourceCount +=
+          oldProviderId == sourceProviderId || getProviderId(chunk, newHostId) == sourceProviderId
+              ? 1
+              : 0;
+      targetCount += kept && newHostId == 0 && oldProviderId == targetProviderId ? 1 : 0;
+    }
+    return sourceProviderId != 0
+        && sourceProviderId != targetProviderId
+        && targetCount + 1 < sourceCount;
+  }
+
+  private int getProviderId(ChunkModel chunk, int hostId) {
+    ShardHost host = model.getShard(chunk.shardId).hosts.get(hostId);
+    return host == null ? 0 : host.status.getProviderId();
+  }
+
   private void checkPiece(ChunkModel chunk, IntList newHostIds, int piece) {
     findings.countChecks(Rule.SAFE_REPLACEMENT, 1);
     int hostId = newHostIds.getInt(piece);
@@ -89,7 +121,10 @@ final class ReplacementCheck implements EventHandler {
           hostId);
     }
     ShardHost oldLocation = chunk.locations[piece];
-    if (oldLocation != null && chunk.isRecordedLive(piece) && !oldLocation.status.getDraining()) {
+    if (oldLocation != null
+        && chunk.isRecordedLive(piece)
+        && !oldLocation.status.getDraining()
+        && !movesToLessUsedProvider(chunk, newHostIds, oldLocation, hostId)) {
       findings.addViolation(
           Rule.SAFE_REPLACEMENT,
           "piece %d of %s was replaced while live on host %d",

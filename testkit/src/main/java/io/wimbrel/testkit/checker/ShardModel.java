@@ -18,11 +18,17 @@ final class ShardModel {
   final Int2ObjectMap<ShardHost> hosts = new Int2ObjectOpenHashMap<>();
   final ChunksByHost chunksByHost = new ChunksByHost();
   final WaitingIndex waitingIndex;
+  SpreadModel spread;
+
+  /** Grants of misplaced chunks that ended without a commit. */
+  int failedMoveCount;
+
   private final int totalPieces;
 
   ShardModel(int id, int totalPieces) {
     this.id = id;
     this.totalPieces = totalPieces;
+    spread = new SpreadModel(totalPieces, totalPieces);
     waitingIndex = new WaitingIndex(totalPieces);
   }
 

@@ -195,6 +195,7 @@ public final class ScenarioRunner {
         .setPieceBytes(config.pieceBytes())
         .setRepairThreshold(config.repairThreshold())
         .setShardCount(config.shardCount())
+        .setMaxPiecesPerProvider(config.maxPiecesPerProvider())
         .setExternalCluster(external)
         .build();
   }

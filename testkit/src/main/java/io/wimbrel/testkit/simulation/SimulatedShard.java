@@ -43,11 +43,7 @@ final class SimulatedShard extends SimulatedProcess implements AutoCloseable {
             () -> Instant.EPOCH.plusNanos(time.getTimeNanos()));
     coordinator =
         new RepairCoordinator(
-            replica,
-            cluster.config.totalPieces(),
-            this::getClockNanos,
-            new AlertRegistry(),
-            (_, _, _) -> {});
+            replica, cluster.config, this::getClockNanos, new AlertRegistry(), (_, _, _) -> {});
   }
 
   @Override

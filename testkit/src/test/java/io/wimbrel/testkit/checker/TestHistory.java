@@ -89,6 +89,7 @@ final class TestHistory {
             .setRepairThreshold(25)
             .setPieceBytes(100)
             .setShardCount(1)
+            .setMaxPiecesPerProvider(5)
             .setExternalCluster(external));
     if (!external) {
       List<Integer> hostIds = listRange(1, HOST_COUNT);

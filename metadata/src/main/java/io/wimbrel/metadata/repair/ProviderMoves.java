@@ -1,0 +1,84 @@
+package io.wimbrel.metadata.repair;
+
+import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.metadata.shard.ProviderRules;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import java.time.Duration;
+
+/**
+ * Selects the pieces that move to a less used provider, and postpones the moves that fail. A chunk
+ * whose pieces cannot move is not waiting, so it holds no worker's slot and blocks no other chunk.
+ */
+final class ProviderMoves {
+  /**
+   * Each failure has cost a record read. Beyond this many, plus one for every two commits, all
+   * moves are postponed: some hosts fail writes although their status accepts pieces.
+   */
+  static final int MAX_FAILURE_COUNT = 100;
+
+  private static final long MIN_RETRY_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMinutes(16).toNanos();
+
+  private final ClusterConfig config;
+  private long failureCount;
+  private long commitCount;
+  private long firstFailureNanos;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+  ProviderMoves(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Returns the pieces beyond cap. A chunk at risk moves none, which would delay its repair. */
+  static long selectPieces(ClusterConfig config, HostTable hosts, ChunkRecord record, int cap) {
+    return hosts.computeHealth(record)
+            < Math.min(config.minUploadPieces(), config.repairThreshold() + 1)
+        ? 0
+        : new ProviderRules(hosts, config.totalPieces()).selectExcessPieces(record, cap);
+  }
+
+  /**
+   * Postpones the failed repair of a chunk that is only misplaced, and returns whether it did.
+   *
+   * @param record the record that the repair used
+   */
+  boolean tryPostponeMove(
+      ShardHealth health, HostTable hosts, int chunkIndex, ChunkRecord record, long nowNanos) {
+    if (!health.needsRepair(chunkIndex)
+        || health.getChunkHealth(chunkIndex) <= config.repairThreshold()
+        || hosts.computeDrainingMask(record) != 0
+        || !health.postponeMove(chunkIndex)) {
+      return false;
+    }
+    if (failureCount++ == 0) {
+      firstFailureNanos = nowNanos;
+      commitCount = 0;
+    }
+    if (failureCount > MAX_FAILURE_COUNT + commitCount / 2) {
+      health.postponeAllMoves();
+    }
+    return true;
+  }
+
+  void recordCommit() {
+    commitCount++;
+  }
+
+  /** Resumes the postponed moves when the retry delay has passed. */
+  void refreshState(ShardHealth health, long nowNanos) {
+    if (failureCount > 0 && nowNanos - firstFailureNanos >= retryDelayNanos) {
+      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+      resumeMoves(health);
+    } else if (retryDelayNanos > MIN_RETRY_DELAY_NANOS
+        && health.getProviderSpread().misplacedCount() == 0) {
+      retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+    }
+  }
+
+  void resumeMoves(ShardHealth health) {
+    failureCount = 0;
+    health.resumeMoves();
+  }
+}

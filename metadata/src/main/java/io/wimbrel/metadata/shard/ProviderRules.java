@@ -1,0 +1,116 @@
+package io.wimbrel.metadata.shard;
+
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+
+/**
+ * The rules that spread a chunk over providers. A chunk <em>meets</em> a cap if, counting at most
+ * that many pieces per provider, it has totalPieces or all of its pieces. Surplus pieces therefore
+ * never cause a move. See journal/provider-spread.md.
+ */
+public record ProviderRules(HostTable hosts, int totalPieces) {
+  /** The provider of a host without a provider_id. No cap applies to it. */
+  private static final int UNKNOWN_PROVIDER = 0;
+
+  /**
+   * Returns the lowest cap that the recorded pieces meet. It includes pieces that are not live, so
+   * it changes only with the record or a host's provider.
+   */
+  public int computeRequiredCap(ChunkRecord record) {
+    return computeLowestCap(record, new ChunkLocations(record).selectPieces(_ -> true));
+  }
+
+  /** Returns the lowest cap that the pieces of pieceMask meet. */
+  int computeLowestCap(ChunkRecord record, long pieceMask) {
+    Int2IntOpenHashMap pieceCounts = countPieces(record, pieceMask);
+    int requiredCount =
+        Math.min(totalPieces, Long.bitCount(pieceMask)) - pieceCounts.remove(UNKNOWN_PROVIDER);
+    int cap = 0;
+    while (sumCappedCounts(pieceCounts, cap) < requiredCount) {
+      cap++;
+    }
+    return cap;
+  }
+
+  /**
+   * Returns the lowest cap at which the accepting hosts of the other providers can take the excess
+   * of any one provider, or 0 if no provider is known. Every chunk that exceeds this cap has a
+   * target host, so no record is read to find that out.
+   */
+  int computeAttainableCap() {
+    var hostCounts = new Int2IntOpenHashMap();
+    var acceptingCounts = new Int2IntOpenHashMap();
+    for (HostStatus status : hosts.getStatuses()) {
+      if (status.getProviderId() != UNKNOWN_PROVIDER) {
+        hostCounts.addTo(status.getProviderId(), 1);
+        acceptingCounts.addTo(status.getProviderId(), HostStatuses.acceptsPieces(status) ? 1 : 0);
+      }
+    }
+    int cap = 0;
+    int placeableCount = 0;
+    for (int providerId : hostCounts.keySet().toIntArray()) {
+      while (hostCounts.get(providerId) > cap
+          && placeableCount - Math.min(cap, acceptingCounts.get(providerId)) + cap < totalPieces) {
+        placeableCount = sumCappedCounts(acceptingCounts, ++cap);
+      }
+    }
+    return cap;
+  }
+
+  /** Returns the live pieces that each provider has beyond cap, or 0 if the live pieces meet it. */
+  public long selectExcessPieces(ChunkRecord record, int cap) {
+    long keptMask = computeKeptMask(record);
+    if (computeLowestCap(record, keptMask) <= cap) {
+      return 0;
+    }
+    var pieceCounts = new Int2IntOpenHashMap();
+    long excessMask = 0;
+    for (int pieceIndex : PieceMasks.toIndexes(keptMask)) {
+      int providerId = getProviderId(record.getHostIds(pieceIndex));
+      if (providerId != UNKNOWN_PROVIDER && pieceCounts.addTo(providerId, 1) >= cap) {
+        excessMask |= 1L << pieceIndex;
+      }
+    }
+    return excessMask;
+  }
+
+  /**
+   * Returns whether moving a live piece leaves the target's provider with fewer pieces than the
+   * source's has now. No sequence of such moves is a cycle.
+   */
+  boolean improvesSpread(ChunkRecord record, int sourceHostId, int targetHostId) {
+    Int2IntOpenHashMap pieceCounts = countPieces(record, computeKeptMask(record));
+    pieceCounts.remove(UNKNOWN_PROVIDER);
+    return pieceCounts.get(getProviderId(targetHostId)) + 1
+        < pieceCounts.get(getProviderId(sourceHostId));
+  }
+
+  private long computeKeptMask(ChunkRecord record) {
+    return hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record);
+  }
+
+  private Int2IntOpenHashMap countPieces(ChunkRecord record, long pieceMask) {
+    var pieceCounts = new Int2IntOpenHashMap(Long.bitCount(pieceMask));
+    for (int pieceIndex : PieceMasks.toIndexes(pieceMask)) {
+      pieceCounts.addTo(getProviderId(record.getHostIds(pieceIndex)), 1);
+    }
+    return pieceCounts;
+  }
+
+  private int getProviderId(int hostId) {
+    return hosts.getStatus(hostId).getProviderId();
+  }
+
+  private static int sumCappedCounts(Int2IntOpenHashMap countsByProvider, int cap) {
+    int sum = 0;
+    for (IntIterator counts = countsByProvider.values().iterator(); counts.hasNext(); ) {
+      sum += Math.min(cap, counts.nextInt());
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,196 @@
+package io.wimbrel.metadata.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.health.ProviderSpread;
+import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.ShardReport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A chunk has five pieces, and max_pieces_per_provider is 2. */
+class ProviderMovesTest extends CoordinatorTestBase {
+  ProviderMovesTest() {
+    super(Map.of("max_pieces_per_provider", 2, "min_upload_pieces", 4));
+  }
+
+  @AfterEach
+  void checkShard() {
+    assertThat(fixture.shard.checkShard().getMismatchSamplesList()).isEmpty();
+  }
+
+  @Test
+  void movesTheExcessOnceOtherProvidersReturn() {
+    assignThreeProviders();
+    fixture.updateHosts(status -> status.setOnline(false), 7, 8, 9, 10);
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(5, 0, 1, false));
+    assertNothingWaits();
+
+    fixture.updateHosts(status -> status.setOnline(true), 7, 8, 9, 10);
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 1, 1, false));
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b11100);
+    assertThat(commitMove(2, 3, 7) + commitMove(3, 4, 8) + commitMove(4, 5, 9)).isEqualTo(3);
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 0, 0, false));
+    assertNothingWaits();
+  }
+
+  @Test
+  void movesOnlyAsManyPiecesAsOtherProvidersCanTake() {
+    assignProvider(1, 1, 2, 3, 4, 5, 6);
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    fixture.updateHosts(status -> status.setFull(true), 1, 2, 3, 4, 5, 6);
+    assignProvider(2, 7);
+
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b10000);
+    assertThat(commitMove(4, 5, 7)).isEqualTo(1);
+    assertNothingWaits();
+    assertThat(fixture.getRepairReadCount()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsMovesThatDoNotImproveTheSpread() {
+    assignThreeProviders();
+    assignProvider(2, 11);
+    fixture.putFile("a", 1, 1, 2, 3, 7, 8);
+    assertThat(commitMove(2, 3, 6)).isZero();
+    assertThat(commitMove(2, 3, 11)).isZero();
+    assertThat(commitMove(2, 3, 9)).isEqualTo(1);
+  }
+
+  @Test
+  void misplacedChunkWaitsBehindLessHealthyOnes() {
+    assignThreeProviders();
+    fixture.putFile("misplaced", 1, 1, 2, 3, 4, 5);
+    fixture.putFile("spread", 1, 1, 2, 7, 8, 9);
+    fixture.putFile("degraded", 1, 1, 2, 7, 9);
+    assertThat(pollShard(10).getRefill().getChunkIndexesList()).containsExactly(2, 0);
+  }
+
+  @Test
+  void chunkAtRiskMovesNoPiece() {
+    assignThreeProviders();
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    fixture.updateHosts(status -> status.setOnline(false), 4);
+    assertThat(beginRepair(3).getDrainingMask()).isZero();
+  }
+
+  @Test
+  void findsChunksStoredBeforeProvidersWereKnownAcrossARestart() {
+    fixture.putFile("a", 1500, 1, 2, 3, 4, 5);
+    assignThreeProviders();
+    assertThat(fixture.shard.recountProviders()).isTrue();
+    reopenShard();
+    assertThat(getSpread().stale()).isTrue();
+    while (fixture.shard.recountProviders()) {
+      assertNothingWaits();
+    }
+    reopenShard();
+
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 1500, 1500, false));
+    assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(1500);
+  }
+
+  @Test
+  void relabellingReadsOnlyTheRecordsOfThatHost() {
+    assignThreeProviders();
+    fixture.putFile("affected", 3, 1, 2, 7, 8, 10);
+    fixture.putFile("unaffected", 50, 1, 2, 7, 8, 9);
+    assignProvider(1, 10);
+    fixture.shard.recountProviders();
+
+    assertThat(fixture.shard.getReadCounts()).containsEntry("host_event", 3L);
+    assertThat(pollShard(100).getRefill().getChunkIndexesList()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void relabellingOfManyHostsThatSpreadsAChunkStartsNoRepair() {
+    int[] hostIds = IntStream.rangeClosed(1, 100).toArray();
+    assignProvider(1, hostIds);
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    fixture.updateHosts(status -> status.setProviderId(status.getHostId()), hostIds);
+    assertNothingWaits();
+    fixture.shard.recountProviders();
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 0, 0, false));
+    assertNothingWaits();
+  }
+
+  @Test
+  void moveWithoutTargetIsPostponedAndBlocksNothing() {
+    assignThreeProviders();
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    ChunkRecord record = beginRepair(5).getRecord();
+    commitAttempt(RepairAttempt.newBuilder().setBlocked(true));
+
+    BegunRepair answer = retryRepair(RepairRetry.newBuilder().setRecord(record), true);
+    assertThat(answer).isEqualTo(BegunRepair.newBuilder().setHealth(Healths.NONE).build());
+    assertNothingWaits();
+    assertThat(getSpread().misplacedCount()).isEqualTo(1);
+
+    timeNanos += Duration.ofHours(1).toNanos();
+    assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(5);
+  }
+
+  @Test
+  void failedDrainOfAMisplacedChunkIsNotPostponed() {
+    assignThreeProviders();
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    fixture.updateHosts(status -> status.setDraining(true), 1);
+    var retry =
+        RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
+    assertThat(retryRepair(retry, false).getDrainingMask()).isEqualTo(0b11001);
+  }
+
+  @Test
+  void manyFailuresPostponeAllMovesUntilAHostJoins() {
+    assignThreeProviders();
+    fixture.putFile("a", 2 * ProviderMoves.MAX_FAILURE_COUNT, 1, 2, 3, 4, 5);
+    var retry =
+        RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
+    for (int chunkIndex = 0; chunkIndex <= ProviderMoves.MAX_FAILURE_COUNT; chunkIndex++) {
+      assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(5);
+      retryRepair(retry.setChunkIndex(chunkIndex), true);
+    }
+    assertNothingWaits();
+    assertThat(commitMove(4, 5, 9)).isEqualTo(1);
+
+    assignProvider(4, 11);
+    assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(2L * ProviderMoves.MAX_FAILURE_COUNT);
+  }
+
+  private void assignThreeProviders() {
+    assignProvider(1, 1, 2, 3, 4, 5, 6);
+    assignProvider(2, 7, 8);
+    assignProvider(3, 9, 10);
+  }
+
+  private void assignProvider(int providerId, int... hostIds) {
+    fixture.updateHosts(
+        status -> status.setOnline(true).setBootId(1).setProviderId(providerId), hostIds);
+  }
+
+  /** Returns the number of replaced pieces of chunk 0. */
+  private int commitMove(int pieceIndex, int sourceHostId, int targetHostId) {
+    RepairAttempt.Builder attempt = createReplacement(pieceIndex, targetHostId);
+    attempt.getCommitBuilder().getReplacementsBuilder(0).setReplacedHostId(sourceHostId);
+    return commitAttempt(attempt).getReplacedPieceCounts(0);
+  }
+
+  private ProviderSpread getSpread() {
+    return fixture.shard.callLocked(health -> health.getProviderSpread());
+  }
+
+  private void assertNothingWaits() {
+    ShardReport report = pollShard(0).getReport();
+    assertThat(report.getOverallMinimum()).isEqualTo(Healths.NONE);
+    assertThat(report.getSchedulableMinimum()).isEqualTo(Healths.NONE);
+    assertThat(report.getBlockedCount()).isZero();
+  }
+}

@@ -1,0 +1,55 @@
+package io.wimbrel.testkit.checker;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Collection;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The definition of a misplaced chunk, independent of the shard's code.
+ *
+ * @param cap the lowest provider cap that the hosts let every chunk meet
+ */
+public record SpreadModel(int cap, int totalPieces) {
+  /** Returns the model for hosts, with a cap of at least configuredCap. */
+  public static SpreadModel fromHosts(
+      Collection<HostStatus> hosts, int configuredCap, int totalPieces) {
+    Multiset<Integer> registered = countProviders(hosts.stream());
+    Multiset<Integer> accepting =
+        countProviders(hosts.stream().filter(HostStatuses::acceptsPieces));
+    return IntStream.range(configuredCap, totalPieces)
+        .mapToObj(candidate -> new SpreadModel(candidate, totalPieces))
+        .filter(model -> model.hasTargets(registered, accepting))
+        .findFirst()
+        .orElseGet(() -> new SpreadModel(totalPieces, totalPieces));
+  }
+
+  /** Returns whether a chunk with pieces recorded on holders needs pieces beyond the cap. */
+  public boolean isMisplaced(Collection<HostStatus> holders) {
+    return countExcess(countProviders(holders.stream()))
+        > Math.max(0, holders.size() - totalPieces);
+  }
+
+  private boolean hasTargets(Multiset<Integer> registered, Multiset<Integer> accepting) {
+    int targetCount = accepting.size() - countExcess(accepting);
+    return registered.elementSet().stream()
+        .filter(provider -> registered.count(provider) > cap)
+        .allMatch(provider ->
+            targetCount - Math.min(cap, accepting.count(provider)) >= totalPieces - cap);
+  }
+
+  private int countExcess(Multiset<Integer> providers) {
+    return providers.entrySet().stream()
+        .mapToInt(entry -> Math.max(0, entry.getCount() - cap))
+        .sum();
+  }
+
+  private static Multiset<Integer> countProviders(Stream<HostStatus> hosts) {
+    Multiset<Integer> providers = HashMultiset.create();
+    hosts.map(HostStatus::getProviderId).filter(id -> id != 0).forEach(providers::add);
+    return providers;
+  }
+}
