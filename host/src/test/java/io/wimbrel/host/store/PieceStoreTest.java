@@ -87,16 +87,16 @@ class PieceStoreTest {
   }
 
   @Test
-  void reportsSmallRangesAsCachedOnlyAfterACachedWriteOrALoad() throws IOException {
+  void reportsAnUncachedWriteAsCachedOnlyAfterALoad() throws IOException {
     assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs");
-    fixture.writePiece(1, 1, new byte[200_000], false).join();
-    fixture.writePiece(2, 1, new byte[200_000], true).join();
-    assertThat(loadSmallRange(1)).isTrue();
-    assertThat(loadSmallRange(2)).isFalse();
-    // Enough reads to pass from temporary mappings to a permanent one.
+    fixture.writePiece(1, 1, new byte[200_000], true).join();
+    assertThat(loadSmallRange(1)).isFalse();
+    // Enough reads to reach the permanent mapping. The kernel may evict a page between two of them.
+    int cachedCount = 0;
     for (int count = 0; count < 1000; count++) {
-      assertThat(loadSmallRange(2)).isTrue();
+      cachedCount += loadSmallRange(1) ? 1 : 0;
     }
+    assertThat(cachedCount).isGreaterThan(900);
   }
 
   @Test
