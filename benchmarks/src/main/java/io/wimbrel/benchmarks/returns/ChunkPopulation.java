@@ -63,6 +63,18 @@ final class ChunkPopulation {
     return Long.bitCount(toPieceMask(chunkIndex, locationMask));
   }
 
+  /** Counts the pieces that have several live copies. */
+  int countDuplicatedPieces(int chunkIndex) {
+    long seenMask = 0;
+    long duplicatedMask = 0;
+    for (long remaining = liveMasks[chunkIndex]; remaining != 0; remaining &= remaining - 1) {
+      long pieceMask = toPieceMask(chunkIndex, Long.lowestOneBit(remaining));
+      duplicatedMask |= seenMask & pieceMask;
+      seenMask |= pieceMask;
+    }
+    return Long.bitCount(duplicatedMask);
+  }
+
   /** Applies the departure or return of host. */
   void toggleHost(ModelHost host) {
     toggleLocations(host, liveMasks);

@@ -1,5 +1,7 @@
 package io.wimbrel.benchmarks.returns;
 
+import java.util.function.IntUnaryOperator;
+import java.util.Arrays;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SAFE_HEALTH;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SCHEME;
 
@@ -11,7 +13,9 @@ import java.util.SplittableRandom;
 final class SteadyStateSamples {
   private static final double FULL_SIZE_CHUNK_COUNT = 300e6;
 
-  private final long[] countsByHealth = new long[Long.SIZE];
+  /** By the count of pieces with several live copies, then by the count of those with one. */
+  private final long[][] chunkCounts = new long[Long.SIZE][Long.SIZE];
+
   private final SplittableRandom random;
   private long sampleCount;
   private long chunkSampleCount;
@@ -36,7 +40,8 @@ final class SteadyStateSamples {
     for (int index = 0; index < masksAfterOutage.length; index++) {
       long pieceMask = chunks.toPieceMask(index, chunks.getLiveMask(index));
       chunkSampleCount++;
-      countsByHealth[Long.bitCount(pieceMask)]++;
+      int duplicatedCount = chunks.countDuplicatedPieces(index);
+      chunkCounts[duplicatedCount][Long.bitCount(pieceMask) - duplicatedCount]++;
       missingDataPieceCount += Long.bitCount(SCHEME.getDataPiecesMask() & ~pieceMask);
       providerOutageUnsafeCount +=
           chunks.countPieces(index, masksAfterOutage[index]) < SAFE_HEALTH ? 1 : 0;
@@ -66,8 +71,7 @@ final class SteadyStateSamples {
   /** The bandwidth is in piece transfers per chunk and hour. */
   ReturnBenchmark.SteadyState summarizeSamples(double bandwidth) {
     double transfersToSafety =
-        RandomOutage.computeMean(
-            countsByHealth,
+        computeMeanAfterOutage(
             health ->
                 health >= SCHEME.dataPieces() && health < SAFE_HEALTH
                     ? SCHEME.dataPieces() + SCHEME.totalPieces() - health
@@ -75,11 +79,28 @@ final class SteadyStateSamples {
     return new ReturnBenchmark.SteadyState(
         (double) storedPieceCount / chunkSampleCount,
         FULL_SIZE_CHUNK_COUNT
-            * RandomOutage.computeMean(countsByHealth, health -> health < SAFE_HEALTH ? 1 : 0),
+            * computeMeanAfterOutage( health -> health < SAFE_HEALTH ? 1 : 0),
         FULL_SIZE_CHUNK_COUNT * providerOutageUnsafeCount / chunkSampleCount,
         3600 * transfersToSafety / bandwidth,
         (double) missingDataPieceCount / SCHEME.dataPieces() / chunkSampleCount,
         (double) fastHostPieceCount / Math.max(1, recordedPieceCount),
         peakProviderLoadSum / sampleCount);
+  }
+
+  /** Returns the expected value per chunk. A piece with several live copies counts as having two. */
+  private double computeMeanAfterOutage(IntUnaryOperator valueByHealth) {
+    double sum = 0;
+    for (int duplicatedCount = 0; duplicatedCount < chunkCounts.length; duplicatedCount++) {
+      long[] counts = chunkCounts[duplicatedCount];
+      long chunkCount = Arrays.stream(counts).sum();
+      for (int lostCount = 0; chunkCount > 0 && lostCount <= duplicatedCount; lostCount++) {
+        int remainingCount = duplicatedCount - lostCount;
+        sum +=
+            RandomOutage.computeLossProbability(duplicatedCount, 2, lostCount)
+                * RandomOutage.computeMean(counts, count -> valueByHealth.applyAsInt(count + remainingCount))
+                * chunkCount;
+      }
+    }
+    return sum / chunkSampleCount;
   }
 }

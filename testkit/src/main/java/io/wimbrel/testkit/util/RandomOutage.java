@@ -10,15 +10,21 @@ public final class RandomOutage {
 
   private RandomOutage() {}
 
+  /** Returns the probability that lostCount of pieceCount pieces lose all their copyCount copies. */
+  public static double computeLossProbability(int pieceCount, int copyCount, int lostCount) {
+    double probability = Math.pow(LOSS_PROBABILITY, copyCount);
+    return Math.pow(probability, lostCount)
+        * Math.pow(1 - probability, pieceCount - lostCount)
+        * LongMath.binomial(pieceCount, lostCount);
+  }
+
   /** Returns the expected value per chunk after the outage; 0 without chunks. */
   public static double computeMean(long[] countsByHealth, IntUnaryOperator valueByHealth) {
     double sum = 0;
     for (int health = 0; health < countsByHealth.length; health++) {
       for (int lostCount = 0; lostCount <= health; lostCount++) {
         sum +=
-            Math.pow(LOSS_PROBABILITY, lostCount)
-                * Math.pow(1 - LOSS_PROBABILITY, health - lostCount)
-                * LongMath.binomial(health, lostCount)
+            computeLossProbability(health, 1, lostCount)
                 * countsByHealth[health]
                 * valueByHealth.applyAsInt(health - lostCount);
       }
