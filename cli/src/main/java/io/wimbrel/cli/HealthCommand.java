@@ -35,12 +35,18 @@ final class HealthCommand extends ClientCommand implements Runnable {
         + TextFormat.formatWarning(result.certainty())
         + TextFormat.formatEntries(result.children())
         + TextFormat.formatTable(
-            List.of("OFFSET", "HEALTH", "HOSTS OF MISSING PIECES", "HOSTS OF LIVE PIECES"),
+            List.of(
+                "OFFSET", "HEALTH", "SURPLUS", "HOSTS OF MISSING PIECES", "HOSTS OF LIVE PIECES"),
             result.chunks().stream()
                 .sorted(Comparator.comparingInt(HealthQuery.Chunk::health))
                 .toList(),
             chunk ->
-                List.of(chunk.offset(), chunk.health(), chunk.listMissingHosts(), chunk.hosts()))
+                List.of(
+                    chunk.offset(),
+                    chunk.health(),
+                    chunk.surplus(),
+                    chunk.listMissingHosts(),
+                    chunk.hosts()))
         + TextFormat.formatLimitNote(result.children().size() + result.chunks().size(), limit);
   }
 }

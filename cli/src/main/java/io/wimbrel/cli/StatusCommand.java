@@ -59,12 +59,13 @@ final class StatusCommand extends ClientCommand implements Runnable {
     var text = new StringBuilder();
     text.append("Safety:  ").append(formatSafety(status)).append('\n');
     text.append(
-        "Data:    %s, %s, worst health %s%n"
+        "Data:    %s, %s, worst health %s, %s%n"
             .formatted(
                 formatCount(status.files(), "file"),
                 TextFormat.formatBytes(status.storedBytes()),
                 TextFormat.formatHealth(
-                    Objects.toString(status.worstHealth(), "none"), status.certainty())));
+                    Objects.toString(status.worstHealth(), "none"), status.certainty()),
+                formatCount(status.surplusPieces(), "surplus piece")));
     text.append("Hosts:   ").append(formatHosts(status)).append('\n');
     text.append(
         "Chunks:  %,d degraded, %,d queued, %,d started, %,d blocked, %,d unavailable%n"

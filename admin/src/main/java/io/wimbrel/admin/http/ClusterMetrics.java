@@ -37,6 +37,7 @@ final class ClusterMetrics {
     addGauge(registry, "blocked.chunks", status.blockedChunks());
     addGauge(registry, "files", status.files());
     addGauge(registry, "stored.bytes", status.storedBytes());
+    addGauge(registry, "surplus.pieces", status.surplusPieces());
     addGauge(registry, "workers", status.workers());
     addGauge(registry, "repair.paused", status.repairPaused() ? 1 : 0);
     status

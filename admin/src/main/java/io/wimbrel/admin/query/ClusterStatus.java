@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to "is data at risk, and when will it be safe?".
  *
  * @param complete false when a shard did not answer, so that the counts omit its chunks
+ * @param surplusPieces live pieces that chunks have beyond total_pieces
  * @param unsafeChunks recoverable chunks with fewer than min_upload_pieces live pieces
  * @param degradedChunks recoverable chunks at or below the repair threshold
  * @param unavailableChunks chunks with fewer than data_pieces live pieces, and undecodable ones
@@ -24,6 +25,7 @@ public record ClusterStatus(
     @Nullable Integer worstHealth,
     long files,
     long storedBytes,
+    long surplusPieces,
     long unsafeChunks,
     long degradedChunks,
     long queuedChunks,

@@ -30,11 +30,17 @@ public final class HealthQuery {
   /**
    * One chunk of a file.
    *
+   * @param surplus its live pieces beyond total_pieces, which health omits
    * @param hosts the hosts of its live pieces
    * @param pieceHosts the recorded host by piece index, live or not; 0 where none is stored
    */
   public record Chunk(
-      long offset, int chunkIndex, int health, List<Integer> hosts, List<Integer> pieceHosts) {
+      long offset,
+      int chunkIndex,
+      int health,
+      int surplus,
+      List<Integer> hosts,
+      List<Integer> pieceHosts) {
     /** Lists the hosts of the recorded pieces that are not live. */
     public List<Integer> listMissingHosts() {
       return pieceHosts.stream().filter(hostId -> hostId != 0 && !hosts.contains(hostId)).toList();
@@ -109,7 +115,9 @@ public final class HealthQuery {
         response.getMisplacedChunks(),
         response.getRequiredProviderCap(),
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
-        response.getChunksList().stream().map(HealthQuery::convertChunk).toList());
+        response.getChunksList().stream()
+            .map(chunk -> convertChunk(chunk, access.getConfig().totalPieces()))
+            .toList());
   }
 
   /** Lists the least healthy files whose health is at most maxHealth. */
@@ -169,7 +177,7 @@ public final class HealthQuery {
         entry.getHealth());
   }
 
-  private static Chunk convertChunk(FileChunk chunk) {
+  private static Chunk convertChunk(FileChunk chunk, int totalPieces) {
     ChunkRecord record = chunk.getRecord();
     List<Integer> liveHosts =
         IntStream.range(0, record.getHostIdsCount())
@@ -179,7 +187,8 @@ public final class HealthQuery {
     return new Chunk(
         chunk.getFileOffset(),
         chunk.getChunkIndex(),
-        chunk.getHealth(),
+        Math.min(chunk.getHealth(), totalPieces),
+        Math.max(0, chunk.getHealth() - totalPieces),
         liveHosts,
         record.getHostIdsList());
   }

@@ -97,6 +97,7 @@ public final class StatusQuery {
         histogram.findWorstHealth(),
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
         shards.stream().mapToLong(ShardStatus::getStoredBytes).sum(),
+        shards.stream().mapToLong(ShardStatus::getSurplusPieces).sum(),
         unsafeCount,
         decodable.countDegradedChunks(config),
         scheduler.getQueuedChunks(),

@@ -1,13 +1,13 @@
 package io.wimbrel.benchmarks.returns;
 
-import java.util.function.IntUnaryOperator;
-import java.util.Arrays;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SAFE_HEALTH;
 import static io.wimbrel.benchmarks.returns.ChunkPopulation.SCHEME;
 
 import io.wimbrel.testkit.util.RandomOutage;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 
 /** Averages a simulation's state over time, and derives the effect of an outage from it. */
 final class SteadyStateSamples {
@@ -71,15 +71,13 @@ final class SteadyStateSamples {
   /** The bandwidth is in piece transfers per chunk and hour. */
   ReturnBenchmark.SteadyState summarizeSamples(double bandwidth) {
     double transfersToSafety =
-        computeMeanAfterOutage(
-            health ->
-                health >= SCHEME.dataPieces() && health < SAFE_HEALTH
-                    ? SCHEME.dataPieces() + SCHEME.totalPieces() - health
-                    : 0);
+        computeMeanAfterOutage(health ->
+            health >= SCHEME.dataPieces() && health < SAFE_HEALTH
+                ? SCHEME.dataPieces() + SCHEME.totalPieces() - health
+                : 0);
     return new ReturnBenchmark.SteadyState(
         (double) storedPieceCount / chunkSampleCount,
-        FULL_SIZE_CHUNK_COUNT
-            * computeMeanAfterOutage( health -> health < SAFE_HEALTH ? 1 : 0),
+        FULL_SIZE_CHUNK_COUNT * computeMeanAfterOutage(health -> health < SAFE_HEALTH ? 1 : 0),
         FULL_SIZE_CHUNK_COUNT * providerOutageUnsafeCount / chunkSampleCount,
         3600 * transfersToSafety / bandwidth,
         (double) missingDataPieceCount / SCHEME.dataPieces() / chunkSampleCount,
@@ -87,7 +85,9 @@ final class SteadyStateSamples {
         peakProviderLoadSum / sampleCount);
   }
 
-  /** Returns the expected value per chunk. A piece with several live copies counts as having two. */
+  /**
+   * Returns the expected value per chunk. A piece with several live copies counts as having two.
+   */
   private double computeMeanAfterOutage(IntUnaryOperator valueByHealth) {
     double sum = 0;
     for (int duplicatedCount = 0; duplicatedCount < chunkCounts.length; duplicatedCount++) {
@@ -97,7 +97,8 @@ final class SteadyStateSamples {
         int remainingCount = duplicatedCount - lostCount;
         sum +=
             RandomOutage.computeLossProbability(duplicatedCount, 2, lostCount)
-                * RandomOutage.computeMean(counts, count -> valueByHealth.applyAsInt(count + remainingCount))
+                * RandomOutage.computeMean(
+                    counts, count -> valueByHealth.applyAsInt(count + remainingCount))
                 * chunkCount;
       }
     }

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 
 /**
  * Finds the host events that are so old that a host which went offline in one is not expected to
- * return. Statuses carry no time, so ages count from when this process saw them. Not thread-safe.
+ * return. Statuses carry no time, so ages count from when this process saw them. Thread-safe.
  */
 public final class AbsenceTimer {
   /** See journal/returned-pieces.md for the cost of shorter and longer timeouts. */
@@ -26,14 +26,14 @@ public final class AbsenceTimer {
   /**
    * Records the applied eventSequence, and returns the one that was applied about a timeout ago.
    */
-  long advanceTime(long nowNanos, long eventSequence) {
+  synchronized long advanceTime(long nowNanos, long eventSequence) {
     if (samples.isEmpty()
         || nowNanos - samples.getLast().timeNanos() >= timeoutNanos / SAMPLES_PER_TIMEOUT) {
       samples.add(new Sample(nowNanos, eventSequence));
     } else {
       samples.add(new Sample(samples.removeLast().timeNanos(), eventSequence));
     }
-    while (nowNanos - samples.getFirst().timeNanos() >= timeoutNanos) {
+    while (!samples.isEmpty() && nowNanos - samples.getFirst().timeNanos() >= timeoutNanos) {
       lostSequence = samples.remove().eventSequence();
     }
     return lostSequence;

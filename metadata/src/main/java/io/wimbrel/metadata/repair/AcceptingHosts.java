@@ -46,7 +46,11 @@ final class AcceptingHosts {
    * consults the host piece index, so a blocked chunk costs no record read however often it is
    * tried.
    */
-  int[] findBlockedChunks(ShardHealth health, IntStream chunkIndexes) {
+  int[] findBlockedChunks(ShardHealth health, IntStream chunkIndexes, int totalPieces) {
+    // Such a chunk would be complete, so its drain releases pieces and needs no target.
+    if (hostIds.size() >= totalPieces) {
+      return new int[0];
+    }
     // Those pieces would all be live, so this filter avoids the index unless hosts are scarce.
     int[] candidates =
         chunkIndexes.filter(index -> health.getChunkHealth(index) >= hostIds.size()).toArray();

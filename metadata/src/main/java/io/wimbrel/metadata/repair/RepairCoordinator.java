@@ -66,6 +66,7 @@ public final class RepairCoordinator {
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
   private final ClientActivity clientActivity;
+  private final AbsenceTimer absenceTimer;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
   private volatile int providerCap;
   private boolean hostsChanged;
@@ -86,6 +87,7 @@ public final class RepairCoordinator {
     this.sourceChecker = sourceChecker;
     lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
     clientActivity = new ClientActivity(clock.getAsLong());
+    absenceTimer = new AbsenceTimer(AbsenceTimer.RETURN_TIMEOUT);
     shard.addListener(new Listener());
   }
 
@@ -164,14 +166,17 @@ public final class RepairCoordinator {
         indexes.add(chunkIndex);
       }
     }
-    for (int chunkIndex : acceptingHosts.findBlockedChunks(health, indexes.intStream())) {
+    for (int chunkIndex :
+        acceptingHosts.findBlockedChunks(health, indexes.intStream(), config.totalPieces())) {
       blocked.suspendChunk(health, chunkIndex);
     }
     if (!fullHostIds.isEmpty()) {
       // These hosts may have space again before any host event, so a timer resumes the chunks.
       IntStream remaining = indexes.intStream().filter(index -> !blocked.isSuspended(index));
       for (int chunkIndex :
-          acceptingHosts.excludeHosts(fullHostIds).findBlockedChunks(health, remaining)) {
+          acceptingHosts
+              .excludeHosts(fullHostIds)
+              .findBlockedChunks(health, remaining, config.totalPieces())) {
         blocked.suspendChunkUntilRetry(health, chunkIndex, clock.getAsLong());
       }
     }
@@ -193,11 +198,19 @@ public final class RepairCoordinator {
 
   private BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
     ChunkRecord record = repair.getRecord();
-    return repair
+    repair
         .setLiveMask(hosts.computeLiveMask(record))
         .setDrainingMask(
             hosts.computeDrainingMask(record)
                 | ProviderMoves.selectPieces(config, hosts, record, providerCap));
+    int maxPieces = ChunkRules.computeMaxPieces(config.totalPieces(), shard.getFeatureLevel());
+    return new PieceIndexOrder(
+            config.dataPieces(), maxPieces, hosts::getStatus, advanceAbsenceTimer())
+        .addPreferredIndexes(repair);
+  }
+
+  private long advanceAbsenceTimer() {
+    return absenceTimer.advanceTime(clock.getAsLong(), shard.getHostTable().getEventSequence());
   }
 
   /**
@@ -219,7 +232,8 @@ public final class RepairCoordinator {
               .mapToInt(RepairRetry::getChunkIndex)
               .filter(index -> RepairHealths.getWaitingHealth(health, index) != Healths.NONE);
       var blockedIndexes =
-          new IntOpenHashSet(acceptingHosts.findBlockedChunks(health, waitingIndexes));
+          new IntOpenHashSet(
+              acceptingHosts.findBlockedChunks(health, waitingIndexes, config.totalPieces()));
       for (RepairRetry retry : request.getRetriesList()) {
         int chunkIndex = retry.getChunkIndex();
         var repair =
@@ -401,6 +415,7 @@ public final class RepairCoordinator {
     @Override
     public void handleHostEvent(List<HostStatus> statuses) {
       hostsChanged = true;
+      advanceAbsenceTimer();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -13,6 +15,13 @@ import java.util.List;
  */
 public final class ChunkRules {
   private ChunkRules() {}
+
+  /** Returns the exclusive upper bound of the piece indexes that featureLevel allows. */
+  public static int computeMaxPieces(int totalPieces, int featureLevel) {
+    return featureLevel >= FeatureLevels.LEVEL_2
+        ? ErasureScheme.computeMaxPieces(totalPieces)
+        : totalPieces;
+  }
 
   /** Returns record with the piece's marks set by report, if the piece is still on that host. */
   public static ChunkRecord applyReport(HostTable hosts, ChunkRecord record, PieceReport report) {
@@ -79,7 +88,8 @@ public final class ChunkRules {
     if (!hosts.isConfirmedLive(piece)) {
       return false;
     }
-    if (hosts.isPieceLive(record, pieceIndex)
+    if (replacedHostId != ChunkLocations.NO_HOST
+        && hosts.isPieceLive(record, pieceIndex)
         && (piece.getHostId() == replacedHostId
             || !(HostTable.isDraining(hosts.getStatus(replacedHostId))
                 || new ProviderRules(hosts, totalPieces)

@@ -52,6 +52,7 @@ final class HealthQueries {
           .putAllUndecodableChunksByHealth(
               health.listForcedUnavailableChunks().stream()
                   .collect(Collectors.groupingBy(ChunkHealth::health, Collectors.counting())))
+          .setSurplusPieces(health.getSurplusPieceCount())
           .setFileCount(counters.getFileCount())
           .setRepairedChunks(counters.getRepairedChunks())
           .setHostEventSequence(counters.getHostEventSequence())

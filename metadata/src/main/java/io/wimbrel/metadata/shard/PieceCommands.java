@@ -69,7 +69,8 @@ final class PieceCommands {
                   builder,
                   commit.getReplacementsList(),
                   context.counters.getTotalPieces(),
-                  context.counters.getTotalPieces())
+                  ChunkRules.computeMaxPieces(
+                      context.counters.getTotalPieces(), context.getFeatureLevel()))
               : 0;
       if (pieceMask != 0) {
         ChunkRecord repaired = builder.build();

@@ -10,7 +10,9 @@ public final class RandomOutage {
 
   private RandomOutage() {}
 
-  /** Returns the probability that lostCount of pieceCount pieces lose all their copyCount copies. */
+  /**
+   * Returns the probability that lostCount of pieceCount pieces lose all their copyCount copies.
+   */
   public static double computeLossProbability(int pieceCount, int copyCount, int lostCount) {
     double probability = Math.pow(LOSS_PROBABILITY, copyCount);
     return Math.pow(probability, lostCount)
