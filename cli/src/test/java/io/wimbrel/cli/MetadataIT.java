@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.protocol.node.Role;
@@ -88,12 +89,12 @@ class MetadataIT {
             .filter(host -> !oldHostIds.contains(host.getStatus().getHostId()))
             .toList();
 
+    var scheduledBackups =
+        new BackupDirectory(Path.of(cluster.getClient().getConfig().backupDirectory()));
+    await().atMost(Duration.ofMinutes(1)).until(() -> scheduledBackups.listBackups().size() >= 2);
     destroyNodes(metadataNodes);
     // A third file exists between a backup's completion and the deletion of the oldest.
-    assertThat(
-            new BackupDirectory(Path.of(cluster.getClient().getConfig().backupDirectory()))
-                .listBackups())
-        .hasSizeBetween(2, 3);
+    assertThat(scheduledBackups.listBackups()).hasSizeBetween(2, 3);
     Path dataDirectory = cluster.getLayout().getDataDirectory(metadataNodes.getLast().name());
     runCommand("metadata", "restore", "--data-dir", dataDirectory, backups).assertSuccess();
     runCommand("metadata", "restore", "--data-dir", dataDirectory, backups)
