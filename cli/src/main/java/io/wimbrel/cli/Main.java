@@ -34,6 +34,7 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       HealthCommand.class,
       FilesCommand.class,
+      LossCommand.class,
       ExplainCommand.class,
       ImpactCommand.class,
       FsckCommand.class,

@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import io.wimbrel.admin.control.SubscriberControl;
+import io.wimbrel.admin.query.LossQuery;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +30,11 @@ final class SubscriberCommand {
                 List.of("NAME", "SHARD", "ACCESS KEY"),
                 rows,
                 row -> List.of(row.name(), row.shardId(), row.accessKeyId())));
+  }
+
+  @Command(name = "usage", description = "Count each subscriber's saved files and their bytes.")
+  void listUsage(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
+    output.printResult(cluster.runQuery(LossQuery::listUsage), LossCommand::formatUsage);
   }
 
   @Command(

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.grpc.Status;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.LossExport;
 import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.NodeContext;
@@ -13,12 +14,15 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.PollClusterRequest;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Authenticates and routes admin requests. Only readiness and static assets need no token. */
 public final class AdminHandler implements HttpHandler {
@@ -36,7 +40,13 @@ public final class AdminHandler implements HttpHandler {
           "/uplot.js", CHART_LIBRARY + "uPlot.iife.min.js",
           "/uplot.css", CHART_LIBRARY + "uPlot.min.css");
 
-  private record Response(int status, String contentType, String body) {}
+  /** An export, if present, replaces body. */
+  private record Response(
+      int status, String contentType, String body, @Nullable LossExport export) {
+    Response(int status, String contentType, String body) {
+      this(status, contentType, body, null);
+    }
+  }
 
   private final NodeContext context;
   private final ClusterAccess access;
@@ -48,20 +58,30 @@ public final class AdminHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = createResponse(exchange);
+    Response response = createResponse(exchange);
+    var headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", response.contentType() + "; charset=utf-8");
+    headers.set(
+        "Content-Security-Policy",
+        "default-src 'self'; img-src 'self' data:; form-action 'none'; frame-ancestors 'none'");
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Referrer-Policy", "no-referrer");
+    headers.set("Cache-Control", "no-store");
+    LossExport export = response.export();
+    if (export == null) {
       byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
-      var headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.contentType() + "; charset=utf-8");
-      headers.set(
-          "Content-Security-Policy",
-          "default-src 'self'; img-src 'self' data:; form-action 'none'; frame-ancestors 'none'");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Referrer-Policy", "no-referrer");
-      headers.set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(response.status(), body.length);
       exchange.getResponseBody().write(body);
+    } else {
+      exchange.sendResponseHeaders(response.status(), 0);
+      var writer =
+          new BufferedWriter(
+              new OutputStreamWriter(exchange.getResponseBody(), StandardCharsets.UTF_8));
+      export.writeRows(writer);
+      writer.flush();
     }
+    // After an exception the server drops the connection; closing would mark the body as complete.
+    exchange.close();
   }
 
   private Response createResponse(HttpExchange exchange) throws IOException {
@@ -94,8 +114,7 @@ public final class AdminHandler implements HttpHandler {
                 PROMETHEUS_TEXT,
                 ClusterMetrics.formatMetrics(StatusQuery.fetchStatus(access)));
         default ->
-            createJson(
-                200,
+            createResult(
                 new ApiRequest(
                         access, new QueryStringDecoder(exchange.getRequestURI()).parameters())
                     .runQuery(path));
@@ -136,6 +155,12 @@ public final class AdminHandler implements HttpHandler {
     String expectedHeader = "Bearer " + context.credentials().getAdminToken();
     return MessageDigest.isEqual(
         header.getBytes(StandardCharsets.UTF_8), expectedHeader.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Response createResult(Object result) {
+    return result instanceof LossExport export
+        ? new Response(200, "text/csv", "", export)
+        : createJson(200, result);
   }
 
   private static Response createError(int status, String message) {

@@ -6,7 +6,10 @@ import io.wimbrel.admin.query.ExplainQuery;
 import io.wimbrel.admin.query.HealthQuery;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
+import io.wimbrel.admin.query.LossExport;
+import io.wimbrel.admin.query.LossQuery;
 import io.wimbrel.admin.query.StatusQuery;
+import io.wimbrel.admin.query.UnavailableFileQuery;
 import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,13 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
               getInteger("limit", DEFAULT_LIMIT));
       case "/api/v1/unavailable-files" ->
           HealthQuery.listUnavailableFiles(access, getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/loss" -> LossQuery.fetchReport(access);
+      case "/api/v1/loss/files" ->
+          UnavailableFileQuery.fetchPage(
+              access, getText("subscriber"), getText("after"), getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/loss/files.csv" -> LossExport.exportFiles(access, getText("subscriber"));
+      case "/api/v1/loss/subscribers.csv" -> LossExport.exportSubscribers(access);
+      case "/api/v1/subscribers" -> LossQuery.listUsage(access);
       case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
       case "/api/v1/impact" ->
           ImpactQuery.computeImpact(access, getHostIds(), getValues("provider"));

@@ -133,6 +133,13 @@ public final class ClusterAccess {
     return callAllShards(method, requestFactory, timeout);
   }
 
+  /** As {@link #runJobOnAllShards}, for one shard. */
+  <Q, R> R runJobOnShard(int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    callShard(
+        shardId, ShardHealthServiceGrpc.getGetShardStatusMethod(), createShardRequest(shardId));
+    return Rpcs.await(context.metadata().callShard(shardId, method, request, timeout));
+  }
+
   <Q, R> CompletableFuture<R> startSchedulerCall(
       SchedulerLease lease, MethodDescriptor<Q, R> method, Q request) {
     if (lease.getHolderAddress().isEmpty()) {

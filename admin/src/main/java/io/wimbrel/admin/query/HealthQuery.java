@@ -165,12 +165,13 @@ public final class HealthQuery {
     return limit;
   }
 
+  static String getBucketName(ClusterSnapshot snapshot, int subscriberId) {
+    Subscriber subscriber = snapshot.findSubscriberById(subscriberId);
+    return subscriber == null ? "(deleted subscriber " + subscriberId + ")" : subscriber.getName();
+  }
+
   private static Entry convertEntry(ClusterSnapshot snapshot, EntryHealth entry) {
-    Subscriber subscriber = snapshot.findSubscriberById(entry.getSubscriberId());
-    String bucket =
-        subscriber == null
-            ? "(deleted subscriber " + entry.getSubscriberId() + ")"
-            : subscriber.getName();
+    String bucket = getBucketName(snapshot, entry.getSubscriberId());
     return new Entry(
         entry.getPath().isEmpty() ? bucket : bucket + "/" + entry.getPath(),
         entry.getDirectory(),

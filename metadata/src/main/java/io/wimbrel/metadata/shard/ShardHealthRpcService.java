@@ -3,6 +3,8 @@ package io.wimbrel.metadata.shard;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.FileTotals;
+import io.wimbrel.protocol.v1.FileTotalsRequest;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.PathHealth;
@@ -13,6 +15,8 @@ import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
+import io.wimbrel.protocol.v1.UnavailableFiles;
+import io.wimbrel.protocol.v1.UnavailableFilesRequest;
 import io.wimbrel.protocol.v1.WorstFiles;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +53,21 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
   public void listWorstFiles(WorstFilesRequest request, StreamObserver<WorstFiles> observer) {
     respondWithQuery(
         request.getShardId(), observer, state -> new HealthQueries(state).listWorstFiles(request));
+  }
+
+  @Override
+  public void computeFileTotals(FileTotalsRequest request, StreamObserver<FileTotals> observer) {
+    respondWithQuery(
+        request.getShardId(), observer, state -> new LossQueries(state).computeTotals(request));
+  }
+
+  @Override
+  public void listUnavailableFiles(
+      UnavailableFilesRequest request, StreamObserver<UnavailableFiles> observer) {
+    respondWithQuery(
+        request.getShardId(),
+        observer,
+        state -> new LossQueries(state).listUnavailableFiles(request));
   }
 
   @Override

@@ -1,0 +1,139 @@
+package io.wimbrel.admin.query;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.v1.FileTotals;
+import io.wimbrel.protocol.v1.FileTotalsRequest;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.protocol.v1.SubscriberTotals;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Totals saved and unavailable files by subscriber. It fails unless every shard answers. */
+public final class LossQuery {
+  /** A shard may have to scan all of its files. */
+  static final Duration SCAN_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final int SAMPLE_CHUNKS = 50_000;
+  private static final int MAX_RANKED_HOSTS = 20;
+
+  /** One subscriber's saved files. The bytes of an unavailable file count in full. */
+  public record Usage(
+      String name, long files, long bytes, long unavailableFiles, long unavailableBytes) {}
+
+  /**
+   * An offline host.
+   *
+   * @param filesAlone the files that become readable if only this host returns
+   * @param filesCumulative the same if the hosts ranked before it return too
+   */
+  public record RankedHost(
+      int hostId, String provider, String address, long filesAlone, long filesCumulative) {}
+
+  /**
+   * The effect of returning hosts.
+   *
+   * @param estimated whether these counts come from a sample
+   * @param recoverableFiles the files that become readable if every offline host returns
+   */
+  public record Recovery(boolean estimated, long recoverableFiles, List<RankedHost> hosts) {}
+
+  /** Has every affected subscriber, by descending share of unavailable files. */
+  public record Report(
+      long unavailableFiles,
+      long unavailableBytes,
+      List<Usage> subscribers,
+      Recovery recovery,
+      @JsonUnwrapped HealthCertainty certainty) {}
+
+  private LossQuery() {}
+
+  public static Report fetchReport(ClusterAccess access) {
+    HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
+    List<FileTotals> shards =
+        fetchTotals(
+            access,
+            FileTotalsRequest.newBuilder()
+                .setAffectedOnly(true)
+                .setSampleChunks(SAMPLE_CHUNKS / access.getConfig().shardCount()));
+    ClusterSnapshot snapshot = access.fetchSnapshot();
+    List<Usage> subscribers =
+        streamUsage(snapshot, shards)
+            .filter(usage -> usage.unavailableFiles() > 0)
+            .sorted(
+                Comparator.<Usage>comparingDouble(
+                        usage -> usage.unavailableFiles() / (double) usage.files())
+                    .thenComparingLong(Usage::unavailableFiles)
+                    .reversed()
+                    .thenComparing(Usage::name))
+            .toList();
+    var ranking = new HostRanking(shards);
+    return new Report(
+        subscribers.stream().mapToLong(Usage::unavailableFiles).sum(),
+        subscribers.stream().mapToLong(Usage::unavailableBytes).sum(),
+        subscribers,
+        new Recovery(
+            shards.stream().anyMatch(FileTotals::getSampled),
+            ranking.countRecoverableFiles(),
+            ranking.rankHosts(MAX_RANKED_HOSTS).stream()
+                .map(rank -> describeHost(snapshot, rank))
+                .toList()),
+        certainty);
+  }
+
+  /** Lists every subscriber, by descending bytes. */
+  public static List<Usage> listUsage(ClusterAccess access) {
+    List<FileTotals> shards = fetchTotals(access, FileTotalsRequest.newBuilder());
+    return streamUsage(access.fetchSnapshot(), shards)
+        .sorted(Comparator.comparingLong(Usage::bytes).reversed().thenComparing(Usage::name))
+        .toList();
+  }
+
+  private static List<FileTotals> fetchTotals(
+      ClusterAccess access, FileTotalsRequest.Builder request) {
+    return access.runJobOnAllShards(
+        ShardHealthServiceGrpc.getComputeFileTotalsMethod(),
+        shardId -> request.setShardId(shardId).build(),
+        SCAN_TIMEOUT);
+  }
+
+  private static Stream<Usage> streamUsage(ClusterSnapshot snapshot, List<FileTotals> shards) {
+    Map<Integer, SubscriberTotals> totalsById =
+        shards.stream()
+            .flatMap(shard -> shard.getSubscribersList().stream())
+            .collect(Collectors.toMap(SubscriberTotals::getSubscriberId, totals -> totals));
+    return Stream.concat(
+            totalsById.keySet().stream(),
+            snapshot.getSubscribers().stream().map(Subscriber::getSubscriberId))
+        .distinct()
+        .map(subscriberId -> {
+          SubscriberTotals totals =
+              totalsById.getOrDefault(subscriberId, SubscriberTotals.getDefaultInstance());
+          return new Usage(
+              HealthQuery.getBucketName(snapshot, subscriberId),
+              totals.getFileCount(),
+              totals.getByteCount(),
+              totals.getUnavailableFileCount(),
+              totals.getUnavailableByteCount());
+        });
+  }
+
+  private static RankedHost describeHost(ClusterSnapshot snapshot, HostRanking.Rank rank) {
+    HostRecord host =
+        Objects.requireNonNullElse(
+            snapshot.findHost(rank.hostId()), HostRecord.getDefaultInstance());
+    return new RankedHost(
+        rank.hostId(),
+        host.getProvider(),
+        host.getAddress(),
+        rank.filesAlone(),
+        rank.filesCumulative());
+  }
+}
