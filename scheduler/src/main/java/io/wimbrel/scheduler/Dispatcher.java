@@ -64,7 +64,9 @@ final class Dispatcher {
     heap = new UploadHeap(shards.size());
     poller = new ShardPoller(environment.rpcs(), trace, shards, heap);
     budget = new BandwidthBudget((long) config.totalPieces() * config.pieceBytes(), nowNanos);
-    workers = new WorkerPool(trace, shards, budget, nowNanos);
+    workers =
+        new WorkerPool(
+            trace, shards, budget, (long) config.dataPieces() * config.pieceBytes(), nowNanos);
     requiredHostEvent = new DelayedSequence(hostEventSequence, TrackedShard.MAX_STALENESS_NANOS);
     overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);
     rateSamples.add(new RateSample(nowNanos, 0));
@@ -101,17 +103,31 @@ final class Dispatcher {
   void pollGrants(PollGrantsRequest request, Consumer<PollGrantsResponse> responder) {
     workers.handlePoll(
         request,
-        request.getRetrying() ? response -> responder.accept(addRetryLimits(response)) : responder,
+        response -> responder.accept(addBacklogState(response, request.getSafeHealth())),
         environment.getTimeNanos());
   }
 
-  /** Adds the state from which a worker decides which of its failed repairs to return. */
-  private PollGrantsResponse addRetryLimits(PollGrantsResponse response) {
+  /**
+   * Adds the state from which a worker decides how to stage its repairs, and which failed ones to
+   * return.
+   */
+  private PollGrantsResponse addBacklogState(PollGrantsResponse response, int safeHealth) {
     var builder = response.toBuilder().setPaused(settings.getRepairPaused());
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
+    builder.setUrgentBacklog(hasUrgentBacklog(safeHealth, response.getWorkerCount()));
     return builder.build();
+  }
+
+  /** The heap can be empty between two refills, so the shards' reports count too. */
+  private boolean hasUrgentBacklog(int safeHealth, int workerCount) {
+    long chunkCount = heap.countChunksBelow(safeHealth);
+    for (TrackedShard shard : shards) {
+      chunkCount +=
+          shard.getReport().getSchedulableMinimum() < safeHealth ? shard.getRefillWeight() : 0;
+    }
+    return chunkCount > 2L * workerCount;
   }
 
   void runStep(long leaseDeadlineNanos) {

@@ -39,6 +39,10 @@ final class UploadHeap {
     return chunks.size();
   }
 
+  int countChunksBelow(int health) {
+    return (int) chunks.stream().takeWhile(chunk -> chunk.health() < health).count();
+  }
+
   int getFreeCapacity() {
     return CAPACITY - chunks.size() - totalReservedCount;
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The workers that poll this scheduler, their held requests and their started chunks. */
 final class WorkerPool {
@@ -26,8 +27,16 @@ final class WorkerPool {
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MAX_WAIT_MS = 1000;
 
-  /** Smaller batches would spread chunks more evenly, but multiply the requests to shards. */
-  private static final int MIN_BATCH_SIZE = 32;
+  /** Smaller batches would multiply the requests to shards. */
+  private static final int SMALL_CHUNK_BATCH_SIZE = 32;
+
+  /**
+   * A batch of this many bytes outweighs its request, and is better shared among workers' links.
+   */
+  private static final long BATCH_BYTES = 4 << 20;
+
+  /** Every running worker with a free slot polls within this time. */
+  private static final long POLL_ROUND_NANOS = Duration.ofMillis(60).toNanos();
 
   private record StartedChunk(SelectedChunk chunk, long chargedBytes) {}
 
@@ -36,6 +45,9 @@ final class WorkerPool {
         new Long2ObjectLinkedOpenHashMap<>();
     PollGrantsRequest request = PollGrantsRequest.getDefaultInstance();
     long polledNanos;
+
+    /** The time of its last grant of chunks at risk, or null. */
+    @Nullable Long urgentGrantNanos;
 
     /** The grants in the response to request. */
     List<SelectedChunk> unconfirmedGrants = List.of();
@@ -50,13 +62,20 @@ final class WorkerPool {
   private final TermTrace trace;
   private final List<TrackedShard> shards;
   private final BandwidthBudget budget;
-  private PollGrantsResponse emptyResponse;
+  private final PollGrantsResponse emptyResponse;
+  private final int minBatchSize;
   private long nextExpiryNanos;
   private int startedCount;
   private long grantedCount;
   private long repairedCount;
 
-  WorkerPool(TermTrace trace, List<TrackedShard> shards, BandwidthBudget budget, long nowNanos) {
+  WorkerPool(
+      TermTrace trace,
+      List<TrackedShard> shards,
+      BandwidthBudget budget,
+      long chunkBytes,
+      long nowNanos) {
+    minBatchSize = Math.clamp(BATCH_BYTES / chunkBytes, 1, SMALL_CHUNK_BATCH_SIZE);
     this.trace = trace;
     this.shards = shards;
     this.budget = budget;
@@ -72,9 +91,7 @@ final class WorkerPool {
       responder.accept(PollGrantsResponse.getDefaultInstance());
       return;
     }
-    if (emptyResponse.getWorkerCount() != workers.size()) {
-      emptyResponse = emptyResponse.toBuilder().setWorkerCount(workers.size()).build();
-    }
+
     sendResponse(worker, emptyResponse);
     endGrants(worker, request.getResultsList());
     if (request.getAcceptedSequence() != worker.request.getSequence()) {
@@ -86,7 +103,7 @@ final class WorkerPool {
     if (request.getFreeSlots() > 0) {
       responders.put(worker, responder);
     } else {
-      responder.accept(emptyResponse);
+      responder.accept(addWorkerCount(emptyResponse));
     }
   }
 
@@ -98,8 +115,7 @@ final class WorkerPool {
       return false;
     }
     PolledWorker worker = responders.sequencedKeySet().getFirst();
-    int batchSize =
-        Math.max(MIN_BATCH_SIZE, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
+    int batchSize = chooseBatchSize(heap, worker, nowNanos);
     List<SelectedChunk> chunks =
         removeChunks(heap, worker.request, Math.min(batchSize, allowedCount), maxHealth);
     if (chunks.isEmpty()) {
@@ -123,6 +139,24 @@ final class WorkerPool {
     grantedCount += chunks.size();
     sendResponse(worker, response.build());
     return true;
+  }
+
+  /**
+   * When only a few large chunks are at risk, workers take turns, so that all their links are used.
+   */
+  private int chooseBatchSize(UploadHeap heap, PolledWorker worker, long nowNanos) {
+    int urgentCount = minBatchSize > 1 ? 0 : heap.countChunksBelow(worker.request.getSafeHealth());
+    if (urgentCount == 0) {
+      return Math.max(minBatchSize, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
+    }
+    int share = Math.ceilDiv(urgentCount, workers.size());
+    if (share < worker.request.getFreeSlots()
+        && worker.urgentGrantNanos != null
+        && nowNanos - worker.urgentGrantNanos < POLL_ROUND_NANOS) {
+      return 0;
+    }
+    worker.urgentGrantNanos = nowNanos;
+    return share;
   }
 
   /** Removes the least healthy chunks for which request has slots, at most maxCount. */
@@ -193,8 +227,12 @@ final class WorkerPool {
   private void sendResponse(PolledWorker worker, PollGrantsResponse response) {
     Consumer<PollGrantsResponse> responder = responders.remove(worker);
     if (responder != null) {
-      responder.accept(response);
+      responder.accept(addWorkerCount(response));
     }
+  }
+
+  private PollGrantsResponse addWorkerCount(PollGrantsResponse response) {
+    return response.toBuilder().setWorkerCount(workers.size()).build();
   }
 
   private void revokeGrants(

@@ -1,6 +1,8 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Rebuilds and stores a chunk's missing pieces. The caller commits the result. */
 public interface ChunkRepairer {
@@ -8,13 +10,12 @@ public interface ChunkRepairer {
    * Runs one repair attempt in bounded time. Host failures are outcomes, not exceptions. Cancelling
    * the future withdraws the host requests.
    *
-   * @param progressListener runs after each piece is downloaded or confirmed; must not block
+   * @param stageListener receives, at most once, confirmed pieces to commit before the attempt
+   *     ends; the result repeats them. It must not block.
    */
-  CompletableFuture<RepairResult> repairChunk(RepairRequest request, Runnable progressListener);
+  CompletableFuture<RepairResult> repairChunk(
+      RepairRequest request, Consumer<RepairCommit> stageListener);
 
   /** Returns the most memory held while rebuilding rebuiltPieceCount pieces of a chunk. */
   long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount);
-
-  /** See {@link io.wimbrel.transfer.host.HostClient#setLongBatching}. */
-  default void setLongBatching(boolean enabled) {}
 }

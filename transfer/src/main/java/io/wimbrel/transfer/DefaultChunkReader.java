@@ -8,6 +8,12 @@ import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.piece.ChunkRange;
+import io.wimbrel.transfer.piece.PieceDownload;
+import io.wimbrel.transfer.piece.StoredChunk;
+import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferPolicy;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -37,18 +43,14 @@ final class DefaultChunkReader implements ChunkReader {
     StoredChunk chunk =
         new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
     ChunkRange range = new ChunkRange(offset, offset + length, codec.getFormat().payloadBytes());
+    TransferPolicy policy = TransferPolicy.selectReadPolicy(codec.getFormat().getSealedBytes());
     return Futures.runCancellable(owner ->
-        new PieceDownload(
-                context,
-                TransferPolicy.selectReadPolicy(codec.getFormat().getSealedBytes()),
-                chunk,
-                range,
-                () -> {})
+        PieceDownload.forRange(context, policy, chunk, range)
             .requireMemory(reconstructionMemory)
             .startOperation(owner)
             .thenApplyAsync(
                 download -> decodeRange(chunk, range, download, output),
-                context.getDecodingExecutor(codec)));
+                context.getDecodingExecutor(codec, policy.priority())));
   }
 
   @Override

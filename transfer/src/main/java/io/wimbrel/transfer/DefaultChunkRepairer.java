@@ -1,6 +1,9 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.transfer.piece.TransferContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Runs each request as a {@link RepairAttempt}. */
 final class DefaultChunkRepairer implements ChunkRepairer {
@@ -15,14 +18,9 @@ final class DefaultChunkRepairer implements ChunkRepairer {
 
   @Override
   public CompletableFuture<RepairResult> repairChunk(
-      RepairRequest request, Runnable progressListener) {
+      RepairRequest request, Consumer<RepairCommit> stageListener) {
     return Futures.runCancellable(
-        owner -> new RepairAttempt(context, request, progressListener, owner).startRepair());
-  }
-
-  @Override
-  public void setLongBatching(boolean enabled) {
-    context.client().setLongBatching(enabled);
+        owner -> new RepairAttempt(context, request, stageListener, owner).startRepair());
   }
 
   @Override

@@ -5,9 +5,12 @@ import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.RandomBytes;
 import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.transfer.fleet.Placement;
+import io.wimbrel.transfer.piece.PieceUpload;
+import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferPolicy;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
 final class DefaultChunkWriter implements ChunkWriter {
@@ -61,7 +64,7 @@ final class DefaultChunkWriter implements ChunkWriter {
         CompletableFuture.completedFuture(plaintext)
             .thenComposeAsync(
                 _ -> storeChunk(shardId, createChunk(epoch, length), plaintext, options, owner),
-                context.codingExecutor()));
+                context.codingExecutors().apply(options.policy().priority())));
   }
 
   private CompletableFuture<NewChunk> storeChunk(
@@ -91,7 +94,7 @@ final class DefaultChunkWriter implements ChunkWriter {
             .hosts()
             .createPlacement(
                 codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
-    return new PieceUpload(context, options.policy(), plan, placement, () -> {})
+    return new PieceUpload(context, options.policy(), plan, placement)
         .startOperation(owner)
         .thenApply(upload -> {
           context.releasePieces(pieces);
@@ -111,7 +114,7 @@ final class DefaultChunkWriter implements ChunkWriter {
   private long choosePieces(int pieceCount) {
     long pieceMask = context.scheme().getAllPiecesMask();
     while (Long.bitCount(pieceMask) > pieceCount) {
-      pieceMask &= ~(1L << ThreadLocalRandom.current().nextInt(context.scheme().totalPieces()));
+      pieceMask &= ~(1L << context.random().get().nextInt(context.scheme().totalPieces()));
     }
     return pieceMask;
   }

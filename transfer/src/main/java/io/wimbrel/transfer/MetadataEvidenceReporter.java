@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.ReportPiecesRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.SuspectHosts;
+import io.wimbrel.transfer.fleet.EvidenceReporter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,14 +4,26 @@ import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.StoredPiece;
-import io.wimbrel.transfer.PieceOperation.Statistics;
 import io.wimbrel.transfer.RepairResult.Outcome;
+import io.wimbrel.transfer.fleet.Placement;
+import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.piece.PieceDownload;
+import io.wimbrel.transfer.piece.PieceUpload;
+import io.wimbrel.transfer.piece.StoredChunk;
+import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferPolicy;
+import io.wimbrel.transfer.piece.TransferStatistics;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,30 +33,30 @@ final class RepairAttempt {
 
   private final TransferContext context;
   private final RepairRequest request;
-  private final Runnable progressListener;
+  private final Consumer<RepairCommit> stageListener;
   private final CompletableFuture<?> owner;
   private final StoredChunk chunk;
+  private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
   private long liveMask;
   private long unreadableMask;
   private long transportErrorMask;
-  private Statistics downloadStatistics = Statistics.EMPTY;
-  private Statistics uploadStatistics = Statistics.EMPTY;
-  private long downloadEndNanos;
-  private long codingDelayNanos;
+  private TransferStatistics downloadStatistics = TransferStatistics.EMPTY;
+  private TransferStatistics uploadStatistics = TransferStatistics.EMPTY;
 
   /** The attempt stops when owner completes. */
   RepairAttempt(
       TransferContext context,
       RepairRequest request,
-      Runnable progressListener,
+      Consumer<RepairCommit> stageListener,
       CompletableFuture<?> owner) {
     this.context = context;
     this.request = request;
-    this.progressListener = progressListener;
+    this.stageListener = stageListener;
     this.owner = owner;
     liveMask = request.liveMask();
     unreadableMask = request.record().getUnreadableMask();
+    locations = new ChunkLocations(request.record());
     chunk =
         new StoredChunk(
             request.shardId(),
@@ -62,53 +74,62 @@ final class RepairAttempt {
   CompletableFuture<RepairResult> startRepair() {
     long targetMask = getTargetMask();
     if (targetMask == 0) {
-      return finishRepair(Outcome.COMPLETE);
+      return completeRepair();
     }
     Placement placement = createPlacement();
-    if (!placement.hasEligibleHost(System.nanoTime())) {
+    if (!placement.hasEligibleHost(context.getTimeNanos())) {
       return finishRepair(Outcome.BLOCKED);
     }
-    // A single draining piece is copied from its host, which saves data_pieces - 1 downloads.
-    ChunkRange copiedRange =
-        Long.bitCount(targetMask) == 1 && (targetMask & liveMask) != 0
-            ? ChunkRange.ofPiece(
-                Long.numberOfTrailingZeros(targetMask), chunk.codec().getFormat().payloadBytes())
-            : null;
-    // A chunk in the lowest quarter of the range at risk could be lost while it waits for a batch.
-    int dataPieces = context.scheme().dataPieces();
-    boolean urgent =
-        4 * (Long.bitCount(liveMask) - dataPieces)
-            <= context.config().minUploadPieces() - dataPieces;
-    TransferPolicy policy = urgent ? TransferPolicy.URGENT_REPAIR : TransferPolicy.REPAIR;
-    return new PieceDownload(context, policy, chunk, copiedRange, progressListener)
+    TransferPolicy policy =
+        createPolicy(request.retry() || Long.bitCount(liveMask) < context.scheme().dataPieces());
+    return PieceDownload.forRepair(
+            context, policy, chunk, canCopyPieces(targetMask) ? targetMask : 0)
+        .followPriority(this::computePriority)
         .startOperation(owner)
-        .whenComplete((_, _) -> downloadEndNanos = System.nanoTime())
         .thenComposeAsync(
             download -> rebuildPieces(download, placement),
-            context.getDecodingExecutor(chunk.codec()));
+            context.getDecodingExecutor(chunk.codec(), policy.priority()));
+  }
+
+  /**
+   * Live pieces that move are copied, if they have upload-time checksums and that saves downloads.
+   */
+  private boolean canCopyPieces(long targetMask) {
+    return (targetMask & ~(liveMask & context.scheme().getAllPiecesMask())) == 0
+        && Long.bitCount(targetMask) < context.scheme().dataPieces();
+  }
+
+  private TransferPolicy createPolicy(boolean awaitsOfflineHosts) {
+    return TransferPolicy.createRepairPolicy(computePriority(), awaitsOfflineHosts);
+  }
+
+  private Priority computePriority() {
+    return Priority.ofRepair(
+        Long.bitCount(liveMask & ~getOfflineMask()), context.config().minUploadPieces());
+  }
+
+  private long getOfflineMask() {
+    return locations.selectPieces(context.hosts()::isOffline);
   }
 
   private CompletableFuture<RepairResult> rebuildPieces(
       PieceDownload.Result download, Placement initialPlacement) {
-    codingDelayNanos = System.nanoTime() - downloadEndNanos;
     applyEvidence(download);
     if (!download.sufficient()) {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     long targetMask = getTargetMask();
-
     byte[][] pieces = download.pieces();
-    if (Long.bitCount(download.wholeMask()) < context.scheme().dataPieces()) {
-      targetMask &= download.wholeMask();
-    } else {
-      try {
-        chunk
-            .codec()
-            .rebuildPieces(pieces, download.wholeMask(), targetMask & ~download.wholeMask());
-      } catch (ChecksumMismatchException e) {
-        LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
-        return finishRepair(Outcome.CHECKSUM_MISMATCH);
+    try {
+      if (Long.bitCount(download.wholeMask()) < context.scheme().dataPieces()) {
+        targetMask &= download.wholeMask() & context.scheme().getAllPiecesMask();
+        chunk.codec().verifyChecksums(pieces, targetMask);
+      } else {
+        chunk.codec().rebuildPieces(pieces, download.wholeMask(), targetMask);
       }
+    } catch (ChecksumMismatchException e) {
+      LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
+      return finishRepair(Outcome.CHECKSUM_MISMATCH);
     }
     chunk.codec().sealPieces(pieces, targetMask);
     context.releasePieces(pieces, ~targetMask);
@@ -119,7 +140,7 @@ final class RepairAttempt {
             context.config().repairThreshold()
                 + 1
                 - Long.bitCount(liveMask & ~request.drainingMask()));
-    PieceUpload.Plan plan =
+    var plan =
         new PieceUpload.Plan(
             request.shardId(),
             commit.getChunkId(),
@@ -129,15 +150,22 @@ final class RepairAttempt {
             /* cachedMask= */ 0,
             requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
-    long batchDelayNanos = context.client().getBatchDelayNanos();
-    if (batchDelayNanos > 0) {
-      // The bound keeps writes from queueing at a slow host.
-      placement.reuseHosts(context.hosts().getPlacementWindows(), 2 * batchDelayNanos);
-    }
-    return new PieceUpload(context, TransferPolicy.REPAIR, plan, placement, progressListener)
+    return new PieceUpload(context, createPolicy(false), plan, placement)
+        .reportStage(
+            countPiecesOfFirstStage(),
+            stored -> stageListener.accept(addReplacements(commit.clone(), stored).build()))
+        .followPriority(this::computePriority)
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(pieces))
         .thenCompose(this::finishUpload);
+  }
+
+  private int countPiecesOfFirstStage() {
+    int missingCount = context.config().minUploadPieces() - Long.bitCount(liveMask);
+    boolean grantedAsSafe = Long.bitCount(request.liveMask()) >= context.config().minUploadPieces();
+    return (request.staging() == Staging.EARLY_COMMIT || grantedAsSafe) && missingCount > 0
+        ? missingCount
+        : Integer.MAX_VALUE;
   }
 
   /** Updates the masks as the shard will when it applies the reports. */
@@ -153,33 +181,38 @@ final class RepairAttempt {
     liveMask &= ~download.badMask();
     unreadableMask |= download.badMask();
     // An outage is detected in several batches; this saves a second repair for the later ones.
-    for (int index : PieceMasks.toIndexes(liveMask & ~download.wholeMask())) {
-      TrackedHost host = context.hosts().findHost(request.record().getHostIds(index));
-      if (host != null && !host.isOnline()) {
-        liveMask &= ~(1L << index);
-      }
-    }
+    liveMask &= download.wholeMask() | ~getOfflineMask();
   }
 
   private CompletableFuture<RepairResult> finishUpload(PieceUpload.Result upload) {
     uploadStatistics = upload.statistics();
-    for (StoredPiece piece : upload.storedPieces()) {
-      commit.addReplacements(
-          PieceReplacement.newBuilder()
-              .setPiece(piece)
-              .setReplacedHostId(request.record().getHostIds(piece.getPieceIndex())));
+    int storedCount = addReplacements(commit, upload.storedPieces()).getReplacementsCount();
+    if (storedCount == Long.bitCount(getTargetMask())) {
+      return completeRepair();
     }
-    if (commit.getReplacementsCount() == Long.bitCount(getTargetMask())) {
-      return finishRepair(Outcome.COMPLETE);
-    }
-    if (commit.getReplacementsCount() > 0) {
+    if (storedCount > 0) {
       return finishRepair(Outcome.PARTIAL);
     }
     return finishRepair(upload.allHostsFull() ? Outcome.BLOCKED : Outcome.UPLOAD_FAILED);
   }
 
+  private RepairCommit.Builder addReplacements(
+      RepairCommit.Builder target, List<StoredPiece> pieces) {
+    for (StoredPiece piece : pieces) {
+      target.addReplacements(
+          PieceReplacement.newBuilder()
+              .setPiece(piece)
+              .setReplacedHostId(locations.getHostId(piece.getPieceIndex())));
+    }
+    return target;
+  }
+
   private long getTargetMask() {
-    return context.scheme().getAllPiecesMask() & (~liveMask | request.drainingMask());
+    return RepairTargets.selectIndexes(
+        request.admission(),
+        request.staging().getTargetHealth(context.config()),
+        liveMask,
+        unreadableMask);
   }
 
   private Placement createPlacement() {
@@ -188,27 +221,30 @@ final class RepairAttempt {
             .hosts()
             .createPlacement(
                 chunk.codec().getFormat().getSealedBytes(),
-                TransferPolicy.REPAIR.placementChoiceCount());
+                createPolicy(false).placementChoiceCount());
     long targetMask = getTargetMask();
-    for (int index = 0; index < request.record().getHostIdsCount(); index++) {
-      int hostId = request.record().getHostIds(index);
-      if (hostId != 0) {
-        placement.excludeHost(hostId);
-      }
-      TrackedHost host = context.hosts().findHost(hostId);
+    for (int index : PieceMasks.toIndexes(locations.selectPieces(_ -> true))) {
+      placement.excludeHost(locations.getHostId(index));
+      TrackedHost host = context.hosts().findHost(locations.getHostId(index));
       if (host == null) {
         continue;
       }
-      if (!containsIndex(targetMask, index)) {
+      if (containsIndex(liveMask & ~request.drainingMask(), index)) {
         placement.addProviderPiece(host);
-      } else if (containsIndex(liveMask, index)) {
+      } else if (containsIndex(liveMask & targetMask, index)) {
         placement.movePiece(index, host);
-      } else if (containsIndex(unreadableMask, index)
+      } else if (containsIndex(unreadableMask & targetMask, index)
           && HostStatuses.acceptsPieces(host.getRecord().getStatus())) {
         placement.allowOverwrite(index, host);
       }
     }
     return placement;
+  }
+
+  private CompletableFuture<RepairResult> completeRepair() {
+    commit.addAllReplacements(
+        RepairTargets.createReleases(request.record(), request.drainingMask() & ~getTargetMask()));
+    return finishRepair(Outcome.COMPLETE);
   }
 
   private CompletableFuture<RepairResult> finishRepair(Outcome outcome) {
@@ -221,8 +257,6 @@ final class RepairAttempt {
             uploadStatistics.byteCount(),
             downloadStatistics.succeededCount() + uploadStatistics.succeededCount(),
             downloadStatistics.failedCount() + uploadStatistics.failedCount(),
-            downloadStatistics.queueDelayNanos()
-                + codingDelayNanos
-                + uploadStatistics.queueDelayNanos()));
+            downloadStatistics.serviceNanos() + uploadStatistics.serviceNanos()));
   }
 }

@@ -1,17 +1,32 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 
 /**
- * A chunk to repair. Every piece that is not live, or is draining, is rebuilt.
+ * A chunk to repair.
  *
- * @param liveMask bit i is set when the shard counts piece i as live
- * @param drainingMask bit i is set when piece i is on a draining host
+ * @param admission the shard's answer, with the record and its masks
+ * @param retry an earlier attempt failed, so this one also waits for hosts that are marked offline
  */
 public record RepairRequest(
     int shardId,
     int chunkIndex,
-    ChunkRecord record,
+    BegunRepair admission,
     long epoch,
-    long liveMask,
-    long drainingMask) {}
+    Staging staging,
+    boolean retry) {
+  public ChunkRecord record() {
+    return admission.getRecord();
+  }
+
+  /** Bit i is set when the shard counts piece i as live. */
+  public long liveMask() {
+    return admission.getLiveMask();
+  }
+
+  /** Bit i is set when piece i must leave its host. */
+  public long drainingMask() {
+    return admission.getDrainingMask();
+  }
+}

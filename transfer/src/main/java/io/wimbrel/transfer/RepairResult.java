@@ -11,8 +11,7 @@ import io.wimbrel.protocol.v1.RepairCommit;
  *     evidence about the piece; this needs confirmation from a second process
  * @param succeededRequestCount host requests that succeeded
  * @param failedRequestCount host requests that failed with a transport error
- * @param queueDelayNanos the congestion signal: the estimated part of the attempt's duration spent
- *     queued at hosts or for this process's CPU, which lower concurrency would remove
+ * @param serviceNanos how long the transfers would have taken on idle links
  */
 public record RepairResult(
     Outcome outcome,
@@ -22,7 +21,7 @@ public record RepairResult(
     long uploadedBytes,
     int succeededRequestCount,
     int failedRequestCount,
-    long queueDelayNanos) {
+    long serviceNanos) {
 
   /** How the attempt ended. */
   public enum Outcome {

@@ -3,13 +3,16 @@ package io.wimbrel.transfer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.transfer.fleet.EvidenceReporter;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.Collections;
@@ -39,7 +42,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
     }
     TransferWarmup hosts = new TransferWarmup(config.totalPieces());
     try (Transfers transfers =
-        new Transfers(config, new byte[32], hosts, hosts, new SimpleMeterRegistry())) {
+        Transfers.startThreads(config, new byte[32], hosts, hosts, new SimpleMeterRegistry())) {
       transfers.updateHosts(
           IntStream.rangeClosed(1, HOST_COUNT).mapToObj(TransferWarmup::createHost).toList());
       byte[] plaintext = new byte[config.dataPieces() * Math.min(PIECE_BYTES, config.pieceBytes())];
@@ -65,9 +68,11 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
         ChunkRecord readRecord =
             (lacksDataPiece ? record.clone().setHostIds(0, 0) : record).build();
         transfers.getReader().readChunk(0, 0, readRecord, 0, plaintext.length).join();
+        BegunRepair admission =
+            BegunRepair.newBuilder().setRecord(record).setLiveMask(liveMask).build();
         transfers
             .getRepairer()
-            .repairChunk(new RepairRequest(0, 0, record.build(), 0, liveMask, 0), () -> {})
+            .repairChunk(new RepairRequest(0, 0, admission, 0, Staging.COMPLETE, false), _ -> {})
             .join();
       }
     }

@@ -5,55 +5,87 @@ import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.transfer.fleet.EvidenceReporter;
+import io.wimbrel.transfer.fleet.HostConnector;
+import io.wimbrel.transfer.fleet.HostTracker;
+import io.wimbrel.transfer.fleet.SuspectMonitor;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.NettyHostClient;
+import io.wimbrel.transfer.piece.HedgeBudget;
+import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferMetrics;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The data path of one process. Its parts share connections and host measurements. */
 public final class Transfers implements AutoCloseable {
-  private final ExecutorService codingExecutor =
-      Executors.newFixedThreadPool(
-          Runtime.getRuntime().availableProcessors(),
-          Thread.ofPlatform().name("transfer-coding-", 0).daemon().factory());
-  private final ScheduledThreadPoolExecutor timer =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().name("transfer-timer").daemon().factory());
   private final TransferContext context;
-  private final ResourceStack tasks = new ResourceStack();
+  private final ResourceStack resources = new ResourceStack();
 
-  Transfers(
+  /** Creates a data path without threads. Call {@link #checkSuspects} periodically. */
+  public Transfers(
       ClusterConfig config,
       byte[] masterKey,
-      HostClient client,
-      EvidenceReporter reporter,
+      TransferEnvironment environment,
       MeterRegistry registry) {
-
-    timer.setRemoveOnCancelPolicy(true);
     ErasureScheme scheme = config.toErasureScheme();
-    SuspectMonitor suspects = new SuspectMonitor(client, reporter);
     context =
         new TransferContext(
             config,
             scheme,
             new ChunkCodecFactory(scheme, masterKey),
-            client,
-            new HostTable(config),
-            suspects,
-            reporter,
+            environment.client(),
+            new HostTracker(config, environment.timer(), environment.random()),
+            new SuspectMonitor(environment.client(), environment.reporter(), environment.timer()),
+            environment.reporter(),
             new TransferMetrics(registry),
-            codingExecutor,
-            timer);
-    tasks.addResource(
+            new HedgeBudget(),
+            environment.codingExecutors(),
+            environment.timer(),
+            environment.random());
+  }
+
+  /**
+   * Creates a data path with its own threads and the system clock. It closes client with itself.
+   */
+  static Transfers startThreads(
+      ClusterConfig config,
+      byte[] masterKey,
+      HostClient client,
+      EvidenceReporter reporter,
+      MeterRegistry registry) {
+    var timerThread =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("transfer-timer").daemon().factory());
+    timerThread.setRemoveOnCancelPolicy(true);
+    var codingThreads = new CodingThreads();
+    var environment =
+        new TransferEnvironment(
+            client,
+            reporter,
+            TaskTimer.createSystemTimer(timerThread),
+            ThreadLocalRandom::current,
+            codingThreads::getExecutor);
+    var transfers = new Transfers(config, masterKey, environment, registry);
+    transfers.resources.<AutoCloseable>addResource(timerThread::shutdownNow);
+    transfers.resources.addResource(codingThreads);
+    transfers.resources.addResource(client);
+    transfers.resources.addResource(
         PeriodicTask.start(
-            "transfer-suspects", SuspectMonitor.CHECK_INTERVAL, suspects::checkSuspects));
+            "transfer-suspects", SuspectMonitor.CHECK_INTERVAL, transfers::checkSuspects));
+    return transfers;
+  }
+
+  /** Probes and reports the hosts that have fallen silent. */
+  public void checkSuspects() {
+    context.suspects().checkSuspects();
   }
 
   public static Transfers open(NodeContext node, ClusterView view) {
@@ -63,7 +95,7 @@ public final class Transfers implements AutoCloseable {
   /** Opens the data path over client, which it closes with itself. */
   public static Transfers open(NodeContext node, ClusterView view, HostClient client) {
     Transfers transfers =
-        new Transfers(
+        startThreads(
             node.config(),
             node.credentials().getMasterKey(),
             client,
@@ -90,7 +122,7 @@ public final class Transfers implements AutoCloseable {
         .daemon()
         .start(() -> TransferWarmup.runWarmup(context.config(), startsIdle));
     HostConnector connector = new HostConnector(context.client(), context.hosts());
-    tasks.addResource(
+    resources.addResource(
         PeriodicTask.start(
             "transfer-connector", HostConnector.STEP_INTERVAL, connector::probeIdleHosts));
     return this;
@@ -112,15 +144,12 @@ public final class Transfers implements AutoCloseable {
     return new DefaultPieceVerifier(context);
   }
 
-  synchronized void updateHosts(Collection<HostRecord> hosts) {
+  public synchronized void updateHosts(Collection<HostRecord> hosts) {
     context.hosts().updateHosts(hosts);
   }
 
   @Override
   public void close() {
-    tasks.close();
-    context.client().close();
-    codingExecutor.shutdown();
-    timer.shutdownNow();
+    resources.close();
   }
 }

@@ -152,7 +152,7 @@ class ChunkRepairerTest {
   }
 
   @Test
-  void excludesWaitForSilentHostsFromQueueDelay() {
+  void excludesWaitForSilentHostsFromServiceTime() {
     fixture.hosts.timeoutsEnabled = false;
     fixture.takeOffline(record, 0, 10);
     fixture.changeStatus(spareHosts.subList(10, 30), status -> status.setFull(true));
@@ -162,9 +162,67 @@ class ChunkRepairerTest {
 
     long startNanos = System.nanoTime();
     RepairResult result = fixture.startRepair(record).join();
-    assertThat(result.queueDelayNanos())
-        .isPositive()
-        .isLessThan((System.nanoTime() - startNanos) / 2);
+    assertThat(result.serviceNanos()).isPositive().isLessThan((System.nanoTime() - startNanos) / 2);
+  }
+
+  @Test
+  void copiesSeveralMovedPiecesWithOneReadEach() {
+    fixture.changeStatus(
+        record.getHostIdsList().subList(21, 25), status -> status.setDraining(true));
+
+    ChunkRecord repaired = applyCommit(record, fixture.startRepair(record).join());
+
+    assertThat(fixture.hosts.readCount).hasValue(4);
+    fixture.takeOffline(record, 1, 25);
+    assertThat(fixture.readChunk(repaired)).isEqualTo(plaintext);
+  }
+
+  @Test
+  void rebuildsFromSlowHostsThatAreMarkedOffline() {
+    fixture.takeOffline(record, 0, 20);
+    List<Integer> slowHosts = record.getHostIdsList().subList(20, 22);
+    fixture.changeStatus(slowHosts, status -> status.setOnline(false));
+    slowHosts.forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 1500));
+
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
+  void retryWaitsForAnOfflineHostWhenALiveOneFails() {
+    fixture.takeOffline(record, 0, 20);
+    fixture.hosts.faults.remove(record.getHostIds(0));
+    fixture.hosts.delaysMs.put(record.getHostIds(0), 1500);
+    fixture.injectFault(record, 20, 21, Fault.UNREACHABLE);
+
+    assertThat(fixture.startRepair(record, Staging.COMPLETE, true).join().outcome())
+        .isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
+  void safeOnlyRepairEndsBetweenSafetyAndTheThreshold() {
+    fixture.takeOffline(record, 0, 15);
+
+    RepairResult result = fixture.startRepair(record, Staging.SAFE_ONLY, false).join();
+
+    assertThat(15 + result.commit().getReplacementsCount())
+        .isGreaterThan(TransferFixture.CONFIG.minUploadPieces())
+        .isLessThanOrEqualTo(TransferFixture.CONFIG.repairThreshold());
+    assertThat(fixture.stages).isEmpty();
+  }
+
+  @Test
+  void reportsAStageOnceSlowTargetsHaveMadeTheChunkSafe() {
+    fixture.hostRecords.keySet().forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 100));
+    ChunkRecord chunk = fixture.writeChunk(createPlaintext(200_000));
+    fixture.takeOffline(chunk, 0, 13);
+
+    RepairResult result = fixture.startRepair(chunk, Staging.EARLY_COMMIT, false).join();
+
+    assertThat(result.commit().getReplacementsList()).hasSize(13);
+    assertThat(fixture.stages).hasSize(1);
+    assertThat(fixture.stages.getFirst().getReplacementsList())
+        .hasSize(3)
+        .isSubsetOf(result.commit().getReplacementsList());
   }
 
   @Test

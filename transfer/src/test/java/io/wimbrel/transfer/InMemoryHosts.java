@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.HostClient;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts in memory, with injectable faults. Timeouts are a twentieth of the requested ones. */
-final class InMemoryHosts implements HostClient {
+public final class InMemoryHosts implements HostClient {
   enum Fault {
     SILENT,
     UNREACHABLE,
@@ -36,14 +37,14 @@ final class InMemoryHosts implements HostClient {
 
   final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
   final Map<Integer, Integer> delaysMs = new ConcurrentHashMap<>();
-  final AtomicInteger probeCount = new AtomicInteger();
+  public final AtomicInteger probeCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
   final AtomicInteger writeCount = new AtomicInteger();
   final AtomicLong requestedBytes = new AtomicLong();
   final Set<CompletableFuture<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
   /** Successful probes are answered once this future completes. */
-  volatile CompletableFuture<Boolean> probeGate = CompletableFuture.completedFuture(true);
+  public volatile CompletableFuture<Boolean> probeGate = CompletableFuture.completedFuture(true);
 
   /** When false, a silent or stalled request ends only by cancellation. */
   volatile boolean timeoutsEnabled = true;
@@ -137,7 +138,7 @@ final class InMemoryHosts implements HostClient {
       response.completeAsync(
           handler, delayMs == 0 ? Runnable::run : createDelayedExecutor(delayMs));
     } else if (timeoutsEnabled) {
-      createDelayedExecutor(timeout.toMillis() / 20)
+      createDelayedExecutor(Math.min(timeout.toMillis(), PROGRESS_TIMEOUT.toMillis()) / 20)
           .execute(() ->
               response.completeExceptionally(
                   new HostException(HostException.Code.TIMEOUT, timeout.toString())));

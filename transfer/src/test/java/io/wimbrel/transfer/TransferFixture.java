@@ -4,12 +4,17 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.link.TaskTimer;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.transfer.fleet.EvidenceReporter;
+import io.wimbrel.transfer.fleet.HostTracker;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,10 +25,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** The production data path, with the default 10-of-30 code, over in-memory hosts. */
-final class TransferFixture implements EvidenceReporter, AutoCloseable {
+public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   static final int SHARD_ID = 1;
   static final byte[] MASTER_KEY = new byte[32];
   static final ClusterConfig CONFIG = ConfigFiles.createStandaloneConfig(Map.of());
@@ -31,9 +38,10 @@ final class TransferFixture implements EvidenceReporter, AutoCloseable {
   final InMemoryHosts hosts = new InMemoryHosts();
   final Set<Integer> suspectHostIds = ConcurrentHashMap.newKeySet();
   final List<PieceReport> pieceReports = new CopyOnWriteArrayList<>();
+  final List<RepairCommit> stages = new CopyOnWriteArrayList<>();
   final Map<Integer, HostRecord> hostRecords = new HashMap<>();
   final Transfers transfers =
-      new Transfers(CONFIG, MASTER_KEY, hosts, this, new SimpleMeterRegistry());
+      Transfers.startThreads(CONFIG, MASTER_KEY, hosts, this, new SimpleMeterRegistry());
 
   TransferFixture(int hostCount) {
     for (int hostId = 1; hostId <= hostCount; hostId++) {
@@ -42,7 +50,12 @@ final class TransferFixture implements EvidenceReporter, AutoCloseable {
     transfers.updateHosts(hostRecords.values());
   }
 
-  static HostRecord createHostRecord(int hostId, String provider, long freeBytes) {
+  public static HostTracker createHostTracker() {
+    return new HostTracker(
+        CONFIG, TaskTimer.createSystemTimer(ForkJoinPool.commonPool()), ThreadLocalRandom::current);
+  }
+
+  public static HostRecord createHostRecord(int hostId, String provider, long freeBytes) {
     return HostRecord.newBuilder()
         .setStatus(
             HostStatus.newBuilder()
@@ -96,6 +109,10 @@ final class TransferFixture implements EvidenceReporter, AutoCloseable {
   }
 
   CompletableFuture<RepairResult> startRepair(ChunkRecord record) {
+    return startRepair(record, Staging.COMPLETE, false);
+  }
+
+  CompletableFuture<RepairResult> startRepair(ChunkRecord record, Staging staging, boolean retry) {
     long liveMask = 0;
     long drainingMask = 0;
     for (int index = 0; index < record.getHostIdsCount(); index++) {
@@ -106,12 +123,15 @@ final class TransferFixture implements EvidenceReporter, AutoCloseable {
       liveMask |= HostStatuses.isLive(status) ? 1L << index : 0;
       drainingMask |= status.getDraining() ? 1L << index : 0;
     }
+    BegunRepair admission =
+        BegunRepair.newBuilder()
+            .setRecord(record)
+            .setLiveMask(liveMask & ~record.getUnreadableMask())
+            .setDrainingMask(drainingMask)
+            .build();
     return transfers
         .getRepairer()
-        .repairChunk(
-            new RepairRequest(
-                SHARD_ID, 0, record, 1, liveMask & ~record.getUnreadableMask(), drainingMask),
-            () -> {});
+        .repairChunk(new RepairRequest(SHARD_ID, 0, admission, 1, staging, retry), stages::add);
   }
 
   /** Applies fault to the hosts of the pieces from firstIndex to endIndex, exclusive. */

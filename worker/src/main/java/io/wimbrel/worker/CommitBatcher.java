@@ -1,9 +1,8 @@
 package io.wimbrel.worker;
 
+import io.wimbrel.protocol.repair.ResultCallback;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
-import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
-import io.wimbrel.transfer.RepairResult;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +11,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Groups finished transfers into one commit request per shard. */
 final class CommitBatcher {
@@ -25,41 +22,36 @@ final class CommitBatcher {
   /** Fewer unsent attempts than this always wait for their delay. */
   private static final int MIN_UNSENT_LIMIT = 128;
 
+  /** The shard's answer to one attempt. */
+  record CommitResult(int replacedPieceCount, int health) {}
+
   private record Batch(
-      long createdNanos, List<ActiveRepair> repairs, CommitRepairsRequest.Builder request) {}
+      long createdNanos,
+      List<ResultCallback<CommitResult>> callbacks,
+      CommitRepairsRequest.Builder request) {}
 
   private final Map<Integer, Batch> batchesByShard = new LinkedHashMap<>();
   private final Int2IntOpenHashMap pendingCountsByShard = new Int2IntOpenHashMap();
   private final WorkerOperations operations;
-  private final BiConsumer<List<ActiveRepair>, @Nullable CommitRepairsResponse> responseHandler;
   private int unsentCount;
 
-  CommitBatcher(
-      WorkerOperations operations,
-      BiConsumer<List<ActiveRepair>, @Nullable CommitRepairsResponse> responseHandler) {
+  CommitBatcher(WorkerOperations operations) {
     this.operations = operations;
-    this.responseHandler = responseHandler;
   }
 
-  void addAttempt(ActiveRepair repair, RepairResult result, long nowNanos) {
+  void addAttempt(
+      int shardId, RepairAttempt attempt, ResultCallback<CommitResult> callback, long nowNanos) {
     Batch batch =
         batchesByShard.computeIfAbsent(
-            repair.grant.getShardId(),
-            shardId ->
+            shardId,
+            _ ->
                 new Batch(
                     nowNanos,
                     new ArrayList<>(),
                     CommitRepairsRequest.newBuilder().setShardId(shardId)));
-    RepairResult.Outcome outcome = result.outcome();
-    batch.repairs().add(repair);
+    batch.callbacks().add(callback);
+    batch.request().addAttempts(attempt);
     unsentCount++;
-    batch
-        .request()
-        .addAttempts(
-            RepairAttempt.newBuilder()
-                .setCommit(result.commit())
-                .setBlocked(outcome == RepairResult.Outcome.BLOCKED)
-                .setChecksumMismatch(outcome == RepairResult.Outcome.CHECKSUM_MISMATCH));
   }
 
   boolean hasUnsentAttempts() {
@@ -74,7 +66,7 @@ final class CommitBatcher {
     long delayNanos = BatchLimits.computeCommitDelayNanos(activeCount, activeBytes);
     for (Batch batch : List.copyOf(batchesByShard.values())) {
       int pendingCount = pendingCountsByShard.get(batch.request().getShardId());
-      if (batch.repairs().size() >= FULL_BATCH_SIZE
+      if (batch.callbacks().size() >= FULL_BATCH_SIZE
           || nowNanos - batch.createdNanos() >= delayNanos + PENDING_DELAY_NANOS * pendingCount) {
         sendBatch(batch);
       }
@@ -82,20 +74,29 @@ final class CommitBatcher {
     while (unsentCount >= Math.max(MIN_UNSENT_LIMIT, activeCount / 2)) {
       sendBatch(
           Collections.max(
-              batchesByShard.values(), Comparator.comparingInt(batch -> batch.repairs().size())));
+              batchesByShard.values(), Comparator.comparingInt(batch -> batch.callbacks().size())));
     }
   }
 
   private void sendBatch(Batch batch) {
     int shardId = batch.request().getShardId();
     batchesByShard.remove(shardId);
-    unsentCount -= batch.repairs().size();
+    unsentCount -= batch.callbacks().size();
     pendingCountsByShard.addTo(shardId, 1);
     operations.commitRepairs(
         batch.request().build(),
         response -> {
           pendingCountsByShard.addTo(shardId, -1);
-          responseHandler.accept(batch.repairs(), response);
+          for (int i = 0; i < batch.callbacks().size(); i++) {
+            batch
+                .callbacks()
+                .get(i)
+                .handleResult(
+                    response == null
+                        ? null
+                        : new CommitResult(
+                            response.getReplacedPieceCounts(i), response.getHealths(i)));
+          }
         });
   }
 }

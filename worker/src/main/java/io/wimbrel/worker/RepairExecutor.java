@@ -1,86 +1,90 @@
 package io.wimbrel.worker;
 
+import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each grant through begin, transfer, commit and retries, and produces its result. */
 final class RepairExecutor implements RepairRetries.Listener {
-  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(25).toNanos();
-  private static final long STALL_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
-  private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
   private final WorkerEnvironment environment;
   private final RepairSlots slots;
-  private final TransferWindow window;
+  private final RepairBudget budget;
+  private final FailureTracker failures;
+  private final StagingPolicy stagingPolicy = new StagingPolicy();
   private final CommitBatcher commits;
   private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
-
-  private long nextStallCheckNanos;
+  private int activeCount;
 
   RepairExecutor(
       WorkerEnvironment environment,
       RepairSlots slots,
-      TransferWindow window,
+      RepairBudget budget,
+      FailureTracker failures,
       Consumer<GrantResult> resultHandler) {
     this.environment = environment;
     this.slots = slots;
-    this.window = window;
+    this.budget = budget;
+    this.failures = failures;
     this.resultHandler = resultHandler;
-    commits = new CommitBatcher(environment.operations(), this::handleCommitResponse);
+    commits = new CommitBatcher(environment.operations());
     retries = new RepairRetries(environment, this);
-    nextStallCheckNanos = environment.getTimeNanos();
   }
 
   int getActiveCount() {
-    return repairs.size();
+    return activeCount;
   }
 
   boolean hasUnsentCommits() {
     return commits.hasUnsentAttempts();
   }
 
-  boolean isRetrying() {
-    return retries.hasBackoffs();
+  void handlePollResponse(PollGrantsResponse response) {
+    stagingPolicy.setUrgentChunksWaiting(response.getUrgentBacklog());
+    applyRetryLimits(response);
+    beginGrants(response.getTerm(), response.getGrantsList());
+  }
+
+  private boolean isUrgent(int health) {
+    return health < environment.config().minUploadPieces();
   }
 
   /** Returns failed repairs while repair is paused, or if a worse chunk lacks a slot. */
-  void applyRetryLimits(PollGrantsResponse response) {
+  private void applyRetryLimits(PollGrantsResponse response) {
     long nowNanos = environment.getTimeNanos();
     if (response.getPaused()) {
       retries.returnRepairs(_ -> true);
-    } else if (response.hasQueuedMinimum() && slots.isFull(nowNanos)) {
+    } else if (response.hasQueuedMinimum()
+        && slots.getFreeCount(isUrgent(response.getQueuedMinimum()), nowNanos) == 0) {
       retries.returnRepairs(repair ->
           repair.isOverdue(nowNanos) && repair.admission.getHealth() > response.getQueuedMinimum());
     }
   }
 
-  void beginGrants(long term, List<Grant> grants) {
+  private void beginGrants(long term, List<Grant> grants) {
     long nowNanos = environment.getTimeNanos();
     var batchesByShard = new TreeMap<Integer, List<ActiveRepair>>();
     for (Grant grant : grants) {
-      var repair = new ActiveRepair(term, grant, nowNanos);
+      var repair = new ActiveRepair(term, grant, isUrgent(grant.getHealth()), nowNanos);
       slots.acquireSlot(repair);
-      repairs.add(repair);
+      activeCount++;
       batchesByShard.computeIfAbsent(grant.getShardId(), _ -> new ArrayList<>()).add(repair);
     }
     batchesByShard.forEach((shardId, batch) -> {
@@ -96,12 +100,8 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   void runStep(long nowNanos) {
-    commits.sendDueBatches(nowNanos, repairs.size(), window.getActiveBytes());
+    commits.sendDueBatches(nowNanos, activeCount, slots.getUsedBytes());
     retries.runStep(nowNanos);
-    if (nowNanos - nextStallCheckNanos >= 0) {
-      nextStallCheckNanos = nowNanos + STALL_CHECK_INTERVAL_NANOS;
-      repairs.forEach(repair -> repair.cancelIfStalled(nowNanos, STALL_TIMEOUT_NANOS));
-    }
   }
 
   private void handleBeginResponse(
@@ -109,22 +109,22 @@ final class RepairExecutor implements RepairRetries.Listener {
     // A response is this old only after a pause, during which the scheduler expired the grants.
     long ageNanos = environment.getTimeNanos() - batch.getFirst().grantedNanos;
     if (response == null || ageNanos > WorkerOperations.BEGIN_TIMEOUT.toNanos()) {
-      slots.recordFailure(environment.getTimeNanos());
+      failures.recordFailure(environment.getTimeNanos());
       batch.forEach(this::failRepair);
       return;
     }
     environment.events().recordEvent(() -> createBegunEvent(batch, response));
-    if (response.getClientsReading()) {
-      slots.recordClientRead(environment.getTimeNanos());
-    }
     for (int i = 0; i < batch.size(); i++) {
+      ActiveRepair repair = batch.get(i);
       BegunRepair begun = response.getRepairs(i);
       if (begun.hasRecord()) {
-        batch.get(i).admission = begun;
-        slots.recordStart(batch.get(i), estimateMemoryBytes(begun));
-        startTransfer(batch.get(i), response.getEpoch());
+        repair.admission = begun;
+        repair.staging = stagingPolicy.chooseStaging(repair.urgent);
+        slots.resizeReservation(repair, estimateMemoryBytes(repair));
+        budget.recordStart(repair.reservedBytes);
+        startTransfer(repair, response.getEpoch());
       } else {
-        finishRefusedRepair(batch.get(i), begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
+        finishRefusedRepair(repair, begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
       }
     }
   }
@@ -132,7 +132,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   @Override
   public void restartRepair(ActiveRepair repair, long epoch) {
     // The repair needs more memory if the chunk has lost further pieces.
-    if (slots.tryResizeReservation(repair, estimateMemoryBytes(repair.admission))) {
+    if (slots.tryResizeReservation(repair, estimateMemoryBytes(repair))) {
       startTransfer(repair, epoch);
     } else {
       failRepair(repair);
@@ -145,7 +145,7 @@ final class RepairExecutor implements RepairRetries.Listener {
       failRepair(repair);
     } else {
       if (answer.getReassigned()) {
-        slots.recordReassignment(environment.getTimeNanos());
+        failures.recordReassignment(environment.getTimeNanos());
       }
       finishRefusedRepair(repair, answer, GrantOutcome.GRANT_OUTCOME_FAILED);
     }
@@ -173,69 +173,85 @@ final class RepairExecutor implements RepairRetries.Listener {
     return event.build();
   }
 
-  private long estimateMemoryBytes(BegunRepair begun) {
-    ChunkRecord record = begun.getRecord();
-    int rebuiltCount =
-        record.getHostIdsCount() - Long.bitCount(begun.getLiveMask() & ~begun.getDrainingMask());
-    return environment.operations().estimateMemoryBytes(record.getLength(), rebuiltCount);
+  private long estimateMemoryBytes(ActiveRepair repair) {
+    ChunkRecord record = repair.admission.getRecord();
+    long targetMask =
+        RepairTargets.selectIndexes(
+            repair.admission,
+            repair.staging.getTargetHealth(environment.config()),
+            repair.admission.getLiveMask(),
+            record.getUnreadableMask());
+    return environment
+        .operations()
+        .estimateMemoryBytes(record.getLength(), Long.bitCount(targetMask));
   }
 
   private void startTransfer(ActiveRepair repair, long epoch) {
-    BegunRepair begun = repair.admission;
-    WorkerOperations operations = environment.operations();
-    window.recordStart(repair.reservedBytes);
+
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
             repair.grant.getChunkIndex(),
-            begun.getRecord(),
+            repair.admission,
             epoch,
-            begun.getLiveMask(),
-            begun.getDrainingMask());
-    long nowNanos = environment.getTimeNanos();
-    repair.recordTransferStart(
-        operations.transferPieces(
-            request, repair::recordProgress, result -> handleTransferResult(repair, result)),
-        nowNanos);
+            repair.staging,
+            repair.failedAttemptCount > 0);
+    environment
+        .operations()
+        .transferPieces(
+            request,
+            commit -> commitEarly(repair, commit),
+            result -> handleTransferResult(repair, result));
+  }
+
+  /** The final commit repeats these replacements, so the failure of this one loses nothing. */
+  private void commitEarly(ActiveRepair repair, RepairCommit commit) {
+    commits.addAttempt(
+        repair.grant.getShardId(),
+        RepairAttempt.newBuilder().setCommit(commit).build(),
+        result -> repair.committedEarly |= result != null && result.replacedPieceCount() > 0,
+        environment.getTimeNanos());
   }
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
-    window.recordEnd(repair.reservedBytes);
-    if (result != null && result.commit().getReplacementsCount() > 0) {
-      window.recordSuccess(repair.reservedBytes, nowNanos - repair.grantedNanos, nowNanos);
-    }
-    repair.recordTransferEnd(result, nowNanos);
-    slots.recordTransfer(repair, nowNanos);
+    repair.recordTransferEnd(result);
+    failures.recordTransfer(repair, nowNanos);
     if (result == null) {
       retryRepair(repair);
-    } else {
-      commits.addAttempt(repair, result, nowNanos);
-    }
-  }
-
-  private void handleCommitResponse(
-      List<ActiveRepair> batch, @Nullable CommitRepairsResponse response) {
-    if (response == null) {
-      batch.forEach(this::failRepair);
       return;
     }
-    long nowNanos = environment.getTimeNanos();
-    for (int i = 0; i < batch.size(); i++) {
-      int health = response.getHealths(i);
-      GrantOutcome outcome = GrantOutcome.GRANT_OUTCOME_FAILED;
-      if (response.getReplacedPieceCounts(i) > 0) {
-        outcome =
-            health == Healths.NONE
-                ? GrantOutcome.GRANT_OUTCOME_REPAIRED
-                : GrantOutcome.GRANT_OUTCOME_PARTIAL;
-        slots.recordCommit(batch.get(i), nowNanos);
-      } else if (health != Healths.NONE && isRetryable(batch.get(i).transferResult)) {
-        retryRepair(batch.get(i));
-        continue;
-      }
-      finishRepair(batch.get(i), GrantResult.newBuilder().setOutcome(outcome).setHealth(health));
+    if (result.commit().getReplacementsCount() > 0) {
+      budget.recordSuccess(
+          repair.reservedBytes, nowNanos - repair.grantedNanos, result.serviceNanos(), nowNanos);
     }
+    RepairAttempt attempt =
+        RepairAttempt.newBuilder()
+            .setCommit(result.commit())
+            .setBlocked(result.outcome() == RepairResult.Outcome.BLOCKED)
+            .setChecksumMismatch(result.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH)
+            .build();
+    commits.addAttempt(
+        repair.grant.getShardId(), attempt, commit -> handleCommitResult(repair, commit), nowNanos);
+  }
+
+  private void handleCommitResult(
+      ActiveRepair repair, CommitBatcher.@Nullable CommitResult commit) {
+    if (commit == null) {
+      failRepair(repair);
+      return;
+    }
+    GrantOutcome outcome = GrantOutcome.GRANT_OUTCOME_FAILED;
+    if (commit.replacedPieceCount() > 0 || repair.committedEarly) {
+      outcome =
+          commit.health() == Healths.NONE
+              ? GrantOutcome.GRANT_OUTCOME_REPAIRED
+              : GrantOutcome.GRANT_OUTCOME_PARTIAL;
+    } else if (commit.health() != Healths.NONE && isRetryable(repair.transferResult)) {
+      retryRepair(repair);
+      return;
+    }
+    finishRepair(repair, GrantResult.newBuilder().setOutcome(outcome).setHealth(commit.health()));
   }
 
   /**
@@ -258,7 +274,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   private void finishRepair(ActiveRepair repair, GrantResult.Builder result) {
-    repairs.remove(repair);
+    activeCount--;
     slots.releaseSlot(repair);
     resultHandler.accept(
         result

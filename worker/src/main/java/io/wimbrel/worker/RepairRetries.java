@@ -7,8 +7,10 @@ import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ final class RepairRetries {
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
   private final Map<Integer, List<ActiveRepair>> unsentByShard = new TreeMap<>();
-  private final List<Backoff> backoffs = new ArrayList<>();
+  private final Set<Backoff> backoffs = new LinkedHashSet<>();
   private final WorkerEnvironment environment;
   private final Listener listener;
   private long nextStepNanos;
@@ -48,10 +50,6 @@ final class RepairRetries {
   /** Adds a repair whose attempt stored no piece, and whose reports are committed. */
   void addRepair(ActiveRepair repair) {
     unsentByShard.computeIfAbsent(repair.grant.getShardId(), _ -> new ArrayList<>()).add(repair);
-  }
-
-  boolean hasBackoffs() {
-    return !backoffs.isEmpty();
   }
 
   void runStep(long nowNanos) {
@@ -80,8 +78,8 @@ final class RepairRetries {
   }
 
   private List<Backoff> removeBackoffs(Predicate<Backoff> filter) {
-    var removed = new ArrayList<Backoff>();
-    backoffs.removeIf(backoff -> filter.test(backoff) && removed.add(backoff));
+    List<Backoff> removed = backoffs.stream().filter(filter).toList();
+    removed.forEach(backoffs::remove);
     return removed;
   }
 

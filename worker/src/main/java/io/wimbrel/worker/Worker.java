@@ -23,8 +23,6 @@ public final class Worker {
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long THROTTLED_POLL_NANOS = Duration.ofMillis(80).toNanos();
-  static final long LOAD_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final int IDLE_WAIT_MS = 500;
 
   /** Bounds the delay of results that become ready while the scheduler holds a poll. */
@@ -36,21 +34,23 @@ public final class Worker {
   private final WorkerEnvironment environment;
   private final long workerId;
   private final String name;
-  private final CpuThrottle throttle;
-  private final TransferWindow window;
+  private final FailureTracker failures = new FailureTracker();
+  private final RepairBudget budget;
   private final RepairSlots slots;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
   private int hostCount;
-  private int workerCount = 1;
+
+  /** Until the scheduler reports it, this worker claims no share of the hosts. */
+  private int workerCount = Integer.MAX_VALUE;
+
   private long sequence;
   private long acceptedSequence;
   private boolean pollPending;
   private boolean chunksAtRiskExpected;
   private long pollSentNanos;
-  private long loadSampleNanos;
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
@@ -62,13 +62,9 @@ public final class Worker {
         environment
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
-    throttle = new CpuThrottle(environment.getTimeNanos());
-    window = new TransferWindow(maxRepairBytes, environment.getTimeNanos());
-    slots =
-        new RepairSlots(
-            config.workerMemoryMib(), maxRepairBytes, config.minUploadPieces(), throttle, window);
-    executor = new RepairExecutor(environment, slots, window, newResults::add);
-    loadSampleNanos = environment.getTimeNanos();
+    budget = new RepairBudget(environment.getTimeNanos());
+    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes, budget);
+    executor = new RepairExecutor(environment, slots, budget, failures, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 
@@ -90,25 +86,20 @@ public final class Worker {
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
-    if (nowNanos - loadSampleNanos >= LOAD_SAMPLE_INTERVAL_NANOS) {
-      loadSampleNanos = nowNanos;
-      WorkerOperations.CpuLoad load = environment.operations().measureCpuLoad();
-      throttle.updateRate(nowNanos, load);
-      window.recordLoad(load.machine());
+    budget.setHostShare((double) hostCount / workerCount / environment.config().dataPieces());
+    if (executor.getActiveCount() == 0) {
+      failures.expireFailures(nowNanos);
     }
-    window.setHostShare((double) hostCount / workerCount / environment.config().dataPieces());
-    environment.operations().setLongBatching(slots.isThrottled(nowNanos));
-    slots.expireFailures(nowNanos);
     executor.runStep(nowNanos);
     collectResults();
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
     if (pollPending || lease.getHolderAddress().isEmpty()) {
       return delayNanos;
     }
-    int freeCount = slots.getFreeCount(nowNanos);
-    int unreservedCount = slots.getUnreservedCount(freeCount, nowNanos);
+    int freeCount = countOfferedSlots(nowNanos);
+    int unreservedCount = Math.min(freeCount, slots.getFreeCount(false, nowNanos));
     long remainingNanos =
-        getPollIntervalNanos(chunksAtRiskExpected ? freeCount : unreservedCount)
+        getPollIntervalNanos(freeCount, chunksAtRiskExpected ? freeCount : unreservedCount)
             - (nowNanos - pollSentNanos);
     if (remainingNanos > 0) {
       return Math.min(delayNanos, remainingNanos);
@@ -117,20 +108,29 @@ public final class Worker {
     return delayNanos;
   }
 
-  private long getPollIntervalNanos(int usableCount) {
+  /** A failing worker runs one trial at a time. */
+  private int countOfferedSlots(long nowNanos) {
+    int freeCount = slots.getFreeCount(true, nowNanos);
+    if (failures.isFailing()) {
+      return slots.getRunningCount() == 0 && failures.isTrialDue(nowNanos)
+          ? Math.min(1, freeCount)
+          : 0;
+    }
+    return freeCount;
+  }
+
+  private long getPollIntervalNanos(int freeCount, int usableCount) {
     if (acceptedSequence != sequence) {
       return RETRY_DELAY_NANOS;
     }
-    if (slots.isThrottled(environment.getTimeNanos())) {
-      return THROTTLED_POLL_NANOS;
-    }
+
     int activeCount = executor.getActiveCount();
     // Waiting for a larger batch must not leave a large fraction of the slots idle.
     if (usableCount >= FULL_POLL_SLOTS || 4 * usableCount > activeCount) {
       return 0;
     }
-    return slots.getFreeCount(environment.getTimeNanos()) > 0 || !unacknowledgedResults.isEmpty()
-        ? BatchLimits.computePollDelayNanos(activeCount, window.getActiveBytes())
+    return freeCount > 0 || !unacknowledgedResults.isEmpty()
+        ? BatchLimits.computePollDelayNanos(activeCount, slots.getUsedBytes())
         : HEARTBEAT_NANOS;
   }
 
@@ -165,9 +165,8 @@ public final class Worker {
             .setSafeHealth(environment.config().minUploadPieces())
             .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
             .addAllResults(unacknowledgedResults)
-            .setConcurrencyLimit(slots.getLimit())
-            .setFailing(slots.isFailing())
-            .setRetrying(executor.isRetrying())
+            .setConcurrencyLimit(budget.getLimit(slots.hasUrgentRepairs(), nowNanos))
+            .setFailing(failures.isFailing())
             .build();
     pollPending = true;
     pollSentNanos = nowNanos;
@@ -210,8 +209,7 @@ public final class Worker {
           response.getGrantsCount() > 0
               && response.getGrantsList().getLast().getHealth() < request.getSafeHealth();
       workerCount = Math.max(1, response.getWorkerCount());
-      executor.applyRetryLimits(response);
-      executor.beginGrants(response.getTerm(), response.getGrantsList());
+      executor.handlePollResponse(response);
     }
   }
 }

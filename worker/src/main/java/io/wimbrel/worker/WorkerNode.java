@@ -1,8 +1,5 @@
 package io.wimbrel.worker;
 
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
-import com.sun.management.OperatingSystemMXBean;
 import io.grpc.MethodDescriptor;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -21,6 +18,7 @@ import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
@@ -28,25 +26,16 @@ import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Transfers;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Runs a {@link Worker} on its own thread, with the system clock and gRPC. */
 public final class WorkerNode implements Node {
   /** A repair within this time makes the transfer warm-up harmful; see journal/start-up.md. */
   private static final int FIRST_REPAIR_TIMEOUT_S = 2;
-
-  /**
-   * The workers of one process share a sample, because reading the load parses several files and
-   * restarts the measurement interval for the whole JVM.
-   */
-  private static final Supplier<WorkerOperations.CpuLoad> CPU_LOAD =
-      Suppliers.memoizeWithExpiration(
-          WorkerNode::readCpuLoad, Duration.ofNanos(Worker.LOAD_SAMPLE_INTERVAL_NANOS / 2));
 
   private final CompletableFuture<Boolean> startsIdle = new CompletableFuture<>();
   private final StateMachineLoop loop = new StateMachineLoop();
@@ -110,30 +99,12 @@ public final class WorkerNode implements Node {
     return new Worker(environment, new SecureRandom().nextLong(), context.name());
   }
 
-  private static WorkerOperations.CpuLoad readCpuLoad() {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    double machineLoad = system.getCpuLoad();
-    // The load is negative or NaN when it is not available.
-    return machineLoad >= 0
-        ? new WorkerOperations.CpuLoad(machineLoad, system.getProcessCpuLoad())
-        : new WorkerOperations.CpuLoad(0, 0);
-  }
-
   @Override
   public void close() {
     resources.close();
   }
 
   private final class Operations implements WorkerOperations {
-    @Override
-    public CpuLoad measureCpuLoad() {
-      return Objects.requireNonNull(CPU_LOAD.get());
-    }
-
-    @Override
-    public void setLongBatching(boolean enabled) {
-      repairer.setLongBatching(enabled);
-    }
 
     @Override
     public void pollGrants(
@@ -191,12 +162,15 @@ public final class WorkerNode implements Node {
     }
 
     @Override
-    public Runnable transferPieces(
-        RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback) {
+    public void transferPieces(
+        RepairRequest request,
+        Consumer<RepairCommit> stageListener,
+        ResultCallback<RepairResult> callback) {
       startsIdle.complete(false);
-      CompletableFuture<RepairResult> result = repairer.repairChunk(request, progressListener);
-      loop.forwardResult(result, callback);
-      return () -> result.cancel(false);
+      loop.forwardResult(
+          repairer.repairChunk(
+              request, commit -> loop.submitInput(() -> stageListener.accept(commit))),
+          callback);
     }
 
     @Override

@@ -7,10 +7,12 @@ import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** The worker's asynchronous operations. A callback never runs before its call returns. */
 public interface WorkerOperations {
@@ -32,25 +34,16 @@ public interface WorkerOperations {
   void commitRepairs(CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback);
 
   /**
-   * Transfers the pieces of one repair.
+   * Transfers the pieces of one repair. The transfer ends by itself, because each of its requests
+   * fails after a time without progress.
    *
-   * @param progressListener may be called on any thread
-   * @return an action that cancels the transfer; callback then receives null
+   * @param stageListener receives the pieces to commit early, at most once and before callback runs
    */
-  Runnable transferPieces(
-      RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback);
+  void transferPieces(
+      RepairRequest request,
+      Consumer<RepairCommit> stageListener,
+      ResultCallback<RepairResult> callback);
 
   /** As {@link io.wimbrel.transfer.ChunkRepairer#estimateRepairMemoryBytes}. */
   long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount);
-
-  /** The busy fractions of the machine's CPU time: in all, and in this process. */
-  record CpuLoad(double machine, double process) {}
-
-  /** Returns the load since the previous call. */
-  default CpuLoad measureCpuLoad() {
-    return new CpuLoad(0, 0);
-  }
-
-  /** See {@link io.wimbrel.transfer.host.HostClient#setLongBatching}. */
-  default void setLongBatching(boolean enabled) {}
 }

@@ -19,17 +19,18 @@ import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,9 +43,8 @@ class WorkerTest {
     final ArrayDeque<ResultCallback<BeginRepairsResponse>> begins = new ArrayDeque<>();
     final ArrayDeque<Call<CommitRepairsRequest, CommitRepairsResponse>> commits =
         new ArrayDeque<>();
-    final ArrayDeque<Call<Runnable, RepairResult>> transfers = new ArrayDeque<>();
+    final ArrayDeque<Call<Consumer<RepairCommit>, RepairResult>> transfers = new ArrayDeque<>();
     final ArrayDeque<Call<RetryRepairsRequest, BeginRepairsResponse>> retries = new ArrayDeque<>();
-    final List<Integer> cancelledIndexes = new ArrayList<>();
 
     @Override
     public void pollGrants(
@@ -71,10 +71,11 @@ class WorkerTest {
     }
 
     @Override
-    public Runnable transferPieces(
-        RepairRequest request, Runnable progressListener, ResultCallback<RepairResult> callback) {
-      transfers.add(new Call<>(progressListener, callback));
-      return () -> cancelledIndexes.add(request.chunkIndex());
+    public void transferPieces(
+        RepairRequest request,
+        Consumer<RepairCommit> stageListener,
+        ResultCallback<RepairResult> callback) {
+      transfers.add(new Call<>(stageListener, callback));
     }
 
     @Override
@@ -92,6 +93,8 @@ class WorkerTest {
     worker.updateLease(SchedulerLease.newBuilder().setTerm(1).setHolderAddress("a:1").build());
     worker.updateHostCount(5000);
     worker.runStep();
+    grantChunks(0);
+    worker.runStep();
   }
 
   @Test
@@ -108,7 +111,15 @@ class WorkerTest {
     answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(3));
     advanceTime(50);
 
-    assertThat(getPoll().getFreeSlots()).isEqualTo(6);
+    assertThat(getPoll().getFreeSlots() - getPoll().getReservedSlots()).isEqualTo(6);
+  }
+
+  @Test
+  void keepsMemoryForChunksAtRisk() {
+    startTransfers(getPoll().getFreeSlots() - getPoll().getReservedSlots());
+    advanceTime(50);
+
+    assertThat(getPoll().getFreeSlots()).isPositive().isEqualTo(getPoll().getReservedSlots());
   }
 
   @Test
@@ -145,13 +156,9 @@ class WorkerTest {
 
   @Test
   void sendsLargestCommitEarlyWhenUnsentAttemptsHoldHalfOfTheSlots() {
-    var batcher = new CommitBatcher(operations, (_, _) -> {});
-    var result =
-        new RepairResult(
-            RepairResult.Outcome.COMPLETE, RepairCommit.getDefaultInstance(), 0, 0, 0, 0, 0, 0);
+    var batcher = new CommitBatcher(operations);
     for (int index = 0; index < 300; index++) {
-      var grant = Grant.newBuilder().setShardId(index < 100 ? 0 : 1).build();
-      batcher.addAttempt(new ActiveRepair(1, grant, 0), result, 0);
+      batcher.addAttempt(index < 100 ? 0 : 1, RepairAttempt.getDefaultInstance(), _ -> {}, 0);
     }
 
     batcher.sendDueBatches(0, 700, 0);
@@ -168,12 +175,13 @@ class WorkerTest {
 
   @Test
   void resumedWorkerDropsGrantsThatItHasNotBegun() {
+    long acceptedSequence = getPoll().getAcceptedSequence();
     advanceTime(60_000);
     grantChunks(3);
     advanceTime(0);
 
     assertThat(operations.begins).isEmpty();
-    assertThat(getPoll().getAcceptedSequence()).isZero();
+    assertThat(getPoll().getAcceptedSequence()).isEqualTo(acceptedSequence);
   }
 
   @Test
@@ -184,13 +192,35 @@ class WorkerTest {
   }
 
   @Test
-  void cancelsOnlyTransfersWithoutProgress() {
-    startTransfers(2);
-    for (int second = 0; second < 30; second++) {
-      operations.transfers.getFirst().request().run();
-      advanceTime(1000);
-    }
-    assertThat(operations.cancelledIndexes).containsExactly(1);
+  void commitsTheEvidenceOfATransferThatTookAnHour() {
+    startTransfers(1);
+    IntStream.range(0, 3600).forEach(_ -> advanceTime(1000));
+    assertThat(operations.retries).isEmpty();
+
+    finishTransfers(RepairResult.Outcome.TOO_FEW_SOURCES, 9, 1);
+
+    assertThat(operations.commits).hasSize(1);
+  }
+
+  @Test
+  void earlyCommitCountsWhenTheFinalOneAddsNothing() {
+    startTransfers(1);
+    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
+    advanceTime(50);
+    var response = CommitRepairsResponse.newBuilder().addHealths(20).addReplacedPieceCounts(1);
+    operations.commits.remove().callback().handleResult(response.build());
+    finishTransfers(RepairResult.Outcome.PARTIAL, 11, 0);
+    operations
+        .commits
+        .remove()
+        .callback()
+        .handleResult(response.setReplacedPieceCounts(0, 0).build());
+    grantChunks(0);
+    advanceTime(50);
+
+    assertThat(getPoll().getResultsList())
+        .extracting(GrantResult::getOutcome)
+        .containsExactly(GrantOutcome.GRANT_OUTCOME_PARTIAL);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
  * Acknowledges pieces on random hosts without moving bytes. It repairs only chunks that it wrote,
@@ -69,7 +70,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
 
   @Override
   public CompletableFuture<RepairResult> repairChunk(
-      RepairRequest request, Runnable progressListener) {
+      RepairRequest request, Consumer<RepairCommit> stageListener) {
     ChunkRecord record = request.record();
     if (!record.getSalt().startsWith(SALT_PREFIX)) {
       return CompletableFuture.failedFuture(

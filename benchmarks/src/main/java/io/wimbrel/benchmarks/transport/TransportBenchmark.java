@@ -3,6 +3,7 @@ package io.wimbrel.benchmarks.transport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
@@ -100,16 +101,10 @@ public final class TransportBenchmark {
         write
             ? client
                 .writePiece(
-                    host,
-                    key,
-                    1,
-                    piece,
-                    HostClient.Priority.CLIENT,
-                    HostClient.Caching.CACHED,
-                    TIMEOUT)
+                    host, key, 1, piece, Priority.CLIENT, HostClient.Caching.CACHED, TIMEOUT)
                 .thenApply(_ -> true)
             : client
-                .readPiece(host, key, 0, piece.length, HostClient.Priority.CLIENT, TIMEOUT)
+                .readPiece(host, key, 0, piece.length, Priority.CLIENT, TIMEOUT)
                 .thenApply(bytes -> Arrays.equals(bytes, piece));
     var _ =
         request.whenComplete((correct, error) -> {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       DiskBenchCommand.class,
       FailoverBenchCommand.class,
       HealthBenchCommand.class,
+      LinksBenchCommand.class,
       PolicyBenchCommand.class,
       RepairBenchCommand.class,
       SchedulerBenchCommand.class,

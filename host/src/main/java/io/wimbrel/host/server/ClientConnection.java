@@ -4,21 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.FileRegion;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.util.ReferenceCountUtil;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
-import io.wimbrel.protocol.piece.FrameWriter;
-import io.wimbrel.protocol.piece.ReceiveBufferAllocator;
-import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.piece.PayloadSource;
+import io.wimbrel.protocol.piece.Session;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,62 +25,63 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One accepted connection. It stops reading while the process has no memory for the next payload,
- * too many requests are open, or the client does not read its responses.
+ * One accepted connection. It gives a sliced payload no credit until the process has memory for it.
+ * It stops reading while there is no memory for an inline payload, too many requests are open, or
+ * the client does not read its responses.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter implements FrameCodec.Listener {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements Session.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
-  private static final int MAX_OPEN_EXCHANGES = 4096;
+
+  /**
+   * Above the client's limit, because a cancelled request stays open until the store has ended it.
+   */
+  private static final int MAX_OPEN_EXCHANGES = 2 * Frame.MAX_OPEN_REQUESTS;
+
   private static final int EXCHANGE_OVERHEAD_BYTES = 256;
   private static final int RETRY_MILLIS = 2;
 
-  /** Small responses share a socket write up to the high watermark. */
-  private static final WriteBufferWaterMark RESPONSE_WATERMARK =
-      new WriteBufferWaterMark(32 << 10, 256 << 10);
-
   private final Channel channel;
-  private final RequestHandler handler;
-  private final RequestMemory memory;
-  private final Duration stallTimeout;
-  private final FrameCodec codec;
+  private final ServedHost host;
+  private final ServerLimits limits;
+  private final Session session;
   private final Long2ObjectMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
-  private final Queue<ByteBuf> input = new ArrayDeque<>(2);
-  private final FrameWriter writer;
 
-  /** Memory reserved for the frame that is being received. */
+  /**
+   * The requests whose sliced payload is incomplete, with their memory; 0 while they wait for it.
+   */
+  private final Map<Long, Integer> reservationsBySequence = new HashMap<>();
+
+  private final Queue<ByteBuf> input = new ArrayDeque<>(2);
+
+  /** Memory reserved for the inline payload that is being received. */
   private int frameReservation;
 
+  private long lastSequence;
   private boolean authenticated;
   private boolean receivedBytes;
   private boolean decoding;
-
   private @Nullable Future<?> stallCheck;
 
-  ClientConnection(
-      Channel channel,
-      HostRecord host,
-      RequestHandler handler,
-      RequestMemory memory,
-      Duration stallTimeout) {
+  ClientConnection(Channel channel, ServedHost host, ServerLimits limits) {
     this.channel = channel;
-    this.handler = handler;
-    this.memory = memory;
-    this.stallTimeout = stallTimeout;
-    codec = new FrameCodec(FrameCodec.Side.HOST, host, this);
-    channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(codec));
-    channel.config().setWriteBufferWaterMark(RESPONSE_WATERMARK);
-    writer = new FrameWriter(channel, codec);
+    this.host = host;
+    this.limits = limits;
+    session = new Session(channel, FrameCodec.Side.HOST, host.record(), host.link(), this);
+  }
+
+  ServedHost getHost() {
+    return host;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    long periodMillis = stallTimeout.toMillis();
+    long periodMillis = limits.stallTimeout().toMillis();
     stallCheck =
         channel
             .eventLoop()
             .scheduleWithFixedDelay(
                 this::closeIfStalled, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
-    var _ = channel.writeAndFlush(codec.encodeHello(), channel.voidPromise());
+    var _ = channel.writeAndFlush(session.getCodec().encodeHello(), channel.voidPromise());
   }
 
   @Override
@@ -101,9 +99,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     }
     input.forEach(ByteBuf::release);
     input.clear();
-    memory.releaseBytes(frameReservation);
+    limits.inlineMemory().releaseBytes(frameReservation);
     frameReservation = 0;
-    List.copyOf(exchanges.values()).forEach(Exchange::cancelRequest);
+    List.copyOf(reservationsBySequence.keySet()).forEach(this::cancelRequest);
+    exchanges.values().forEach(Exchange::cancelRequest);
+    session.closeAllStreams();
   }
 
   @Override
@@ -117,14 +117,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       return FrameCodec.Admission.ACCEPT;
     }
     if (!channel.isWritable()) {
-      writer.flushFrames();
+      session.getWriter().flushFrames();
     }
-    if (exchanges.size() >= MAX_OPEN_EXCHANGES || !channel.isWritable()) {
+    int openCount =
+        Math.max(
+            exchanges.size() + reservationsBySequence.size(), session.getSender().getStreamCount());
+    if (openCount >= MAX_OPEN_EXCHANGES || !channel.isWritable()) {
       var _ = channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
       return FrameCodec.Admission.DEFER;
     }
-    int reservation = getReservation(frame);
-    if (reservation > 0 && !memory.reserveBytes(reservation, () -> resumeDecoding(reservation))) {
+    int reservation = frame.isSliced() ? 0 : getReservation(frame);
+    if (reservation > 0 && !reserveMemory(frame, () -> resumeDecoding(reservation))) {
       return FrameCodec.Admission.DEFER;
     }
     frameReservation = reservation;
@@ -134,68 +137,133 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
   @Override
   public void handleFrame(Frame frame, byte[] payload) {
     authenticated = true;
-    frameReservation = 0;
     if (frame.type() == Frame.Type.CANCEL) {
-      Exchange exchange = exchanges.get(frame.firstArgument());
-      if (exchange != null) {
-        exchange.cancelRequest();
-      }
+      cancelRequest(frame.sequence());
       return;
     }
-    var exchange = new Exchange(this, frame, payload);
-    exchanges.put(frame.sequence(), exchange);
+    if (frame.sequence() <= lastSequence) {
+      throw new CorruptedFrameException(
+          "sequence must exceed " + lastSequence + ", but was " + frame.sequence());
+    }
+    lastSequence = frame.sequence();
+    frameReservation = 0;
+    if (!frame.isSliced()) {
+      openExchange(frame, payload);
+      return;
+    }
+    reservationsBySequence.put(frame.sequence(), 0);
+    if (reserveMemory(frame, () -> receivePayload(frame))) {
+      receivePayload(frame);
+    }
+  }
+
+  /**
+   * Returns true if request has its memory now. Otherwise listener runs on the event loop once it
+   * has.
+   */
+  private boolean reserveMemory(Frame request, Runnable listener) {
+    return getMemory(request)
+        .reserveBytes(
+            request.priority(), getReservation(request), () -> executeTask(listener, () -> {}));
+  }
+
+  private void receivePayload(Frame request) {
+    if (reservationsBySequence.replace(request.sequence(), getReservation(request)) == null) {
+      limits.slicedMemory().releaseBytes(getReservation(request));
+      return;
+    }
+    receivedBytes = true;
+    session
+        .getReceiver()
+        .openStream(request.sequence(), request.priority(), request.payloadLength());
+    session
+        .getReceiver()
+        .receivePayload(
+            request,
+            null,
+            payload -> {
+              reservationsBySequence.remove(request.sequence());
+              openExchange(request, payload);
+            });
+  }
+
+  private void openExchange(Frame request, byte[] payload) {
+    var exchange = new Exchange(this, request, payload);
+    exchanges.put(request.sequence(), exchange);
+    host.traffic().recordReceivedFrame(request);
+    if (request.type() == Frame.Type.READ && Frame.isSliced(request.secondArgument())) {
+      session.getSender().expectCredit(request.sequence());
+    }
     try {
-      handler.handleRequest(exchange);
+      host.handler().handleRequest(exchange);
     } catch (RuntimeException e) {
       exchange.abandonRequest();
       throw e;
     }
   }
 
-  /** Frees the exchange and sends response, if there is one. Thread-safe. */
-  void finishExchange(
-      Exchange exchange, @Nullable Frame response, byte[] payload, @Nullable FileRegion region) {
+  private void cancelRequest(long sequence) {
+    Exchange exchange = exchanges.get(sequence);
+    if (exchange != null) {
+      exchange.cancelRequest();
+    }
+    Integer reservation = reservationsBySequence.remove(sequence);
+    if (reservation != null) {
+      limits.slicedMemory().releaseBytes(reservation);
+    }
+    session.closeStreams(sequence);
+  }
+
+  /**
+   * Frees the exchange. Then it runs responder on the event loop if the client awaits a response,
+   * and otherwise discarder. Thread-safe.
+   */
+  void finishExchange(Exchange exchange, Runnable responder, Runnable discarder) {
     if (!channel.eventLoop().inEventLoop()) {
-      try {
-        channel.eventLoop().execute(() -> finishExchange(exchange, response, payload, region));
-      } catch (RejectedExecutionException e) {
-        ReferenceCountUtil.release(region);
-      }
+      executeTask(() -> finishExchange(exchange, responder, discarder), discarder);
       return;
     }
-    if (!releaseExchange(exchange) || response == null) {
-      ReferenceCountUtil.release(region);
+    Frame request = exchange.getRequest();
+    boolean open = exchanges.remove(request.sequence()) != null;
+    if (open && request.payloadLength() > 0) {
+      getMemory(request).releaseBytes(getReservation(request));
+    }
+    if (!open || exchange.isCancelled()) {
+      session.closeStreams(request.sequence());
+      discarder.run();
       return;
     }
-    scheduleFlush();
-    writer.writeFrame(response, payload);
-    if (region != null) {
-      writer.writeRegion(region);
+    responder.run();
+    if (!decoding) {
+      session.scheduleFlush();
     }
   }
 
-  /** Sends a DATA response from the event loop. The exchange stays open if source throws. */
-  void finishRead(Exchange exchange, Frame response, FrameWriter.PayloadSource source)
-      throws IOException {
-    scheduleFlush();
-    writer.writeData(response, source);
-    releaseExchange(exchange);
+  void writeResponse(Frame response, byte[] content) {
+    if (response.isSliced()) {
+      writeSlicedResponse(response, PayloadSource.ofArray(content, () -> false), () -> {});
+    } else {
+      session.getSender().closeStream(response.sequence());
+      host.traffic().recordSentFrame(response);
+      session.getWriter().writeFrame(response, content);
+    }
   }
 
-  /** Returns whether the client awaits a response. */
-  private boolean releaseExchange(Exchange exchange) {
-    boolean open = exchanges.remove(exchange.getRequest().sequence()) != null;
-    int reservation = getReservation(exchange.getRequest());
-    if (open && reservation > 0) {
-      memory.releaseBytes(reservation);
-    }
-    return open && !exchange.isCancelled();
+  void writeSlicedResponse(Frame response, PayloadSource source, Runnable endListener) {
+    receivedBytes = true;
+    session
+        .getSender()
+        .sendPayload(
+            response,
+            (writer, slice) -> {
+              host.traffic().recordSentFrame(slice);
+              return source.writeSlice(writer, slice);
+            },
+            endListener);
   }
 
-  private void scheduleFlush() {
-    if (!writer.isFlushNeeded() && !decoding) {
-      channel.eventLoop().execute(writer::flushFrames);
-    }
+  private RequestMemory getMemory(Frame request) {
+    return request.isSliced() ? limits.slicedMemory() : limits.inlineMemory();
   }
 
   /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
@@ -203,25 +271,27 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
     return frame.payloadLength() == 0 ? 0 : frame.payloadLength() + EXCHANGE_OVERHEAD_BYTES;
   }
 
-  /** Continues with the deferred frame, whose memory is now reserved. Thread-safe. */
-  private void resumeDecoding(int reservation) {
+  /** Runs task on the event loop or, if the server is closing, fallback on this thread. */
+  private void executeTask(Runnable task, Runnable fallback) {
     try {
-      channel
-          .eventLoop()
-          .execute(() -> {
-            if (channel.isActive()) {
-              frameReservation = reservation;
-              decodeInput();
-            } else {
-              memory.releaseBytes(reservation);
-            }
-          });
+      channel.eventLoop().execute(task);
     } catch (RejectedExecutionException e) {
-      LOG.debug("Dropping a deferred request, because the server is closing");
+      fallback.run();
+    }
+  }
+
+  /** Continues with the deferred frame, whose memory is now reserved. */
+  private void resumeDecoding(int reservation) {
+    if (channel.isActive()) {
+      frameReservation = reservation;
+      decodeInput();
+    } else {
+      limits.inlineMemory().releaseBytes(reservation);
     }
   }
 
   private void decodeInput() {
+    FrameCodec codec = session.getCodec();
     receivedBytes |= !input.isEmpty();
     decoding = true;
     try {
@@ -233,7 +303,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
         input.remove().release();
       }
       if (input.isEmpty()) {
-        receivedBytes |= codec.readLargePayload(channel, this);
+        codec.readLargePayload(channel, this);
       }
       if (channel.config().isAutoRead() != input.isEmpty()) {
         channel.config().setAutoRead(input.isEmpty());
@@ -242,16 +312,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Fra
       closeAfterError(e);
     }
     decoding = false;
-    writer.flushFrames();
+    session.flushFrames();
   }
 
+  /**
+   * A client with an open payload sends a slice, credit or a receipt in every keepalive interval.
+   */
   private void closeIfStalled() {
-    if (frameReservation > 0 && input.isEmpty()) {
-      // Part of a large payload does not wake the event loop.
-      decodeInput();
-    }
-    if (!authenticated || (frameReservation > 0 && !receivedBytes)) {
-      closeAfterError(new IOException("no progress for " + stallTimeout));
+    boolean awaitsBytes =
+        frameReservation > 0
+            || session.getReceiver().getStreamCount() > 0
+            || session.getSender().hasPayloads();
+    if (!authenticated || (awaitsBytes && !receivedBytes)) {
+      closeAfterError(new IOException("no progress for " + limits.stallTimeout()));
     }
     receivedBytes = false;
   }

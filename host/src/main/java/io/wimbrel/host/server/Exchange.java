@@ -1,9 +1,10 @@
 package io.wimbrel.host.server;
 
-import io.netty.channel.FileRegion;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.piece.PayloadSource;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** An authenticated request that awaits its response. */
 public final class Exchange {
@@ -35,35 +36,61 @@ public final class Exchange {
     sendResponse(status, 0, 0, Frame.NO_PAYLOAD);
   }
 
-  public void sendResponse(Frame.Type status, long bootId, long value, byte[] content) {
-    var response =
-        new Frame(status, false, request.sequence(), Frame.NO_KEY, bootId, value, content.length);
-    connection.finishExchange(this, response, content, null);
-  }
-
-  /** Sends the region as a DATA response without copying it, and releases it. */
-  public void sendRegion(FileRegion region) {
-    connection.finishExchange(this, createDataFrame(region.count()), Frame.NO_PAYLOAD, region);
+  public void sendResponse(
+      Frame.Type status, long firstArgument, long secondArgument, byte[] content) {
+    Frame response = createResponse(status, firstArgument, secondArgument, content.length);
+    connection.finishExchange(this, () -> connection.writeResponse(response, content), () -> {});
   }
 
   /**
-   * Copies range from the page cache into a DATA response. Call it on the connection's event loop.
+   * Sends range, which must be in the page cache, as a DATA response. The caller keeps its
+   * reference.
    */
-  void sendCopy(PieceRange range) throws IOException {
-    connection.finishRead(this, createDataFrame(range.count()), range::readCachedBytes);
-  }
-
-  private Frame createDataFrame(long payloadLength) {
-    return new Frame(
-        Frame.Type.DATA, false, request.sequence(), Frame.NO_KEY, 0, 0, (int) payloadLength);
+  void sendRange(PieceRange range) throws IOException {
+    int length = (int) range.count();
+    if (!Frame.isSliced(length)) {
+      byte[] content = new byte[length];
+      range.readBytes(ByteBuffer.wrap(content));
+      sendResponse(Frame.Type.DATA, 0, 0, content);
+      return;
+    }
+    Frame response = createResponse(Frame.Type.DATA, 0, 0, length);
+    PayloadSource source =
+        (writer, slice) -> {
+          writer.writeFrame(slice, Frame.NO_PAYLOAD);
+          writer.writeRegion(range.openSlice(slice.firstArgument(), slice.payloadLength()));
+          return true;
+        };
+    range.retain();
+    connection.finishExchange(
+        this,
+        () -> connection.writeSlicedResponse(response, source, range::release),
+        range::release);
   }
 
   /** Frees the exchange without a response. */
   public void abandonRequest() {
-    connection.finishExchange(this, null, Frame.NO_PAYLOAD, null);
+    cancelRequest();
+    connection.finishExchange(this, () -> {}, () -> {});
+  }
+
+  ServedHost getHost() {
+    return connection.getHost();
   }
 
   void cancelRequest() {
     cancelled = true;
+  }
+
+  private Frame createResponse(
+      Frame.Type status, long firstArgument, long secondArgument, int payloadLength) {
+    return new Frame(
+        status,
+        request.priority(),
+        request.sequence(),
+        Frame.NO_KEY,
+        firstArgument,
+        secondArgument,
+        payloadLength);
   }
 }

@@ -14,6 +14,8 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.wimbrel.host.store.DiskReadQueue;
+import io.wimbrel.protocol.link.Link;
+import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -33,24 +35,26 @@ public final class PieceServer implements AutoCloseable {
   }
 
   private final EventLoopGroup eventLoops;
-  private final RequestMemory memory;
-  private final Duration stallTimeout;
+  private final ServerLimits limits;
   private final DiskReadQueue reads = new DiskReadQueue();
 
-  /** Gives unanswered requests a quarter of the heap, up to 128 MiB. */
+  /** Gives inline payloads and sliced payloads a sixth of the heap each, up to 256 MiB. */
   public PieceServer(int eventLoopCount) {
     this(
         eventLoopCount,
-        Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16 << 20, 128 << 20),
-        Duration.ofSeconds(10));
+        Math.clamp(Runtime.getRuntime().maxMemory() / 6, 16 << 20, 256 << 20),
+        Duration.ofSeconds(20));
   }
 
   /**
-   * A connection is closed if it is unauthenticated, or silent within a frame, for stallTimeout.
+   * A connection is closed if it is unauthenticated, or silent within a payload, for stallTimeout.
    */
   public PieceServer(int eventLoopCount, int requestMemoryBytes, Duration stallTimeout) {
-    this.stallTimeout = stallTimeout;
-    memory = new RequestMemory(requestMemoryBytes);
+    limits =
+        new ServerLimits(
+            new RequestMemory(requestMemoryBytes),
+            new RequestMemory(requestMemoryBytes),
+            stallTimeout);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory("piece-io"), EpollIoHandler.newFactory());
@@ -67,6 +71,12 @@ public final class PieceServer implements AutoCloseable {
       HostRecord host,
       RequestHandler handler) {
     ChannelGroup channels = new DefaultChannelGroup(hostLoops.next(), true);
+    var servedHost =
+        new ServedHost(
+            host,
+            handler,
+            Link.createHostLink(TaskTimer.createSystemTimer(hostLoops.next())),
+            new TrafficCounters());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(hostLoops)
@@ -87,10 +97,7 @@ public final class PieceServer implements AutoCloseable {
                     }
                     channels.add(channel);
                     handler.configureConnection(channel.pipeline());
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new ClientConnection(channel, host, handler, memory, stallTimeout));
+                    channel.pipeline().addLast(new ClientConnection(channel, servedHost, limits));
                   }
                 })
             .bind(address)

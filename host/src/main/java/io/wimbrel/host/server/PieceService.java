@@ -3,15 +3,19 @@ package io.wimbrel.host.server;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.host.store.HostIndex;
-import io.wimbrel.host.store.PageCacheMissException;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.PieceWrite;
+import io.wimbrel.host.store.RankedQueue;
 import io.wimbrel.host.store.StateChange;
+import io.wimbrel.protocol.link.Link;
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.piece.ProbeAnswer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -48,6 +52,7 @@ public final class PieceService implements RequestHandler {
     Frame request = exchange.getRequest();
     switch (request.type()) {
       case PROBE -> answerProbe(exchange);
+      case QUERY_LOAD -> answerLoadQuery(exchange);
       case READ -> readPiece(exchange);
       case WRITE -> writePiece(exchange, () -> {});
       case LIST -> {
@@ -84,7 +89,7 @@ public final class PieceService implements RequestHandler {
             request.key(),
             request.firstArgument(),
             ByteBuffer.wrap(exchange.getPayload()),
-            getRank(request),
+            getDiskRank(request),
             request.secondArgument() != 0,
             status -> {
               PieceBuffers.releaseBuffer(exchange.getPayload());
@@ -97,11 +102,24 @@ public final class PieceService implements RequestHandler {
 
   /** A download may outlast its file's deletion. Audits and repairs must not rely on the trash. */
   public static boolean readsTrash(Frame request) {
-    return !request.background();
+    return request.priority().isClient();
   }
 
-  private static int getRank(Frame request) {
-    return request.background() ? 1 : 0;
+  private static int getDiskRank(Frame request) {
+    return request.priority().trafficClass() == TrafficClass.MAINTENANCE
+        ? RankedQueue.MAINTENANCE_RANK
+        : request.priority().getRank();
+  }
+
+  private static void answerLoadQuery(Exchange exchange) {
+    Frame request = exchange.getRequest();
+    Link link = exchange.getHost().link();
+    LinkLoad load =
+        (request.secondArgument() == 0 ? link.outbound() : link.inbound())
+            .computeLoad(
+                request.priority(), Math.clamp(request.firstArgument(), 0, Frame.MAX_PIECE_BYTES));
+    exchange.sendResponse(
+        Frame.Type.OK, load.backlogBytes(), load.bytesPerSecond(), Frame.NO_PAYLOAD);
   }
 
   private void answerProbe(Exchange exchange) {
@@ -113,10 +131,11 @@ public final class PieceService implements RequestHandler {
         // Clients that do not request the payload reject it.
         exchange.getRequest().firstArgument() == 0
             ? Frame.NO_PAYLOAD
-            : ByteBuffer.allocate(Frame.PROBE_PAYLOAD_BYTES)
-                .putLong(space.storedBytes())
-                .putLong(space.trashBytes())
-                .array());
+            : new ProbeAnswer(
+                    space.storedBytes(),
+                    space.trashBytes(),
+                    exchange.getHost().traffic().listTraffic())
+                .encodePayload());
   }
 
   private void readPiece(Exchange exchange) {
@@ -131,42 +150,31 @@ public final class PieceService implements RequestHandler {
               readsTrash(request));
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
-      } else if (!range.isCached()) {
-        scheduleLoad(exchange, range);
-      } else if (range.isSmall()) {
-        sendSmallRange(exchange, range);
+      } else if (range.isCached()) {
+        sendRange(exchange, range, false);
       } else {
-        exchange.sendRegion(range);
+        server.executeRead(getDiskRank(request), () -> sendRange(exchange, range, true));
       }
     } catch (IOException e) {
       failRead(exchange, e);
     }
   }
 
-  private void sendSmallRange(Exchange exchange, PieceRange range) throws IOException {
+  /** Sends range, after reading it into the page cache if load is set, and releases it. */
+  private static void sendRange(Exchange exchange, PieceRange range, boolean load) {
     try {
-      exchange.sendCopy(range);
-    } catch (PageCacheMissException e) {
-      range.retain();
-      scheduleLoad(exchange, range);
-    } finally {
-      range.release();
-    }
-  }
-
-  private void scheduleLoad(Exchange exchange, PieceRange range) {
-    server.executeRead(getRank(exchange.getRequest()), () -> loadAndSendRange(exchange, range));
-  }
-
-  private static void loadAndSendRange(Exchange exchange, PieceRange range) {
-    try {
-      if (!exchange.isCancelled()) {
+      if (exchange.isCancelled()) {
+        exchange.abandonRequest();
+        return;
+      }
+      if (load) {
         range.loadPages();
       }
-      exchange.sendRegion(range);
+      exchange.sendRange(range);
     } catch (IOException e) {
-      range.release();
       failRead(exchange, e);
+    } finally {
+      range.release();
     }
   }
 

@@ -1,13 +1,20 @@
 package io.wimbrel.host.server;
 
-import java.util.ArrayDeque;
+import io.wimbrel.protocol.link.Priority;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
-/** The budget for request payloads that a process's connections share. Thread-safe. */
+/**
+ * A budget for request payloads. The most urgent waiting request gets memory first. Thread-safe.
+ */
 final class RequestMemory {
-  private record Waiter(int byteCount, Runnable listener) {}
+  private record Waiter(int rank, long arrivalNumber, int byteCount, Runnable listener) {}
 
-  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparingInt(Waiter::rank).thenComparingLong(Waiter::arrivalNumber));
+  private long arrivalCount;
   private int freeBytes;
 
   RequestMemory(int totalBytes) {
@@ -18,9 +25,9 @@ final class RequestMemory {
    * Reserves byteCount bytes and returns true if they are free. Otherwise it reserves them later,
    * and then runs listener, which must not block.
    */
-  synchronized boolean reserveBytes(int byteCount, Runnable listener) {
+  synchronized boolean reserveBytes(Priority priority, int byteCount, Runnable listener) {
     if (byteCount > freeBytes) {
-      waiters.add(new Waiter(byteCount, listener));
+      waiters.add(new Waiter(priority.getRank(), arrivalCount++, byteCount, listener));
       return false;
     }
     freeBytes -= byteCount;

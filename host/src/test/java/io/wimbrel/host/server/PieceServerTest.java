@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
 import io.wimbrel.protocol.piece.HostIdentities;
@@ -36,7 +37,7 @@ class PieceServerTest implements FrameCodec.Listener {
         Socket stalled = openSocket(port)) {
       sendWrite(stalled, 1);
       assertThat(stalled.getInputStream().read()).isEqualTo(-1);
-      assertThat(unauthenticated.getInputStream().readAllBytes()).hasSize(40);
+      assertThat(unauthenticated.getInputStream().readAllBytes()).hasSize(FrameCodec.HELLO_BYTES);
     }
     try (Socket socket = openSocket(port)) {
       sendWrite(socket, 0);
@@ -59,16 +60,16 @@ class PieceServerTest implements FrameCodec.Listener {
   }
 
   @Test
-  void acceptsALargeWriteThatTakesLongerThanTheStallTimeout() throws Exception {
+  void acceptsAWriteThatTakesLongerThanTheStallTimeout() throws Exception {
     try (var largeServer = new PieceServer(1, 4 << 20, Duration.ofSeconds(1));
         Socket socket = openSocket(openListener(largeServer))) {
-      ByteBuf stream = encodeWrite(socket, 1 << 20);
+      ByteBuf stream = encodeWrite(socket, Frame.MAX_INLINE_BYTES);
       while (stream.isReadable()) {
-        stream.readBytes(socket.getOutputStream(), Math.min(stream.readableBytes(), 30_000));
+        stream.readBytes(socket.getOutputStream(), Math.min(stream.readableBytes(), 250));
         Thread.sleep(100);
       }
       stream.release();
-      assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(1 << 20);
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(Frame.MAX_INLINE_BYTES);
     }
   }
 
@@ -95,16 +96,17 @@ class PieceServerTest implements FrameCodec.Listener {
 
   private ByteBuf encodeWrite(Socket socket, int payloadBytes) throws IOException {
     var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
-    codec.decodeBytes(Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(40)));
+    codec.decodeBytes(
+        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.HELLO_BYTES)));
     return Unpooled.wrappedBuffer(
         codec.encodeHello(),
         codec.encodeFrame(
             Unpooled.buffer(),
-            new Frame(Frame.Type.CANCEL, false, 1, Frame.NO_KEY, 0, 0, 0),
+            new Frame(Frame.Type.CANCEL, Priority.CLIENT, 1, Frame.NO_KEY, 0, 0, 0),
             Frame.NO_PAYLOAD),
         codec.encodeFrame(
             Unpooled.buffer(),
-            new Frame(Frame.Type.WRITE, false, 2, Frame.NO_KEY, 0, 0, payloadBytes),
+            new Frame(Frame.Type.WRITE, Priority.CLIENT, 2, Frame.NO_KEY, 0, 0, payloadBytes),
             new byte[payloadBytes]));
   }
 

@@ -10,6 +10,7 @@ import io.wimbrel.host.store.DiskReadQueue;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.StateChange;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.piece.Frame;
@@ -47,7 +48,7 @@ class PieceServiceTest implements FrameCodec.Listener {
   private final HostRecord host = HostIdentities.createIdentity();
   private final FrameCodec codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
   private final Map<Long, byte[]> responses = new HashMap<>();
-  private final byte[] piece = new byte[20_000];
+  private final byte[] piece = new byte[Frame.MAX_INLINE_BYTES];
   private PieceStore store;
   private HostIndex hostIndex;
   private PieceServer server;
@@ -84,7 +85,7 @@ class PieceServiceTest implements FrameCodec.Listener {
     int deferredCount = 0;
     for (int round = 0; round < 20; round++) {
       assertThat(isReadDeferred()).as("cached read is deferred").isFalse();
-      evictBlock(2 * BLOCK_BYTES);
+      evictBlock(BLOCK_BYTES);
       deferredCount += isReadDeferred() ? 1 : 0;
     }
 
@@ -131,7 +132,8 @@ class PieceServiceTest implements FrameCodec.Listener {
             new InetSocketAddress(address, 0), server.getEventLoops(), host, service);
     socket.connect(new InetSocketAddress(address, listener.port()));
     socket.setSoTimeout(30_000);
-    codec.decodeBytes(Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(40)));
+    codec.decodeBytes(
+        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.HELLO_BYTES)));
     sendBytes(codec.encodeHello());
     probeHost();
   }
@@ -146,7 +148,15 @@ class PieceServiceTest implements FrameCodec.Listener {
 
   private long sendRequest(Frame.Type type, boolean background, int readLength, byte[] payload)
       throws IOException {
-    var request = new Frame(type, background, ++lastSequence, KEY, 0, readLength, payload.length);
+    var request =
+        new Frame(
+            type,
+            background ? Priority.MAINTENANCE : Priority.CLIENT,
+            ++lastSequence,
+            KEY,
+            0,
+            readLength,
+            payload.length);
     sendBytes(codec.encodeFrame(Unpooled.buffer(), request, payload));
     return lastSequence;
   }

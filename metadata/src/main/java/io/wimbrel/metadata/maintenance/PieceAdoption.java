@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -69,7 +70,7 @@ record PieceAdoption(
                     piece.getKey(),
                     epoch,
                     sealedPiece,
-                    HostClient.Priority.BACKGROUND,
+                    Priority.MAINTENANCE,
                     HostClient.Caching.UNCACHED,
                     PieceChecker.TIMEOUT));
     context

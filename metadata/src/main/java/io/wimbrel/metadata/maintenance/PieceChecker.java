@@ -5,6 +5,7 @@ import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -50,7 +51,7 @@ final class PieceChecker {
             piece.getKey(),
             start,
             format.getFrameEnd(frameIndex) - start,
-            HostClient.Priority.BACKGROUND,
+            Priority.MAINTENANCE,
             TIMEOUT)
         .thenApply(frame ->
             toVerdict(
@@ -96,7 +97,7 @@ final class PieceChecker {
         piece.getKey(),
         0,
         createCodec(piece).getFormat().getSealedBytes(),
-        HostClient.Priority.BACKGROUND,
+        Priority.MAINTENANCE,
         TIMEOUT);
   }
 

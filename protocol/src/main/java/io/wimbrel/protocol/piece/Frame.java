@@ -2,16 +2,20 @@ package io.wimbrel.protocol.piece;
 
 import io.netty.handler.codec.CorruptedFrameException;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.link.LinkScheduler;
+import io.wimbrel.protocol.link.Priority;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a request or response. docs/formats/piece-protocol.md gives the meaning of the two
- * arguments for each type. A response carries the sequence number of its request.
+ * arguments for each type. A response carries the sequence number of its request, and so do the
+ * frames that move a <em>sliced</em> payload, which is one above {@link #MAX_INLINE_BYTES}.
  */
 public record Frame(
     Type type,
-    boolean background,
+    Priority priority,
     long sequence,
     PieceKey key,
     long firstArgument,
@@ -22,8 +26,15 @@ public record Frame(
   /** The largest piece_bytes, with room for the piece header and tags. */
   public static final int MAX_PIECE_BYTES = (8 << 20) + (64 << 10);
 
-  /** The stored and the trash bytes, which the answer to a probe may carry. */
-  public static final int PROBE_PAYLOAD_BYTES = 16;
+  /** Scheduling a payload up to this size would cost more than sending it. */
+  public static final int MAX_INLINE_BYTES = 8 << 10;
+
+  /** The most requests that a client has open on a connection, not counting control requests. */
+  public static final int MAX_OPEN_REQUESTS = 2048;
+
+  /** Bit n is set if this release knows the request with code n. */
+  static final long CAPABILITIES =
+      Arrays.stream(Type.values()).mapToLong(Type::getCapability).sum();
 
   public static final int MAX_SHARD_ID = 0xFFFF;
   public static final PieceKey NO_KEY = new PieceKey(0, 0, 0);
@@ -39,7 +50,7 @@ public record Frame(
     }
   }
 
-  /** The operation of a request, or the status of a response. */
+  /** The operation of a request, the status of a response, or a frame of a sliced payload. */
   public enum Type {
     PROBE(1, 0),
     READ(2, 0),
@@ -50,10 +61,16 @@ public record Frame(
     EXPIRE(7, MAX_LIST_BYTES),
     CANCEL(8, 0),
     RETAIN(9, MAX_LIST_BYTES),
+    QUERY_LOAD(10, 0),
+    SLICE(64, 2 * LinkScheduler.MAX_SLICE_BYTES),
+    DATA_SLICE(65, 2 * LinkScheduler.MAX_SLICE_BYTES),
+    CREDIT(66, 0),
+    RECEIPT(67, 0),
+    PRIORITY(68, 0),
     OK(128, MAX_LIST_BYTES),
     DATA(129, MAX_PIECE_BYTES),
     NOT_FOUND(130, 0),
-    FULL(131, PROBE_PAYLOAD_BYTES),
+    FULL(131, MAX_INLINE_BYTES),
     STALE_EPOCH(132, 0),
     STORAGE_ERROR(133, 0);
 
@@ -63,6 +80,23 @@ public record Frame(
     Type(int code, int maxPayloadLength) {
       this.code = code;
       this.maxPayloadLength = maxPayloadLength;
+    }
+
+    public boolean isRequest() {
+      return code < 64;
+    }
+
+    /** Returns whether a host answers this request at once, before all queued work. */
+    public boolean isControl() {
+      return this == PROBE || this == QUERY_LOAD;
+    }
+
+    boolean isSlice() {
+      return this == SLICE || this == DATA_SLICE;
+    }
+
+    long getCapability() {
+      return isRequest() ? 1L << code : 0;
     }
 
     public boolean isResponse() {
@@ -91,13 +125,41 @@ public record Frame(
     }
   }
 
+  public static boolean isSliced(long payloadLength) {
+    return payloadLength > MAX_INLINE_BYTES;
+  }
+
+  public boolean isSliced() {
+    return isSliced(payloadLength) && !type.isSlice();
+  }
+
+  /** Returns the length of the payload that directly follows this header. */
+  public int getInlineLength() {
+    return isSliced() ? 0 : payloadLength;
+  }
+
+  /**
+   * Returns the payload length that the tag covers. A reader authenticates sealed pieces itself.
+   */
+  int getCoveredLength() {
+    return type == Type.DATA || type == Type.DATA_SLICE ? 0 : getInlineLength();
+  }
+
+  Type getSliceType() {
+    return type == Type.DATA ? Type.DATA_SLICE : Type.SLICE;
+  }
+
+  Frame createSlice(int offset, int length) {
+    return new Frame(getSliceType(), priority, sequence, NO_KEY, offset, 0, length);
+  }
+
   public Frame withSequence(long newSequence) {
     return new Frame(
-        type, background, newSequence, key, firstArgument, secondArgument, payloadLength);
+        type, priority, newSequence, key, firstArgument, secondArgument, payloadLength);
   }
 
   void encodeHeader(ByteBuffer target) {
-    target.put((byte) type.code).put((byte) (background ? 1 : 0)).putLong(sequence);
+    target.put((byte) type.code).put((byte) priority.getRank()).putLong(sequence);
     target.putChar((char) key.shardId()).putLong(key.chunkId()).put((byte) key.pieceIndex());
     target.putLong(firstArgument).putLong(secondArgument).putInt(payloadLength);
   }
@@ -111,7 +173,7 @@ public record Frame(
     try {
       return new Frame(
           type,
-          source.get() != 0,
+          Priority.ofRank(Byte.toUnsignedInt(source.get())),
           source.getLong(),
           new PieceKey(source.getChar(), source.getLong(), source.get()),
           source.getLong(),

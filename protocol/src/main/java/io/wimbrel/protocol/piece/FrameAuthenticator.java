@@ -49,39 +49,38 @@ final class FrameAuthenticator {
     }
   }
 
-  /** The payload of a DATA frame is not covered: the reader authenticates the sealed piece. */
-  byte[] computeTag(Frame frame, byte[] header, byte[] payload) {
-    int length = frame.type() == Frame.Type.DATA ? 0 : payload.length;
+  /** Returns the tag of a header, its send time, and length bytes of payload from start. */
+  byte[] computeTag(FrameCodec.Side sender, byte[] prefix, byte[] payload, int start, int length) {
+    byte direction = (byte) (sender == FrameCodec.Side.HOST ? 1 : 0);
     if (length > MAX_SHORT_PAYLOAD_BYTES) {
-      return computeLongTag(frame, header, payload);
+      return computeLongTag(direction, prefix, payload, start, start + length);
     }
     byte[] tag = new byte[TAG_BYTES];
-    shortFrameMac.update(header, 0, Frame.HEADER_BYTES);
-    shortFrameMac.update(payload, 0, length);
+    shortFrameMac.update(prefix, 0, FrameCodec.TAG_OFFSET);
+    shortFrameMac.update(payload, start, length);
+    shortFrameMac.update(direction);
     shortFrameMac.doFinal(tag, 0);
     return tag;
   }
 
-  private byte[] computeLongTag(Frame frame, byte[] header, byte[] payload) {
-    int length = payload.length;
+  private byte[] computeLongTag(byte direction, byte[] prefix, byte[] payload, int start, int end) {
     byte[] nonce =
         ByteBuffer.allocate(12)
-            .putInt(frame.type().isResponse() ? 1 : 0)
-            .putLong(frame.sequence())
+            .putInt(direction)
+            .put(prefix, Frame.HEADER_BYTES, Long.BYTES)
             .array();
     byte[] scratch = SCRATCH.get();
     try {
       cipher.init(Cipher.ENCRYPT_MODE, sessionKey, new GCMParameterSpec(8 * TAG_BYTES, nonce));
-      cipher.updateAAD(header, 0, Frame.HEADER_BYTES);
-      int offset = 0;
-      for (; length - offset > STEP_BYTES; offset += STEP_BYTES) {
+      cipher.updateAAD(prefix, 0, FrameCodec.TAG_OFFSET);
+      int offset = start;
+      for (; end - offset > STEP_BYTES; offset += STEP_BYTES) {
         cipher.update(payload, offset, STEP_BYTES, scratch);
       }
-      int end = cipher.doFinal(payload, offset, length - offset, scratch);
-      return Arrays.copyOfRange(scratch, end - TAG_BYTES, end);
+      int outputLength = cipher.doFinal(payload, offset, end - offset, scratch);
+      return Arrays.copyOfRange(scratch, outputLength - TAG_BYTES, outputLength);
     } catch (GeneralSecurityException e) {
-      // The cipher rejects a repeated nonce, which a duplicated response causes.
-      throw new CorruptedFrameException("cannot authenticate frame " + frame.sequence(), e);
+      throw new CorruptedFrameException("cannot authenticate a frame", e);
     }
   }
 }

@@ -2,16 +2,12 @@ package io.wimbrel.protocol.piece;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.wimbrel.codec.PieceBuffers;
-import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -19,19 +15,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a connection: the handshake, then authenticated frames. It buffers at most one
- * payload, and only with the listener's consent. After an exception the connection must be closed.
+ * One end of a connection: the handshake, then authenticated frames. It stores a payload only with
+ * the listener's consent. After an exception the connection must be closed.
  */
 public final class FrameCodec {
-  private static final int MAGIC = 0x57425050;
-  private static final int VERSION = 3;
-  private static final int MIN_LARGE_PAYLOAD_BYTES = 128 << 10;
-  private static final IntegerUnixChannelOption SO_RCVLOWAT =
-      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
-  private static final int RESPONSE_WINDOW_BYTES = 16 << 20;
-  private static final int NONCE_BYTES = 16;
-  private static final int HELLO_BYTES = 8 + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
-  static final int PREFIX_BYTES = Frame.HEADER_BYTES + FrameAuthenticator.TAG_BYTES;
+  public static final int HELLO_BYTES = Hello.BYTES;
+
+  /** A header is followed by its send time, which is also its nonce, and then by its tag. */
+  static final int TAG_OFFSET = Frame.HEADER_BYTES + Long.BYTES;
+
+  static final int PREFIX_BYTES = TAG_OFFSET + FrameAuthenticator.TAG_BYTES;
+  private static final int MIN_LARGE_PAYLOAD_BYTES = 64 << 10;
 
   /** The end of the connection that a codec serves. */
   public enum Side {
@@ -52,11 +46,8 @@ public final class FrameCodec {
     /** The header is not yet authenticated. */
     Admission admitFrame(Frame frame);
 
-    /**
-     * Returns the opener for the payload of an accepted frame, which handleFrame then omits, or
-     * null to have it buffered.
-     */
-    default @Nullable PieceOpener findOpener(Frame frame) {
+    /** Returns the target of an accepted slice, or null to have it passed to handleFrame. */
+    default @Nullable PayloadTarget findTarget(Frame slice) {
       return null;
     }
 
@@ -67,35 +58,36 @@ public final class FrameCodec {
   private final HostRecord host;
   private final Listener listener;
   private final byte[] hello;
+  private final long originNanos = System.nanoTime();
   private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
   private int prefixLength;
   private @Nullable FrameAuthenticator authenticator;
-  private long lastRequestSequence;
+  private long peerCapabilities;
+  private long sendTimeNanos;
+  private long peerSendTimeNanos;
+  private final PathDelay path = new PathDelay();
+  private long queueNanos;
   private @Nullable Frame frame;
   private Admission admission = Admission.DEFER;
-  private byte[] payload = Frame.NO_PAYLOAD;
+  private @Nullable PayloadTarget target;
   private int payloadOffset;
-  private @Nullable PieceOpener opener;
   private boolean largePayloads;
   private boolean directReads;
-  private boolean windowEnlarged;
-  private int lowWatermarkBytes = 1;
 
   public FrameCodec(Side side, HostRecord host, Listener listener) {
-    this(side, host, HostIdentities.createRandomBytes(NONCE_BYTES), listener);
+    this(
+        side,
+        host,
+        HostIdentities.createRandomBytes(Hello.NONCE_BYTES),
+        Frame.CAPABILITIES,
+        listener);
   }
 
-  FrameCodec(Side side, HostRecord host, byte[] nonce, Listener listener) {
+  FrameCodec(Side side, HostRecord host, byte[] nonce, long capabilities, Listener listener) {
     this.side = side;
     this.host = host;
     this.listener = listener;
-    hello =
-        ByteBuffer.allocate(HELLO_BYTES)
-            .putInt(MAGIC)
-            .putInt(VERSION)
-            .put(host.getIdentity().toByteArray())
-            .put(nonce)
-            .array();
+    hello = Hello.encodeHello(host, nonce, capabilities);
   }
 
   /** Returns the bytes that each side sends first, without waiting for the other. */
@@ -107,20 +99,40 @@ public final class FrameCodec {
     return authenticator != null;
   }
 
+  /** Returns whether the peer's hello announced this type of request. */
+  public boolean isSupportedByPeer(Frame.Type type) {
+    return (peerCapabilities & type.getCapability()) != 0;
+  }
+
   /** Returns whether decoding stopped at a frame that the listener deferred. */
   public boolean isDeferred() {
     return frame != null && admission == Admission.DEFER;
   }
 
+  /** Returns the time that the last header spent in queues, between its encoding and decoding. */
+  long getQueueNanos() {
+    return queueNanos;
+  }
+
+  public ByteBuf encodeFrame(ByteBuf output, Frame header, byte[] content) {
+    return encodeFrame(output, header, content, 0);
+  }
+
   /**
-   * Appends a frame to target, and returns target. For DATA, content may be empty, and the caller
-   * then sends the payload.
+   * Appends a frame whose inline payload starts at contentOffset, and returns output. If the tag
+   * omits the payload, content may be empty, and the caller then sends the payload.
    */
-  public ByteBuf encodeFrame(ByteBuf target, Frame header, byte[] content) {
+  ByteBuf encodeFrame(ByteBuf output, Frame header, byte[] content, int contentOffset) {
     ByteBuffer encoded = ByteBuffer.allocate(PREFIX_BYTES);
     header.encodeHeader(encoded);
-    encoded.put(requireNonNull(authenticator).computeTag(header, encoded.array(), content));
-    return target.writeBytes(encoded.array()).writeBytes(content);
+    sendTimeNanos = Math.max(sendTimeNanos + 1, System.nanoTime() - originNanos);
+    encoded.putLong(sendTimeNanos);
+    encoded.put(
+        requireNonNull(authenticator)
+            .computeTag(side, encoded.array(), content, contentOffset, header.getCoveredLength()));
+    return output
+        .writeBytes(encoded.array())
+        .writeBytes(content, contentOffset, content.length == 0 ? 0 : header.getInlineLength());
   }
 
   /**
@@ -129,11 +141,8 @@ public final class FrameCodec {
    * @throws CorruptedFrameException if the peer is not authentic or violates the protocol
    */
   public void decodeBytes(ByteBuf input) {
-    if (authenticator == null) {
-      if (!fillPrefix(input, HELLO_BYTES)) {
-        return;
-      }
-      authenticator = completeHandshake();
+    if (authenticator == null && !decodeHello(input)) {
+      return;
     }
     while (frame != null || fillPrefix(input, PREFIX_BYTES)) {
       Frame current = frame != null ? frame : decodeHeader();
@@ -141,92 +150,70 @@ public final class FrameCodec {
       if (!fillPayload(current, input)) {
         return;
       }
-      byte[] content = payload;
+      PayloadTarget filled = target;
       boolean accepted = admission == Admission.ACCEPT;
       frame = null;
       admission = Admission.DEFER;
-      payload = Frame.NO_PAYLOAD;
+      target = null;
       payloadOffset = 0;
-      opener = null;
       if (accepted) {
-        byte[] tag = Arrays.copyOfRange(prefix.array(), Frame.HEADER_BYTES, PREFIX_BYTES);
-        if (!MessageDigest.isEqual(
-            tag, authenticator.computeTag(current, prefix.array(), content))) {
-          throw new CorruptedFrameException("frame " + current.sequence() + " has an invalid tag");
-        }
-        lastRequestSequence = current.sequence();
-        listener.handleFrame(current, content);
+        deliverFrame(current, filled);
       }
     }
   }
 
+  private void deliverFrame(Frame current, @Nullable PayloadTarget filled) {
+    byte[] content = filled == null ? Frame.NO_PAYLOAD : filled.getContent();
+    int length = current.getCoveredLength();
+    int offset = filled == null || length == 0 ? 0 : filled.getInputBuffer().position() - length;
+    Side sender = side == Side.CLIENT ? Side.HOST : Side.CLIENT;
+    if (!MessageDigest.isEqual(
+        Arrays.copyOfRange(prefix.array(), TAG_OFFSET, PREFIX_BYTES),
+        requireNonNull(authenticator)
+            .computeTag(sender, prefix.array(), content, offset, length))) {
+      throw new CorruptedFrameException("frame " + current.sequence() + " has an invalid tag");
+    }
+    peerSendTimeNanos = prefix.getLong(Frame.HEADER_BYTES);
+    listener.handleFrame(current, content);
+  }
+
   /**
-   * Reads the available bytes of a partly received large payload from the socket, without an
+   * Reads the available bytes of a partly received large slice from the socket, without an
    * intermediate copy. Call it on the event loop, once every byte that channel has read is decoded.
    *
    * @param handler the caller. Nothing is read unless it is first in the pipeline, because an
    *     earlier handler may hold bytes.
-   * @return whether any byte was read
    */
-  public boolean readLargePayload(Channel channel, ChannelHandler handler) {
+  public void readLargePayload(Channel channel, ChannelHandler handler) {
     directReads = handler.equals(channel.pipeline().first());
     // The descriptor of a closed channel may already belong to another.
-    boolean progressed =
-        frame != null
-            && admission == Admission.ACCEPT
-            && hasLargePayloads()
-            && channel.isOpen()
-            && readSocket((UnixChannel) channel, frame.payloadLength());
-    // The rest of a large payload needs one wake-up, and Linux enlarges the receive window to hold
-    // it.
-    int missingBytes =
-        frame != null && admission == Admission.ACCEPT ? frame.payloadLength() - payloadOffset : 0;
-    int watermarkBytes = !directReads || missingBytes < MIN_LARGE_PAYLOAD_BYTES ? 1 : missingBytes;
-    if (watermarkBytes != lowWatermarkBytes && channel.isOpen()) {
-      if (side == Side.CLIENT && !windowEnlarged) {
-        // A window for several pieces spares the host a transmission for each window update. Unlike
-        // SO_RCVBUF, this keeps automatic tuning on.
-        windowEnlarged = true;
-        channel.config().setOption(SO_RCVLOWAT, RESPONSE_WINDOW_BYTES);
-      }
-      lowWatermarkBytes = watermarkBytes;
-      channel.config().setOption(SO_RCVLOWAT, watermarkBytes);
+    if (frame == null || target == null || !hasLargePayloads() || !channel.isOpen()) {
+      return;
     }
-    return progressed;
-  }
-
-  private boolean readSocket(UnixChannel channel, int payloadLength) {
-    int initialOffset = payloadOffset;
-    while (payloadOffset < payloadLength) {
-      ByteBuffer target =
-          opener != null
-              ? opener.getInputBuffer()
-              : ByteBuffer.wrap(payload).position(payloadOffset);
-      payloadOffset += HeapSocketReader.readBytes(channel, target, payloadLength - payloadOffset);
-      if (target.hasRemaining()) {
+    while (payloadOffset < frame.getInlineLength()) {
+      ByteBuffer buffer = target.getInputBuffer();
+      payloadOffset +=
+          HeapSocketReader.readBytes(
+              (UnixChannel) channel, buffer, frame.getInlineLength() - payloadOffset);
+      if (buffer.hasRemaining()) {
         break;
       }
-      if (opener != null) {
-        opener.processInput();
-      }
+      target.processInput();
     }
-    boolean progressed = payloadOffset > initialOffset;
     decodeBytes(Unpooled.EMPTY_BUFFER);
-    return progressed;
   }
 
-  /** Returns whether the last admitted frame has a large payload that bypasses the pipeline. */
+  /** Returns whether the last payload was large, and bypasses the pipeline. */
   boolean hasLargePayloads() {
     return largePayloads && directReads;
   }
 
-  /** Frees the partly received payload of the frame with this sequence number, if there is one. */
+  /** Skips the rest of a partly received frame with this sequence number, if there is one. */
   public void discardPayload(long sequence) {
     if (frame != null && frame.sequence() == sequence) {
       admission = Admission.SKIP;
-      opener = null;
+      target = null;
       largePayloads = false;
-      payload = Frame.NO_PAYLOAD;
     }
   }
 
@@ -241,73 +228,65 @@ public final class FrameCodec {
     return true;
   }
 
-  private FrameAuthenticator completeHandshake() {
-    if (prefix.getInt(0) != MAGIC) {
-      throw new CorruptedFrameException("the peer does not speak the piece protocol");
+  /** Returns whether the handshake is complete. */
+  private boolean decodeHello(ByteBuf input) {
+    boolean complete = fillPrefix(input, HELLO_BYTES);
+    // The hello of an earlier version is shorter.
+    if (complete || prefixLength >= Hello.PREAMBLE_BYTES) {
+      Hello.checkPreamble(prefix);
     }
-    if (prefix.getInt(4) != VERSION) {
-      throw new CorruptedFrameException(
-          "protocol version must be " + VERSION + ", but was " + prefix.getInt(4));
+    if (complete) {
+      Hello.checkIdentity(prefix, host);
+      peerCapabilities = Hello.getCapabilities(prefix);
+      byte[] peerHello = Arrays.copyOf(prefix.array(), HELLO_BYTES);
+      authenticator =
+          side == Side.CLIENT
+              ? new FrameAuthenticator(host.getSecretKey(), hello, peerHello)
+              : new FrameAuthenticator(host.getSecretKey(), peerHello, hello);
     }
-    if (!ByteString.copyFrom(prefix.array(), 8, HostIdentities.IDENTITY_BYTES)
-        .equals(host.getIdentity())) {
-      throw new CorruptedFrameException("the host's identity differs from the registered one");
-    }
-    byte[] peerHello = Arrays.copyOf(prefix.array(), HELLO_BYTES);
-    return side == Side.CLIENT
-        ? new FrameAuthenticator(host.getSecretKey(), hello, peerHello)
-        : new FrameAuthenticator(host.getSecretKey(), peerHello, hello);
+    return complete;
   }
 
   private Frame decodeHeader() {
     Frame header = Frame.decodeHeader(prefix.clear());
-    if (header.type().isResponse() != (side == Side.CLIENT)) {
+    long sentNanos = prefix.getLong();
+    if (side == Side.CLIENT ? header.type().isRequest() : header.type().isResponse()) {
       throw new CorruptedFrameException(side + " cannot receive a frame of type " + header.type());
     }
-    if (side == Side.HOST && header.sequence() <= lastRequestSequence) {
+    if (sentNanos <= peerSendTimeNanos) {
       throw new CorruptedFrameException(
-          "sequence must exceed " + lastRequestSequence + ", but was " + header.sequence());
+          "send time must exceed " + peerSendTimeNanos + ", but was " + sentNanos);
     }
-    if (side == Side.HOST && lastRequestSequence == 0 && header.payloadLength() > 0) {
+    if (side == Side.HOST && peerSendTimeNanos == 0 && header.getInlineLength() > 0) {
       throw new CorruptedFrameException("the first request must have no payload");
     }
+    long nowNanos = System.nanoTime() - originNanos;
+    queueNanos = path.computeQueueNanos(nowNanos - sentNanos, nowNanos);
     return header;
   }
 
-  private static void copyToOpener(ByteBuf input, PieceOpener opener) {
-    while (input.isReadable()) {
-      ByteBuffer target = opener.getInputBuffer();
-      int count = Math.min(target.remaining(), input.readableBytes());
-      input.readBytes(target.array(), target.position(), count);
-      target.position(target.position() + count);
-      opener.processInput();
-    }
-  }
-
   private boolean fillPayload(Frame current, ByteBuf input) {
+    int length = current.getInlineLength();
     if (admission == Admission.DEFER) {
       admission = listener.admitFrame(current);
       if (admission == Admission.DEFER) {
         return false;
       }
-      largePayloads =
-          admission == Admission.ACCEPT && current.payloadLength() >= MIN_LARGE_PAYLOAD_BYTES;
-      if (admission == Admission.ACCEPT && current.payloadLength() > 0) {
-        opener = listener.findOpener(current);
-        if (opener == null) {
-          payload = PieceBuffers.acquireBuffer(current.payloadLength());
-        }
+      if (length > 0) {
+        largePayloads = admission == Admission.ACCEPT && length >= MIN_LARGE_PAYLOAD_BYTES;
+      }
+      if (admission == Admission.ACCEPT && length > 0) {
+        PayloadTarget streamTarget = current.type().isSlice() ? listener.findTarget(current) : null;
+        target = streamTarget != null ? streamTarget : new PayloadTarget(length, null);
       }
     }
-    int count = Math.min(current.payloadLength() - payloadOffset, input.readableBytes());
-    if (opener != null) {
-      copyToOpener(input.readSlice(count), opener);
-    } else if (admission == Admission.ACCEPT) {
-      input.readBytes(payload, payloadOffset, count);
+    int count = Math.min(length - payloadOffset, input.readableBytes());
+    if (target != null) {
+      target.copyBytes(input.readSlice(count));
     } else {
       input.skipBytes(count);
     }
     payloadOffset += count;
-    return payloadOffset == current.payloadLength();
+    return payloadOffset == length;
   }
 }

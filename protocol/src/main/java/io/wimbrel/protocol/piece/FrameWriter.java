@@ -1,10 +1,10 @@
 package io.wimbrel.protocol.piece;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.FileRegion;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +12,6 @@ import org.jspecify.annotations.Nullable;
  * Writes frames to a channel; consecutive small ones share a buffer. Confined to the event loop.
  */
 public final class FrameWriter {
-  /** Supplies a payload without an intermediate array. */
-  public interface PayloadSource {
-    /** Fills the remaining space of target. */
-    void readPayload(ByteBuffer target) throws IOException;
-  }
 
   private static final int MAX_SHARED_BYTES = 64 << 10;
   private static final int FRAMES_PER_BUFFER = 16;
@@ -33,14 +28,14 @@ public final class FrameWriter {
   }
 
   public void writeFrame(Frame frame, byte[] content) {
-    writeFrame(frame, content, () -> false);
+    writeFrame(frame, content, 0, () -> false);
   }
 
   /** Writes nothing, and returns false, if cancelled is true once content has been copied. */
-  public boolean writeFrame(Frame frame, byte[] content, BooleanSupplier cancelled) {
-    int frameBytes = FrameCodec.PREFIX_BYTES + content.length;
+  public boolean writeFrame(Frame frame, byte[] content, int offset, BooleanSupplier cancelled) {
+    int frameBytes = FrameCodec.PREFIX_BYTES + Math.min(content.length, frame.getInlineLength());
     ByteBuf target = reserveBytes(frameBytes);
-    codec.encodeFrame(target, frame, content);
+    codec.encodeFrame(target, frame, content, offset);
     boolean written = !cancelled.getAsBoolean();
     if (!written) {
       target.writerIndex(target.writerIndex() - frameBytes);
@@ -49,28 +44,19 @@ public final class FrameWriter {
     return written;
   }
 
-  /** Writes a DATA frame, or nothing if source throws. */
-  public void writeData(Frame frame, PayloadSource source) throws IOException {
-    int payloadLength = frame.payloadLength();
-    int frameBytes = FrameCodec.PREFIX_BYTES + payloadLength;
-    ByteBuf target = reserveBytes(frameBytes);
-    try {
-      int payloadIndex = target.writerIndex() + FrameCodec.PREFIX_BYTES;
-      source.readPayload(target.internalNioBuffer(payloadIndex, payloadLength));
-      codec.encodeFrame(target, frame, Frame.NO_PAYLOAD).writerIndex(payloadIndex + payloadLength);
-    } finally {
-      writeFullBuffers(frameBytes);
-    }
-  }
-
   /** Writes the payload of the preceding frame, and releases it. */
   public void writeRegion(FileRegion region) {
     writeBuffer();
     var _ = channel.write(region, channel.voidPromise());
   }
 
-  public boolean isFlushNeeded() {
-    return flushNeeded;
+  /**
+   * Sends the written frames, and returns a future that completes when the socket has taken them.
+   */
+  ChannelFuture flushAndTrack() {
+    flushNeeded = false;
+    writeBuffer();
+    return channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
   }
 
   public void flushFrames() {

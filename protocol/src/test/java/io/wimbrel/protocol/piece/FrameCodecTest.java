@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
-import java.io.IOException;
+import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,11 +38,12 @@ class FrameCodecTest {
     var writer = new FrameWriter(channel, session.client);
     List<FrameSession.Received> expected = new ArrayList<>();
     for (int sequence = 1; sequence <= 300; sequence++) {
-      byte[] payload = new byte[sequence % 50 == 0 ? 200_000 : 4 * (sequence - 1)];
+      byte[] payload = new byte[sequence % 50 == 0 ? Frame.MAX_INLINE_BYTES : 4 * (sequence - 1)];
       Arrays.fill(payload, (byte) sequence);
       FrameSession.Received frame = createFrame(Frame.Type.WRITE, sequence, payload);
       boolean cancelled = sequence % 3 == 0;
-      assertThat(writer.writeFrame(frame.frame(), payload, () -> cancelled)).isEqualTo(!cancelled);
+      assertThat(writer.writeFrame(frame.frame(), payload, 0, () -> cancelled))
+          .isEqualTo(!cancelled);
       if (!cancelled) {
         expected.add(frame);
       }
@@ -56,33 +57,38 @@ class FrameCodecTest {
   }
 
   @Test
-  void writerOmitsDataFramesWhoseSourceFails() throws IOException {
-    var channel = new EmbeddedChannel();
-    var writer = new FrameWriter(channel, session.host);
-    List<FrameSession.Received> expected = new ArrayList<>();
-    for (int sequence = 1; sequence <= 100; sequence++) {
-      byte[] payload = new byte[300 * (sequence - 1)];
-      Arrays.fill(payload, (byte) sequence);
-      FrameSession.Received frame = createFrame(Frame.Type.DATA, sequence, payload);
-      if (sequence % 3 == 0) {
-        FrameWriter.PayloadSource failingSource =
-            target -> {
-              target.put(payload);
-              throw new IOException("read error");
-            };
-        assertThatThrownBy(() -> writer.writeData(frame.frame(), failingSource))
-            .hasMessage("read error");
-      } else {
-        writer.writeData(frame.frame(), target -> target.put(payload));
-        expected.add(frame);
-      }
-    }
-    writer.flushFrames();
-    for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
-      session.client.decodeBytes(bytes);
-      bytes.release();
-    }
-    assertThat(session.received).isEqualTo(expected);
+  void learnsThePeersCapabilitiesAndIgnoresUnknownOnes() {
+    var other =
+        new FrameSession(
+            0, (Frame.CAPABILITIES & ~Frame.Type.QUERY_LOAD.getCapability()) | 1L << 50);
+    other.host.decodeBytes(Unpooled.wrappedBuffer(other.encodeFrames(REQUESTS)));
+
+    assertThat(other.client.isSupportedByPeer(Frame.Type.READ)).isTrue();
+    assertThat(other.client.isSupportedByPeer(Frame.Type.QUERY_LOAD)).isFalse();
+    assertThat(other.received).isEqualTo(REQUESTS);
+  }
+
+  @Test
+  void acceptsALaterVersionAndRejectsTheShorterHelloOfAnEarlierOne() {
+    HostRecord host = HostIdentities.createIdentity();
+    byte[] hello = Hello.encodeHello(host, new byte[Hello.NONCE_BYTES], Frame.CAPABILITIES);
+    var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, session);
+    ByteBuffer.wrap(hello).putInt(4, 5);
+    codec.decodeBytes(Unpooled.wrappedBuffer(hello));
+    assertThat(codec.isHandshakeComplete()).isTrue();
+
+    ByteBuffer.wrap(hello).putInt(4, 3);
+    assertRejected(
+        new FrameCodec(FrameCodec.Side.CLIENT, host, session),
+        Arrays.copyOf(hello, 40),
+        "at least 4, but was 3");
+  }
+
+  @Test
+  void rejectsAFrameThatIsReflectedToItsSender() {
+    byte[] credit = session.encodeFrames(List.of(createFrame(Frame.Type.CREDIT, 1, new byte[0])));
+
+    assertRejected(session.client, credit, "invalid tag");
   }
 
   @Test
@@ -109,7 +115,7 @@ class FrameCodecTest {
   @Test
   void rejectsAReplayInTheSameOrAnotherSession() {
     session.host.decodeBytes(Unpooled.wrappedBuffer(stream));
-    assertRejected(session.host, stream, "sequence must exceed 2");
+    assertRejected(session.host, stream, "send time must exceed");
     assertRejected(new FrameSession(1).host, stream, "invalid tag");
     assertRejected(session.client, stream, "cannot receive");
   }
@@ -118,7 +124,7 @@ class FrameCodecTest {
   void rejectsAChangeAnywhereInALargeWrite() {
     byte[] large =
         session.encodeFrames(
-            List.of(REQUESTS.getFirst(), createFrame(Frame.Type.WRITE, 2, new byte[40_000])));
+            List.of(REQUESTS.getFirst(), createFrame(Frame.Type.SLICE, 2, new byte[40_000])));
     for (int offset = large.length - 1; offset > 200; offset -= 4000) {
       byte[] changed = large.clone();
       changed[offset] ^= 1;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,21 +21,31 @@ final class FrameSession implements FrameCodec.Listener {
   record Received(Frame frame, ByteString payload) {}
 
   final List<Received> received = new ArrayList<>();
-  final FrameCodec client = new FrameCodec(FrameCodec.Side.CLIENT, HOST, new byte[16], this);
+  final FrameCodec client =
+      new FrameCodec(FrameCodec.Side.CLIENT, HOST, new byte[16], Frame.CAPABILITIES, this);
   final FrameCodec host;
   FrameCodec.Admission admission = FrameCodec.Admission.ACCEPT;
 
   FrameSession(int hostNonce) {
+    this(hostNonce, Frame.CAPABILITIES);
+  }
+
+  FrameSession(int hostNonce, long hostCapabilities) {
     host =
         new FrameCodec(
-            FrameCodec.Side.HOST, HOST, ByteBuffer.allocate(16).putInt(hostNonce).array(), this);
+            FrameCodec.Side.HOST,
+            HOST,
+            ByteBuffer.allocate(16).putInt(hostNonce).array(),
+            hostCapabilities,
+            this);
     client.decodeBytes(host.encodeHello());
     host.decodeBytes(client.encodeHello());
   }
 
   static Received createFrame(Frame.Type type, long sequence, byte[] payload) {
     return new Received(
-        new Frame(type, true, sequence, new PieceKey(3, -4, 5), 6, 7, payload.length),
+        new Frame(
+            type, Priority.MAINTENANCE, sequence, new PieceKey(3, -4, 5), 6, 7, payload.length),
         ByteString.copyFrom(payload));
   }
 

@@ -31,8 +31,8 @@ final class ChurnWorkload {
             CHUNKS_PER_FILE,
             cluster.config.repairThreshold() + 1);
       }
-      cluster.addProcess(new SimulatedWorker(cluster, 32));
-      cluster.addProcess(new SimulatedWorker(cluster, 32));
+      cluster.addProcess(new SimulatedWorker(cluster, new RandomRepairer(cluster, 32)));
+      cluster.addProcess(new SimulatedWorker(cluster, new RandomRepairer(cluster, 32)));
       for (int day = 0; day < dayCount; day++) {
         runDay(cluster);
       }

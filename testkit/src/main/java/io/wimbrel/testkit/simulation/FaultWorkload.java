@@ -72,7 +72,9 @@ final class FaultWorkload {
     }
     for (int count = time.getRandom().nextInt(1, 4); count > 0; count--) {
       cluster.addProcess(
-          new SimulatedWorker(cluster, time.getRandom().nextInt(scale / 2, 2 * scale)));
+          new SimulatedWorker(
+              cluster,
+              new RandomRepairer(cluster, time.getRandom().nextInt(scale / 2, 2 * scale))));
     }
   }
 

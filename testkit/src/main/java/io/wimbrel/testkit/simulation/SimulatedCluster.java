@@ -22,11 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** The processes of one run, and what they share. */
 final class SimulatedCluster implements AutoCloseable {
   private static final int SCHEDULER_COUNT = 2;
-  private static final int DRAIN_TIMEOUT_S = 600;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_READS_PER_REPAIR = 4;
 
   final VirtualTime time;
@@ -80,6 +81,14 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** Saves or overwrites a file whose chunks have from minPieceCount to total_pieces pieces. */
   void putFile(SimulatedShard shard, String key, int chunkCount, int minPieceCount) {
+    putFile(
+        shard,
+        key,
+        chunkCount,
+        () -> time.getRandom().nextInt(minPieceCount, config.totalPieces() + 1));
+  }
+
+  void putFile(SimulatedShard shard, String key, int chunkCount, IntSupplier pieceCount) {
     var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
     for (int i = 0; i < chunkCount; i++) {
       var chunk =
@@ -87,10 +96,7 @@ final class SimulatedCluster implements AutoCloseable {
               .setChunkId(time.getRandom().nextLong())
               .setLength(1)
               .setEpoch(shard.replica.getWriteEpoch());
-      for (int hostId :
-          hosts.drawHosts(
-              time.getRandom().nextInt(minPieceCount, config.totalPieces() + 1),
-              HostStatuses::acceptsPieces)) {
+      for (int hostId : hosts.drawHosts(pieceCount.getAsInt(), HostStatuses::acceptsPieces)) {
         chunk.addPieces(SimulatedHosts.createPiece(chunk.getPiecesCount(), hostId));
       }
       file.addChunks(chunk);
@@ -119,8 +125,12 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** Runs until repair finishes, checks the final state and returns the run's figures. */
   SimulationSummary finishRun() {
+    return finishRun(DRAIN_TIMEOUT);
+  }
+
+  SimulationSummary finishRun(Duration drainTimeout) {
     for (int elapsedS = 0; !isDrained(); elapsedS++) {
-      if (elapsedS == DRAIN_TIMEOUT_S) {
+      if (elapsedS == drainTimeout.toSeconds()) {
         throw new IllegalStateException(
             "liveness: %d chunks need repair %d s after the last fault; schedulers: %s"
                 .formatted(model.countDegradedChunks(), elapsedS, listLeaderStatuses()));

@@ -1,14 +1,16 @@
 package io.wimbrel.testkit.simulation;
 
+import io.wimbrel.protocol.link.TaskTimer;
 import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** The event queue, true time and random source of one run. */
-final class VirtualTime {
+final class VirtualTime implements TaskTimer {
   private record Event(long timeNanos, long number, Runnable action) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -27,7 +29,21 @@ final class VirtualTime {
     random = new SplittableRandom(seed);
   }
 
-  long getTimeNanos() {
+  @Override
+  public Runnable scheduleTask(long delayNanos, Runnable task) {
+    var cancelled = new AtomicBoolean();
+    scheduleAction(
+        delayNanos,
+        () -> {
+          if (!cancelled.get()) {
+            task.run();
+          }
+        });
+    return () -> cancelled.set(true);
+  }
+
+  @Override
+  public long getTimeNanos() {
     return nowNanos;
   }
 

@@ -18,6 +18,7 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -198,7 +199,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     new PieceKey(0, chunkId, index),
                     chunk.getEpoch(),
                     pieces[index],
-                    HostClient.Priority.BACKGROUND,
+                    Priority.MAINTENANCE,
                     HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -73,19 +74,14 @@ final class HostFixture implements AutoCloseable {
         new PieceKey(1, chunkId, 2),
         epoch,
         piece,
-        HostClient.Priority.BACKGROUND,
+        Priority.MAINTENANCE,
         HostClient.Caching.UNCACHED,
         TIMEOUT);
   }
 
   CompletableFuture<byte[]> readPiece(HostRecord host, long chunkId) {
     return client.readPiece(
-        host,
-        new PieceKey(1, chunkId, 2),
-        0,
-        Integer.MAX_VALUE,
-        HostClient.Priority.BACKGROUND,
-        TIMEOUT);
+        host, new PieceKey(1, chunkId, 2), 0, Integer.MAX_VALUE, Priority.MAINTENANCE, TIMEOUT);
   }
 
   void restartProcess() {

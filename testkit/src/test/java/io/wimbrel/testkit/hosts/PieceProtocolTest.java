@@ -10,12 +10,12 @@ import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
-import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException.Code;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,7 +63,7 @@ class PieceProtocolTest {
                   new PieceKey(1, length, 2),
                   length / 4,
                   length / 2,
-                  HostClient.Priority.CLIENT,
+                  Priority.CLIENT,
                   TIMEOUT)
               .join();
       assertThat(range).isEqualTo(Arrays.copyOfRange(piece, length / 4, length / 4 + length / 2));
@@ -101,8 +101,7 @@ class PieceProtocolTest {
     for (int index = 0; index < 6; index++) {
       PieceOpener opener = codec.getCipher().createOpener(0);
       var read =
-          fixture.client.streamPiece(
-              host, new PieceKey(1, 1, 2), opener, HostClient.Priority.CLIENT, TIMEOUT);
+          fixture.client.streamPiece(host, new PieceKey(1, 1, 2), opener, Priority.CLIENT, TIMEOUT);
       if (index % 3 == 0) {
         LockSupport.parkNanos(300_000);
         read.cancel(false);

@@ -20,7 +20,7 @@ class FailingTransfersTest {
   @ValueSource(ints = {1, 20})
   void readsStayBoundedWhileNoWorkerReachesTheHosts(int chunkCount) {
     try (SimulatedCluster cluster = createCluster(chunkCount)) {
-      List<SimulatedWorker> workers =
+      List<RandomRepairer> workers =
           List.of(addIsolatedWorker(cluster), addIsolatedWorker(cluster));
       time.advanceTime(Duration.ofMinutes(5));
       workers.forEach(worker -> worker.setHostsReachable(true));
@@ -37,7 +37,7 @@ class FailingTransfersTest {
     try (SimulatedCluster cluster = createCluster(chunkCount)) {
       addIsolatedWorker(cluster);
       time.advanceTime(Duration.ofSeconds(2));
-      cluster.addProcess(new SimulatedWorker(cluster, 8));
+      cluster.addProcess(new SimulatedWorker(cluster, new RandomRepairer(cluster, 8)));
       time.advanceTime(Duration.ofSeconds(25));
 
       assertThat(cluster.model.countDegradedChunks()).isZero();
@@ -57,9 +57,10 @@ class FailingTransfersTest {
     return cluster;
   }
 
-  private static SimulatedWorker addIsolatedWorker(SimulatedCluster cluster) {
-    SimulatedWorker worker = cluster.addProcess(new SimulatedWorker(cluster, 8));
-    worker.setHostsReachable(false);
-    return worker;
+  private static RandomRepairer addIsolatedWorker(SimulatedCluster cluster) {
+    var repairer = new RandomRepairer(cluster, 8);
+    cluster.addProcess(new SimulatedWorker(cluster, repairer));
+    repairer.setHostsReachable(false);
+    return repairer;
   }
 }

@@ -2,12 +2,15 @@ package io.wimbrel.transfer.host;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
-import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -22,38 +25,53 @@ final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
   private static final int PACING_TICK_MS = 4;
 
-  /** A larger request costs more than its flush. */
-  private static final int MAX_PACED_BYTES = 32 << 10;
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * A pause of this process counts for at most this long, because responses wait in its sockets.
+   */
+  private static final long MAX_CLOCK_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** After this many paced calls in one dispatch, further ones wait for the next pacing tick. */
   private static final int MIN_BUSY_CALL_COUNT = 16;
 
   private final EventLoop eventLoop;
-  private final NetworkInterceptors interceptors;
+  private final ClientNetwork network;
   private final Queue<HostCall<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
   private final Map<ByteString, HostConnection> connections = new HashMap<>();
   private final FlushPacer<HostConnection> pacer = new FlushPacer<>(System.nanoTime());
-  private final TimeoutWheel timeouts = new TimeoutWheel();
+  private final Set<HostConnection> busyConnections = new HashSet<>();
+  private long clockNanos;
+  private long clockUpdateNanos = System.nanoTime();
   private boolean tickScheduled;
   private volatile boolean flushScheduled;
   private volatile boolean closed;
 
-  CallDispatcher(EventLoop eventLoop, NetworkInterceptors interceptors) {
+  CallDispatcher(EventLoop eventLoop, ClientNetwork network) {
     this.eventLoop = eventLoop;
-    this.interceptors = interceptors;
+    this.network = network;
   }
 
   /** Starts a new call, or withdraws a cancelled one. Thread-safe. */
   void submitCall(HostCall<?> call) {
     submittedCalls.add(call);
-    boolean awaitsTick = flushScheduled && isPaced(call.request);
+    boolean awaitsTick = flushScheduled && isPaced(call);
     if (!awaitsTick && !dispatchScheduled.get() && dispatchScheduled.compareAndSet(false, true)) {
       executeTask(this::dispatchCalls);
     }
     if (closed) {
       failSubmittedCalls();
     }
+  }
+
+  /** Thread-safe. */
+  void changePriority(HostCall<?> call, Priority priority) {
+    executeTask(() -> {
+      if (call.connection != null) {
+        call.connection.changePriority(call, priority);
+      }
+    });
   }
 
   /** Fails all calls and closes all connections. Thread-safe. */
@@ -92,7 +110,7 @@ final class CallDispatcher {
       failSubmittedCalls();
       return;
     }
-    timeouts.advanceClock(System.nanoTime());
+    advanceClock();
     int pacedCount = 0;
     for (int count = 0; count < MAX_BATCH_CALLS; count++) {
       HostCall<?> call = submittedCalls.poll();
@@ -103,14 +121,10 @@ final class CallDispatcher {
         withdrawCall(call);
       } else {
         HostConnection connection = getConnection(call.host);
-        timeouts.addCall(call);
+        busyConnections.add(connection);
         connection.enqueueCall(call);
-        if (!isPaced(call.request)) {
-          connection.sendQueuedCalls();
-        } else {
-          pacer.addConnection(connection, !call.deferrable);
-          pacedCount++;
-        }
+        requestFlush(connection, call);
+        pacedCount += isPaced(call) ? 1 : 0;
       }
     }
     flushConnections(pacedCount >= MIN_BUSY_CALL_COUNT);
@@ -121,22 +135,39 @@ final class CallDispatcher {
     }
   }
 
-  private static boolean isPaced(Frame request) {
-    long byteCount =
-        request.type() == Frame.Type.READ ? request.secondArgument() : request.payloadLength();
-    return request.background() && byteCount <= MAX_PACED_BYTES;
+  private void advanceClock() {
+    long nowNanos = System.nanoTime();
+    clockNanos += Math.min(nowNanos - clockUpdateNanos, MAX_CLOCK_STEP_NANOS);
+    clockUpdateNanos = nowNanos;
+  }
+
+  /** The flush of an inline transfer costs more than the transfer. */
+  private static boolean isPaced(HostCall<?> call) {
+    return call.isTransfer()
+        && !call.request.priority().isClient()
+        && !Frame.isSliced(call.getTransferBytes());
+  }
+
+  private void requestFlush(HostConnection connection, HostCall<?> call) {
+    if (isPaced(call)) {
+      pacer.addConnection(
+          connection, call.request.priority().trafficClass() == TrafficClass.URGENT_REPAIR);
+    } else {
+      connection.sendQueuedCalls();
+    }
   }
 
   private HostConnection getConnection(HostRecord host) {
     HostConnection connection = connections.get(host.getIdentity());
-    if (connection != null && !connection.hasAddress(host.getAddress())) {
+    if (connection != null && !connection.getHost().getAddress().equals(host.getAddress())) {
       connection.close(HostException.Code.UNREACHABLE, "the host's address changed");
       connection = null;
     }
     if (connection == null) {
-      connection = new HostConnection(host, timeouts, () -> connections.remove(host.getIdentity()));
+      connection =
+          new HostConnection(host, () -> clockNanos, () -> connections.remove(host.getIdentity()));
       connections.put(host.getIdentity(), connection);
-      connection.openChannel(eventLoop, interceptors);
+      connection.openChannel(eventLoop, network);
     }
     return connection;
   }
@@ -145,25 +176,15 @@ final class CallDispatcher {
     HostConnection connection = call.connection;
     if (connection != null) {
       connection.withdrawCall(call);
-      pacer.addConnection(connection, !call.deferrable);
+      requestFlush(connection, call);
     }
   }
 
   private void expireCalls() {
     tickScheduled = false;
-    for (HostCall<?> call : timeouts.removeExpiredCalls(System.nanoTime())) {
-      call.failCall(HostException.Code.TIMEOUT, "no response before the timeout");
-      withdrawCall(call);
-    }
+    advanceClock();
+    busyConnections.removeIf(connection -> !connection.expireCalls());
     flushConnections(false);
-  }
-
-  void setLongBatching(boolean enabled) {
-    pacer.setLongBatching(enabled);
-  }
-
-  long getBatchDelayNanos() {
-    return pacer.getDelayNanos();
   }
 
   private void handlePacingTick() {
@@ -177,14 +198,14 @@ final class CallDispatcher {
   private void flushConnections(boolean busy) {
     if (!flushScheduled) {
       pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
-      if (busy || pacer.getDelayNanos() > 0) {
+      if (busy || !pacer.isEmpty()) {
         flushScheduled = true;
         var _ = eventLoop.schedule(this::handlePacingTick, PACING_TICK_MS, TimeUnit.MILLISECONDS);
       }
     }
-    if (!tickScheduled && !timeouts.isEmpty()) {
+    if (!tickScheduled && !busyConnections.isEmpty()) {
       tickScheduled = true;
-      var _ = eventLoop.schedule(this::expireCalls, TimeoutWheel.TICK_NANOS, TimeUnit.NANOSECONDS);
+      var _ = eventLoop.schedule(this::expireCalls, EXPIRY_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 }

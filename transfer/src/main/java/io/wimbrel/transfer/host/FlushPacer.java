@@ -16,59 +16,42 @@ import java.util.function.Consumer;
 final class FlushPacer<C> {
   static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 3000;
 
-  private static final long LONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 1000;
-
   /** Lets the first, least healthy, repairs after an outage proceed without delay. */
   static final int BURST_FLUSH_COUNT = 4096;
 
-  /**
-   * Expedited calls go to few hosts, so this fraction of the flushes gives them a much shorter
-   * wait.
-   */
-  static final int FLUSHES_PER_EXPEDITED_FLUSH = 4;
+  /** Chunks that are not at risk get at least this fraction of the flushes. */
+  static final int FLUSHES_PER_RESERVED_FLUSH = 8;
 
-  private final SequencedSet<C> deferredConnections = new LinkedHashSet<>();
-  private final SequencedSet<C> expeditedConnections = new LinkedHashSet<>();
+  private final SequencedSet<C> otherConnections = new LinkedHashSet<>();
+  private final SequencedSet<C> urgentConnections = new LinkedHashSet<>();
   private long flushCount;
-  private volatile long intervalNanos = FLUSH_INTERVAL_NANOS;
   private long nextFlushNanos;
-  private volatile long delayNanos;
 
   FlushPacer(long nowNanos) {
     nextFlushNanos = nowNanos - BURST_FLUSH_COUNT * FLUSH_INTERVAL_NANOS;
   }
 
-  void setLongBatching(boolean enabled) {
-    intervalNanos = enabled ? LONG_INTERVAL_NANOS : FLUSH_INTERVAL_NANOS;
-  }
-
-  /** Queues connection, unless it already waits. Expedited connections have their own queue. */
-  void addConnection(C connection, boolean expedited) {
-    (expedited ? expeditedConnections : deferredConnections).add(connection);
+  /** Queues connection, unless it already waits. */
+  void addConnection(C connection, boolean urgent) {
+    (urgent ? urgentConnections : otherConnections).add(connection);
   }
 
   void flushDueConnections(long nowNanos, Consumer<C> flusher) {
     nextFlushNanos =
         nowNanos - Math.min(nowNanos - nextFlushNanos, BURST_FLUSH_COUNT * FLUSH_INTERVAL_NANOS);
-    while (nowNanos - nextFlushNanos > 0
-        && !(deferredConnections.isEmpty() && expeditedConnections.isEmpty())) {
-      nextFlushNanos += intervalNanos;
-      boolean expedited =
-          ++flushCount % FLUSHES_PER_EXPEDITED_FLUSH == 0
-              ? !expeditedConnections.isEmpty()
-              : deferredConnections.isEmpty();
-      C connection = (expedited ? expeditedConnections : deferredConnections).removeFirst();
-      (expedited ? deferredConnections : expeditedConnections).remove(connection);
+    while (nowNanos - nextFlushNanos > 0 && !isEmpty()) {
+      nextFlushNanos += FLUSH_INTERVAL_NANOS;
+      boolean urgent =
+          ++flushCount % FLUSHES_PER_RESERVED_FLUSH == 0
+              ? otherConnections.isEmpty()
+              : !urgentConnections.isEmpty();
+      C connection = (urgent ? urgentConnections : otherConnections).removeFirst();
+      (urgent ? otherConnections : urgentConnections).remove(connection);
       flusher.accept(connection);
     }
-    int deferredCount = deferredConnections.size();
-    int expeditedCount = expeditedConnections.size();
-    int interleavedCount = deferredCount / (FLUSHES_PER_EXPEDITED_FLUSH - 1);
-    delayNanos = (deferredCount + Math.max(expeditedCount, interleavedCount)) * intervalNanos;
   }
 
-  /** Returns how long the last waiting connection will wait; 0 when none waits. Thread-safe. */
-  long getDelayNanos() {
-    return delayNanos;
+  boolean isEmpty() {
+    return otherConnections.isEmpty() && urgentConnections.isEmpty();
   }
 }

@@ -18,31 +18,28 @@ final class HostCall<T> extends CompletableFuture<T> {
 
   final HostRecord host;
   final Frame request;
-  final long timeoutNanos;
+  private final long timeoutNanos;
   private final CallDispatcher dispatcher;
   private final ResponseDecoder<T> decoder;
 
   byte[] payload;
 
-  /** The call waits for a large batch. Set before it is submitted. */
-  boolean deferrable;
-
-  /** If set, receives the response payload instead of the decoder. */
+  /** If set, receives a sliced response payload instead of the decoder. */
   @Nullable PieceOpener opener;
 
-  /** On the clock of the timeout wheel, which sets it. */
-  long deadlineNanos;
+  /** Both times are on the dispatcher's clock. */
+  long startNanos;
+
+  long progressNanos;
+
+  /** The bytes of a sliced payload that have arrived, at either end. Any thread may read it. */
+  volatile int transferredBytes;
 
   /** 0 until the request is sent. */
   long sequence;
 
   /** Set while a connection holds the call. */
   @Nullable HostConnection connection;
-
-  /** The call's position in the timeout wheel; wheelSlot is -1 outside it. */
-  int wheelSlot = -1;
-
-  int wheelIndex;
 
   HostCall(
       CallDispatcher dispatcher,
@@ -73,15 +70,30 @@ final class HostCall<T> extends CompletableFuture<T> {
     return isCancelled();
   }
 
+  boolean isTransfer() {
+    return request.type() == Frame.Type.READ || request.type() == Frame.Type.WRITE;
+  }
+
+  /** Returns the most bytes that a transfer moves. */
+  int getTransferBytes() {
+    return request.type() == Frame.Type.READ
+        ? (int) Math.min(request.secondArgument(), Frame.MAX_PIECE_BYTES)
+        : request.payloadLength();
+  }
+
+  boolean isExpired(long clockNanos) {
+    return clockNanos - startNanos >= timeoutNanos
+        || (isTransfer() && clockNanos - progressNanos >= HostClient.PROGRESS_TIMEOUT.toNanos());
+  }
+
   /** Returns whether a response of this type and size can answer the request. */
   boolean acceptsResponse(Frame response) {
     return switch (request.type()) {
       case READ ->
-          response.type() != Frame.Type.OK && response.payloadLength() <= request.secondArgument();
-      case PROBE ->
-          response.type() != Frame.Type.DATA
-              && response.payloadLength() <= Frame.PROBE_PAYLOAD_BYTES;
-      case WRITE -> response.type() != Frame.Type.DATA && response.payloadLength() == 0;
+          response.type() == Frame.Type.DATA
+              ? response.payloadLength() <= request.secondArgument()
+              : response.type() != Frame.Type.OK;
+      case PROBE, QUERY_LOAD, WRITE -> response.type() != Frame.Type.DATA && !response.isSliced();
       default -> response.type() != Frame.Type.DATA;
     };
   }

@@ -1,24 +1,31 @@
 package io.wimbrel.transfer.host;
 
 import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.link.LinkScheduler;
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficBytes;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Authenticated, multiplexed requests to hosts. Thread-safe and non-blocking. Futures complete on
- * an I/O thread, fail with {@link HostException}, and withdraw the request when cancelled.
+ * an I/O thread, fail with {@link HostException}, and withdraw the request when cancelled. Each
+ * timeout limits the whole request. A read or write also fails after {@link #PROGRESS_TIMEOUT}.
  */
 public interface HostClient extends AutoCloseable {
-  /** Hosts serve CLIENT requests before BACKGROUND requests. */
-  enum Priority {
-    CLIENT,
-    /** As BACKGROUND, but it does not wait for a large batch. */
-    URGENT_BACKGROUND,
-    BACKGROUND
-  }
+  /**
+   * The time without a transferred byte after which a read or write fails. It covers the keepalive
+   * interval of a busy link, and leaves three times as long for the round trip.
+   */
+  Duration PROGRESS_TIMEOUT = LinkScheduler.KEEPALIVE_INTERVAL.multipliedBy(4);
+
+  /** The timeout of a transfer that may take any time while it makes progress. */
+  Duration NO_DEADLINE = Duration.ofNanos(Long.MAX_VALUE);
 
   /** Whether a host should keep a written piece in its page cache, for reads that may follow. */
   enum Caching {
@@ -27,7 +34,12 @@ public interface HostClient extends AutoCloseable {
   }
 
   /** A host's answer to a probe. */
-  record ProbeResult(long bootId, HostSpace space, boolean full) {
+  record ProbeResult(long bootId, HostSpace space, boolean full, List<TrafficBytes> traffic) {
+    /** Creates the answer of a host that reports no traffic. */
+    public ProbeResult(long bootId, HostSpace space, boolean full) {
+      this(bootId, space, full, List.of());
+    }
+
     /** Creates the answer of a host that reports only its free bytes. */
     public ProbeResult(long bootId, long freeBytes, boolean full) {
       this(bootId, new HostSpace(0, 0, freeBytes), full);
@@ -39,6 +51,22 @@ public interface HostClient extends AutoCloseable {
   }
 
   CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout);
+
+  /**
+   * Asks what a transfer of byteCount bytes would meet on the host's link. The answer is a hint.
+   */
+  default CompletableFuture<LinkLoad> queryLoad(
+      HostRecord host, Direction direction, int byteCount, Priority priority, Duration timeout) {
+    return probeHost(host, timeout).thenApply(_ -> LinkLoad.UNKNOWN);
+  }
+
+  /** Returns how many bytes of the read or write with this future have arrived so far. */
+  default int getTransferredBytes(CompletableFuture<?> response) {
+    return 0;
+  }
+
+  /** Changes the priority of the read or write with this future, if its payload is in transit. */
+  default void changePriority(CompletableFuture<?> response, Priority priority) {}
 
   /** Reads up to length bytes of a sealed piece, from offset. */
   CompletableFuture<byte[]> readPiece(
@@ -65,14 +93,6 @@ public interface HostClient extends AutoCloseable {
       Priority priority,
       Caching caching,
       Duration timeout);
-
-  /** Returns how long a request may currently wait to be sent together with later ones. */
-  default long getBatchDelayNanos() {
-    return 0;
-  }
-
-  /** Makes background requests wait longer for their batches, which saves CPU time at both ends. */
-  default void setLongBatching(boolean enabled) {}
 
   @Override
   void close();

@@ -9,102 +9,98 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.ReferenceCountUtil;
-import io.wimbrel.codec.PieceOpener;
-import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
-import io.wimbrel.protocol.piece.FrameWriter;
-import io.wimbrel.protocol.piece.ReceiveBufferAllocator;
-import io.wimbrel.protocol.rpc.NetworkInterceptors;
+import io.wimbrel.protocol.piece.PayloadReceiver;
+import io.wimbrel.protocol.piece.PayloadSource;
+import io.wimbrel.protocol.piece.Session;
 import io.wimbrel.protocol.v1.HostRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The multiplexed connection to one host. A call is encoded only when the socket can take it, so a
- * slow host holds at most one piece in direct memory, and client calls overtake queued background
- * calls.
+ * The multiplexed connection to one host. While it cannot send, its calls wait in priority order.
  */
-final class HostConnection extends ChannelInboundHandlerAdapter implements FrameCodec.Listener {
-  /** A connection without responses is replaced after this time, once no call waits on it. */
-  private static final long IDLE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** After this time it is replaced even if calls wait on it. */
-  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+final class HostConnection extends ChannelInboundHandlerAdapter implements Session.Listener {
+  /** A connection that answers nothing for this long is replaced, because its path may be dead. */
+  static final Duration MAX_SILENCE = Duration.ofSeconds(30);
 
   private final HostRecord host;
-  private final TimeoutWheel timeouts;
+  private final LongSupplier clock;
   private final Runnable closeListener;
-  private final FrameCodec codec;
-  private final Queue<HostCall<?>> clientCalls = new ArrayDeque<>(2);
-  private final Queue<HostCall<?>> backgroundCalls = new ArrayDeque<>(2);
+  private final Queue<HostCall<?>> controlCalls = new ArrayDeque<>(2);
+  private final Queue<HostCall<?>> queuedCalls =
+      new PriorityQueue<>(
+          2,
+          Comparator.<HostCall<?>>comparingInt(call -> call.request.priority().getRank())
+              .thenComparingLong(call -> call.startNanos));
   private final Long2ObjectMap<HostCall<?>> sentCalls = new Long2ObjectOpenHashMap<>();
   private @Nullable Channel channel;
-  private @Nullable FrameWriter writer;
+  private @Nullable Session session;
   private long lastSequence;
-  private int callCount;
-  private boolean awaitingResponse;
-  private long silenceStartNanos;
 
+  /** How long calls have waited since the last received byte, as of busyTimeNanos. */
+  private long silentNanos;
+
+  private long busyTimeNanos;
   private boolean sending;
   private boolean closed;
 
-  HostConnection(HostRecord host, TimeoutWheel timeouts, Runnable closeListener) {
+  HostConnection(HostRecord host, LongSupplier clock, Runnable closeListener) {
     this.host = host;
-    this.timeouts = timeouts;
+    this.clock = clock;
     this.closeListener = closeListener;
-    codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
   }
 
   HostRecord getHost() {
     return host;
   }
 
-  boolean hasAddress(String address) {
-    return host.getAddress().equals(address);
-  }
-
-  void openChannel(EventLoop eventLoop, NetworkInterceptors interceptors) {
+  void openChannel(EventLoop eventLoop, ClientNetwork network) {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBufferAllocator(codec))
             .handler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel newChannel) {
-                    interceptors.configureHostConnection(newChannel.pipeline());
+                    session =
+                        new Session(
+                            newChannel,
+                            FrameCodec.Side.CLIENT,
+                            host,
+                            network.link(),
+                            HostConnection.this);
+                    network.interceptors().configureHostConnection(newChannel.pipeline());
                     newChannel.pipeline().addLast(HostConnection.this);
                   }
                 });
-    // Name resolution blocks, so it stays off the event loop.
     var _ =
-        CompletableFuture.supplyAsync(
-                () -> Endpoint.parse(host.getAddress()).toSocketAddress(),
-                Thread::startVirtualThread)
+        network
+            .resolver()
+            .resolveAddress(host.getAddress())
             .whenCompleteAsync(
                 (address, error) -> {
                   if (error != null) {
                     close(HostException.Code.UNREACHABLE, error.toString());
-                  } else if (address.isUnresolved()) {
-                    close(HostException.Code.UNREACHABLE, "the host name does not resolve");
                   } else if (!closed) {
                     ChannelFuture connecting = bootstrap.connect(address);
                     channel = connecting.channel();
-                    writer = new FrameWriter(channel, codec);
                     connecting.addListener(result -> {
                       if (!result.isSuccess()) {
                         close(HostException.Code.UNREACHABLE, result.cause().toString());
@@ -117,42 +113,75 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
 
   void enqueueCall(HostCall<?> call) {
     call.connection = this;
-    callCount++;
-    (call.request.background() ? backgroundCalls : clientCalls).add(call);
+    call.startNanos = clock.getAsLong();
+    call.progressNanos = call.startNanos;
+
+    if (!hasCalls()) {
+      busyTimeNanos = call.startNanos;
+    }
+    (call.request.type().isControl() ? controlCalls : queuedCalls).add(call);
   }
 
   /** Releases a call that was cancelled or timed out, and tells the host to drop it. */
   void withdrawCall(HostCall<?> call) {
     releaseCall(call);
     if (sentCalls.remove(call.sequence) != null) {
-      codec.discardPayload(call.sequence);
-      writeCancel(call.sequence);
-    }
-    long nowNanos = System.nanoTime();
-    if (!awaitingResponse) {
-      awaitingResponse = true;
-      silenceStartNanos = nowNanos;
-    }
-    long silenceNanos = nowNanos - silenceStartNanos;
-    if (callCount == 0
-        ? silenceNanos > IDLE_SILENCE_NANOS
-        : !call.isCancelled() && silenceNanos > MAX_SILENCE_NANOS) {
-      close(HostException.Code.TIMEOUT, "the connection is silent");
+      requireNonNull(session).closeStreams(call.sequence);
+      session.getCodec().discardPayload(call.sequence);
+      session.writeControlFrame(Frame.Type.CANCEL, call.sequence, 0, 0);
     }
   }
 
+  void changePriority(HostCall<?> call, Priority priority) {
+    if (sentCalls.containsKey(call.sequence)) {
+      requireNonNull(session).changePriority(call.sequence, priority);
+    }
+  }
+
+  /**
+   * Fails the calls that have timed out, and returns whether the connection needs further checks.
+   */
+  boolean expireCalls() {
+    long clockNanos = clock.getAsLong();
+    silentNanos += clockNanos - busyTimeNanos;
+    busyTimeNanos = clockNanos;
+    if (silentNanos > MAX_SILENCE.toNanos()) {
+      close(HostException.Code.TIMEOUT, "the connection is silent");
+    }
+    boolean expired = false;
+    for (HostCall<?> call : listCalls()) {
+      if (call.connection != null && call.isExpired(clockNanos)) {
+        withdrawCall(call);
+        call.failCall(HostException.Code.TIMEOUT, "no progress before the timeout");
+        expired = true;
+      }
+    }
+    controlCalls.removeIf(call -> call.connection == null);
+    queuedCalls.removeIf(call -> call.connection == null);
+    if (expired) {
+      sendQueuedCalls();
+    }
+    return hasCalls();
+  }
+
+  private boolean hasCalls() {
+    return !(sentCalls.isEmpty() && controlCalls.isEmpty() && queuedCalls.isEmpty());
+  }
+
   void sendQueuedCalls() {
-    Channel target = channel;
-    if (sending || target == null || !codec.isHandshakeComplete()) {
+    if (sending || session == null || !session.getCodec().isHandshakeComplete()) {
       return;
     }
     sending = true;
+    while (!controlCalls.isEmpty()) {
+      writeCall(session, controlCalls.remove());
+    }
     do {
-      while (!closed && target.isWritable() && hasQueuedCalls()) {
-        writeCall((clientCalls.isEmpty() ? backgroundCalls : clientCalls).remove());
+      while (canSendCall()) {
+        writeCall(session, queuedCalls.remove());
       }
-      requireNonNull(writer).flushFrames();
-    } while (!closed && target.isWritable() && hasQueuedCalls());
+      session.flushFrames();
+    } while (canSendCall());
     sending = false;
   }
 
@@ -162,51 +191,66 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
     }
     closed = true;
     closeListener.run();
+    if (session != null) {
+      session.closeAllStreams();
+    }
     if (channel != null) {
       var _ = channel.close();
     }
-    for (Collection<HostCall<?>> calls :
-        List.of(sentCalls.values(), clientCalls, backgroundCalls)) {
-      for (HostCall<?> call : calls) {
-        releaseCall(call);
-        call.failCall(code, cause);
-      }
-      calls.clear();
+    List<HostCall<?>> calls = listCalls();
+    sentCalls.clear();
+    controlCalls.clear();
+    queuedCalls.clear();
+    for (HostCall<?> call : calls) {
+      releaseCall(call);
+      call.failCall(code, cause);
     }
   }
 
-  private boolean hasQueuedCalls() {
-    return !clientCalls.isEmpty() || !backgroundCalls.isEmpty();
+  private List<HostCall<?>> listCalls() {
+    List<HostCall<?>> calls = new ArrayList<>(sentCalls.values());
+    calls.addAll(controlCalls);
+    calls.addAll(queuedCalls);
+    return calls;
   }
 
-  private void writeCall(HostCall<?> call) {
+  private boolean canSendCall() {
+    return !queuedCalls.isEmpty()
+        && sentCalls.size() < Frame.MAX_OPEN_REQUESTS
+        && requireNonNull(channel).isWritable();
+  }
+
+  private void writeCall(Session target, HostCall<?> call) {
+    if (!target.getCodec().isSupportedByPeer(call.request.type())) {
+      releaseCall(call);
+      call.failCall(HostException.Code.UNSUPPORTED, "the host's release lacks this request");
+    }
     if (call.isDone()) {
       return;
     }
-    if (lastSequence == 0 && call.payload.length > 0) {
+    if (lastSequence == 0 && call.request.getInlineLength() > 0) {
       // A host buffers no payload until one frame has proved that the client holds the key.
-      writeCancel(0);
+      target.writeControlFrame(Frame.Type.CANCEL, 0, 0, 0);
     }
     Frame frame = call.request.withSequence(++lastSequence);
-    if (!requireNonNull(writer).writeFrame(frame, call.payload, call::isDone)) {
-      // The caller cancelled during the copy, and may already have reused the payload array.
-      return;
-    }
-    call.sequence = lastSequence;
+    byte[] payload = call.payload;
     call.payload = Frame.NO_PAYLOAD;
+    call.sequence = lastSequence;
+    call.progressNanos = clock.getAsLong();
     sentCalls.put(lastSequence, call);
+    // The caller may reuse the payload array as soon as it has cancelled.
+    if (frame.isSliced()) {
+      target.getSender().sendPayload(frame, PayloadSource.ofArray(payload, call::isDone), () -> {});
+    } else if (target.getWriter().writeFrame(frame, payload, 0, call::isDone)
+        && Frame.isSliced(call.getTransferBytes())) {
+      // Credit that travels with the request saves a round trip.
+      target.getReceiver().openStream(call.sequence, frame.priority(), call.getTransferBytes());
+    }
   }
 
-  private void writeCancel(long sequence) {
-    var frame = new Frame(Frame.Type.CANCEL, false, ++lastSequence, Frame.NO_KEY, sequence, 0, 0);
-    requireNonNull(writer).writeFrame(frame, Frame.NO_PAYLOAD);
-  }
-
-  private void releaseCall(HostCall<?> call) {
-    timeouts.removeCall(call);
+  private static void releaseCall(HostCall<?> call) {
     call.connection = null;
     call.payload = Frame.NO_PAYLOAD;
-    callCount--;
   }
 
   @Override
@@ -219,39 +263,64 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Frame
   }
 
   @Override
-  public @Nullable PieceOpener findOpener(Frame frame) {
-    return requireNonNull(sentCalls.get(frame.sequence())).opener;
+  public void handleFrame(Frame frame, byte[] payload) {
+    HostCall<?> call = requireNonNull(sentCalls.get(frame.sequence()));
+    if (frame.isSliced()) {
+      call.progressNanos = clock.getAsLong();
+      PayloadReceiver receiver = requireNonNull(session).getReceiver();
+      receiver.openStream(call.sequence, call.request.priority(), frame.payloadLength());
+      receiver.receivePayload(frame, call.opener, content -> finishCall(call, frame, content));
+    } else {
+      finishCall(call, frame, payload);
+    }
+  }
+
+  private void finishCall(HostCall<?> call, Frame response, byte[] payload) {
+    sentCalls.remove(call.sequence);
+    requireNonNull(session).closeStreams(call.sequence);
+    releaseCall(call);
+    call.completeCall(response, payload);
   }
 
   @Override
-  public void handleFrame(Frame frame, byte[] payload) {
-    HostCall<?> call = requireNonNull(sentCalls.remove(frame.sequence()));
-    awaitingResponse = false;
-    releaseCall(call);
-    call.completeCall(frame, payload);
+  public void handleProgress(long sequence, int byteCount) {
+    HostCall<?> call = requireNonNull(sentCalls.get(sequence));
+    call.progressNanos = clock.getAsLong();
+    call.transferredBytes = byteCount;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    var _ = context.writeAndFlush(codec.encodeHello(), context.voidPromise());
+    var _ =
+        context.writeAndFlush(
+            requireNonNull(session).getCodec().encodeHello(), context.voidPromise());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    boolean blocked = lastSequence == 0 || sentCalls.size() >= Frame.MAX_OPEN_REQUESTS;
     try {
-      codec.decodeBytes((ByteBuf) message);
-      codec.readLargePayload(context.channel(), this);
+      if (closed) {
+        return;
+      }
+      requireNonNull(session).getCodec().decodeBytes((ByteBuf) message);
+      session.getCodec().readLargePayload(context.channel(), this);
     } finally {
       ReferenceCountUtil.release(message);
     }
-    if (lastSequence == 0) {
+    silentNanos = 0;
+    if (blocked) {
       sendQueuedCalls();
+    } else {
+      session.flushFrames();
     }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    sendQueuedCalls();
+    if (context.channel().isWritable()) {
+      context.executor().execute(this::sendQueuedCalls);
+    }
   }
 
   @Override

@@ -6,19 +6,22 @@ import io.netty.util.concurrent.EventExecutor;
 import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.link.Link;
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.piece.ProbeAnswer;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.transfer.host.HostClient.Priority;
 import io.wimbrel.transfer.host.HostClient.ProbeResult;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,8 +34,13 @@ public final class NettyHostClient implements InventoryClient {
 
   /** Uses eventLoops, which must be epoll loops and stay open until this client is closed. */
   public NettyHostClient(EventLoopGroup eventLoops, NetworkInterceptors interceptors) {
+    var network =
+        new ClientNetwork(
+            Link.createClientLink(TaskTimer.createSystemTimer(eventLoops.next())),
+            new HostResolver(Endpoint::toSocketAddress),
+            interceptors);
     for (EventExecutor eventLoop : eventLoops) {
-      dispatchers.add(new CallDispatcher((EventLoop) eventLoop, interceptors));
+      dispatchers.add(new CallDispatcher((EventLoop) eventLoop, network));
     }
   }
 
@@ -64,16 +72,52 @@ public final class NettyHostClient implements InventoryClient {
 
   @Override
   public CompletableFuture<ProbeResult> probeHost(HostRecord host, Duration timeout) {
-    var request = new Frame(Frame.Type.PROBE, false, 0, Frame.NO_KEY, 1, 0, 0);
+    var request = new Frame(Frame.Type.PROBE, Priority.MAINTENANCE, 0, Frame.NO_KEY, 1, 0, 0);
     return startCall(host, request, Frame.NO_PAYLOAD, timeout, NettyHostClient::decodeProbeResult);
   }
 
   private static ProbeResult decodeProbeResult(Frame response, byte[] payload) {
-    ByteBuffer usage = ByteBuffer.wrap(Arrays.copyOf(payload, Frame.PROBE_PAYLOAD_BYTES));
+    ProbeAnswer answer = ProbeAnswer.decodePayload(payload);
     return new ProbeResult(
         response.firstArgument(),
-        new HostSpace(usage.getLong(), usage.getLong(), Math.max(0, response.secondArgument())),
-        response.type() == Frame.Type.FULL);
+        new HostSpace(
+            answer.storedBytes(), answer.trashBytes(), Math.max(0, response.secondArgument())),
+        response.type() == Frame.Type.FULL,
+        answer.traffic());
+  }
+
+  @Override
+  public CompletableFuture<LinkLoad> queryLoad(
+      HostRecord host, Direction direction, int byteCount, Priority priority, Duration timeout) {
+    var request =
+        new Frame(
+            Frame.Type.QUERY_LOAD,
+            priority,
+            0,
+            Frame.NO_KEY,
+            byteCount,
+            direction == Direction.READ ? 0 : 1,
+            0);
+    return startCall(
+        host,
+        request,
+        Frame.NO_PAYLOAD,
+        timeout,
+        (response, _) ->
+            new LinkLoad(
+                Math.max(0, response.firstArgument()), Math.max(0, response.secondArgument())));
+  }
+
+  @Override
+  public void changePriority(CompletableFuture<?> response, Priority priority) {
+    if (response instanceof HostCall<?> call && Frame.isSliced(call.getTransferBytes())) {
+      getDispatcher(call.host).changePriority(call, priority);
+    }
+  }
+
+  @Override
+  public int getTransferredBytes(CompletableFuture<?> response) {
+    return response instanceof HostCall<?> call ? call.transferredBytes : 0;
   }
 
   @Override
@@ -90,13 +134,12 @@ public final class NettyHostClient implements InventoryClient {
       @Nullable PieceOpener opener,
       Priority priority,
       Duration timeout) {
-    var request =
-        new Frame(Frame.Type.READ, priority != Priority.CLIENT, 0, key, offset, length, 0);
+    var request = new Frame(Frame.Type.READ, priority, 0, key, offset, length, 0);
     var call =
         new HostCall<>(
             getDispatcher(host), host, request, Frame.NO_PAYLOAD, timeout, (_, payload) -> payload);
     call.opener = opener;
-    call.deferrable = priority == Priority.BACKGROUND;
+
     return call.submitCall();
   }
 
@@ -118,7 +161,7 @@ public final class NettyHostClient implements InventoryClient {
     var request =
         new Frame(
             Frame.Type.WRITE,
-            priority != Priority.CLIENT,
+            priority,
             0,
             key,
             epoch,
@@ -131,7 +174,9 @@ public final class NettyHostClient implements InventoryClient {
   @Override
   public CompletableFuture<InventoryPage> listPieces(
       HostRecord host, int shardId, long cursor, Duration timeout) {
-    var request = new Frame(Frame.Type.LIST, true, 0, new PieceKey(shardId, 0, 0), cursor, 0, 0);
+    var request =
+        new Frame(
+            Frame.Type.LIST, Priority.MAINTENANCE, 0, new PieceKey(shardId, 0, 0), cursor, 0, 0);
     return startCall(host, request, Frame.NO_PAYLOAD, timeout, NettyHostClient::decodePage);
   }
 
@@ -146,7 +191,13 @@ public final class NettyHostClient implements InventoryClient {
     byte[] entries = InventoryEntry.encodeEntries(pieces);
     var request =
         new Frame(
-            Frame.Type.RETAIN, true, 0, new PieceKey(shardId, 0, 0), epoch, 0, entries.length);
+            Frame.Type.RETAIN,
+            Priority.MAINTENANCE,
+            0,
+            new PieceKey(shardId, 0, 0),
+            epoch,
+            0,
+            entries.length);
     return startCall(host, request, entries, timeout, NettyHostClient::decodePage);
   }
 
@@ -182,20 +233,6 @@ public final class NettyHostClient implements InventoryClient {
   }
 
   @Override
-  public long getBatchDelayNanos() {
-    long delayNanos = 0;
-    for (CallDispatcher dispatcher : dispatchers) {
-      delayNanos = Math.max(delayNanos, dispatcher.getBatchDelayNanos());
-    }
-    return delayNanos;
-  }
-
-  @Override
-  public void setLongBatching(boolean enabled) {
-    dispatchers.forEach(dispatcher -> dispatcher.setLongBatching(enabled));
-  }
-
-  @Override
   public void close() {
     dispatchers.forEach(CallDispatcher::close);
   }
@@ -212,7 +249,7 @@ public final class NettyHostClient implements InventoryClient {
     var request =
         new Frame(
             type,
-            true,
+            Priority.MAINTENANCE,
             0,
             new PieceKey(shardId, 0, 0),
             firstArgument,

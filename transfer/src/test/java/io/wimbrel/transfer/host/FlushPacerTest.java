@@ -20,7 +20,7 @@ class FlushPacerTest {
 
     pacer.flushDueConnections(startNanos, flushed::add);
     assertThat(flushed).hasSize(FlushPacer.BURST_FLUSH_COUNT);
-    assertThat(pacer.getDelayNanos()).isEqualTo(4 * FlushPacer.FLUSH_INTERVAL_NANOS);
+    assertThat(pacer.isEmpty()).isFalse();
 
     flushed.clear();
     pacer.flushDueConnections(startNanos + 2 * FlushPacer.FLUSH_INTERVAL_NANOS, flushed::add);
@@ -28,11 +28,13 @@ class FlushPacerTest {
   }
 
   @Test
-  void expeditedConnectionsOvertakeOthersWithoutStarvingThem() {
-    IntStream.range(0, 5).forEach(this::addRead);
-    List.of(4, 10, 11).forEach(connection -> pacer.addConnection(connection, true));
+  void urgentConnectionsOvertakeOthersWithoutStarvingThem() {
+    List.of(-1, -2).forEach(this::addRead);
+    IntStream.range(0, 100).forEach(connection -> pacer.addConnection(connection, true));
+
     pacer.flushDueConnections(0, flushed::add);
-    assertThat(flushed).containsExactly(0, 1, 2, 4, 3, 10, 11);
+
+    assertThat(flushed).startsWith(0, 1).containsSubsequence(-1, -2, 99);
   }
 
   private void addRead(int connection) {

@@ -1,0 +1,140 @@
+package io.wimbrel.protocol.link;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the flow that gets the next slice. Classes share the link by weighted fair queueing.
+ * Within a class, the lowest health goes first, and then the oldest flow.
+ */
+final class FlowQueue {
+  private static final Comparator<Flow> FLOW_ORDER =
+      Comparator.<Flow>comparingInt(flow -> flow.priority.health())
+          .thenComparingLong(flow -> flow.arrivalNumber);
+
+  /**
+   * The more urgent of the repair classes that have flows doubles its weight after each such time
+   * in which it completed none. On a slow link, a small share would let no repair finish.
+   */
+  private static final long PROMOTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_PROMOTED_WEIGHT = TrafficClass.CLIENT.weight;
+
+  private static final class ClassQueue {
+    final TrafficClass trafficClass;
+    final NavigableSet<Flow> readyFlows = new TreeSet<>(FLOW_ORDER);
+    int flowCount;
+    double virtualTime;
+    long completionTimeNanos;
+
+    ClassQueue(TrafficClass trafficClass) {
+      this.trafficClass = trafficClass;
+    }
+  }
+
+  private final Map<TrafficClass, ClassQueue> queues = new EnumMap<>(TrafficClass.class);
+  private final Set<Flow> flows = new LinkedHashSet<>();
+  private double virtualTime;
+
+  Collection<Flow> getFlows() {
+    return flows;
+  }
+
+  void addFlow(Flow flow, long nowNanos) {
+    flows.add(flow);
+    ClassQueue queue = getQueue(flow.priority);
+    if (queue.flowCount++ == 0) {
+      queue.completionTimeNanos = nowNanos;
+    }
+  }
+
+  void removeFlow(Flow flow, long nowNanos) {
+    flows.remove(flow);
+    ClassQueue queue = getQueue(flow.priority);
+    queue.readyFlows.remove(flow);
+    queue.flowCount--;
+    if (flow.deliveredBytes == flow.totalBytes) {
+      queue.completionTimeNanos = nowNanos;
+    }
+  }
+
+  /** Call it after every change of flow's state. */
+  void updateFlow(Flow flow) {
+    ClassQueue queue = getQueue(flow.priority);
+    if (!flow.isReady()) {
+      queue.readyFlows.remove(flow);
+    } else if (queue.readyFlows.add(flow)) {
+      // A class saves no share while it has nothing to send.
+      queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
+    }
+  }
+
+  @Nullable Flow findNextFlow() {
+    ClassQueue next = null;
+    for (ClassQueue queue : queues.values()) {
+      if (!queue.readyFlows.isEmpty() && (next == null || queue.virtualTime < next.virtualTime)) {
+        next = queue;
+      }
+    }
+    return next == null ? null : next.readyFlows.first();
+  }
+
+  void chargeGrant(Flow flow, int byteCount, long nowNanos) {
+    ClassQueue queue = getQueue(flow.priority);
+    queue.virtualTime += byteCount / getWeight(queue, nowNanos);
+    virtualTime = queue.virtualTime;
+    for (ClassQueue other : queues.values()) {
+      if (!other.readyFlows.isEmpty()) {
+        virtualTime = Math.min(virtualTime, other.virtualTime);
+      }
+    }
+  }
+
+  /** Returns the bytes of other flows that the link would carry before a new flow ends. */
+  long computeBacklogBytes(Priority priority, int byteCount, long nowNanos) {
+    Map<TrafficClass, Long> bytesByClass = new EnumMap<>(TrafficClass.class);
+    long aheadBytes = 0;
+    long inFlightBytes = 0;
+    for (Flow flow : flows) {
+      inFlightBytes += flow.getWindowBytes();
+      long waitingBytes = flow.stalled ? 0 : flow.totalBytes - flow.grantedBytes;
+      if (flow.priority.trafficClass() != priority.trafficClass()) {
+        bytesByClass.merge(flow.priority.trafficClass(), waitingBytes, Long::sum);
+      } else if (flow.priority.health() <= priority.health()) {
+        aheadBytes += waitingBytes;
+      }
+    }
+    double bytesPerWeight = (aheadBytes + byteCount) / getWeight(getQueue(priority), nowNanos);
+    long backlogBytes = aheadBytes + inFlightBytes;
+    for (ClassQueue queue : queues.values()) {
+      backlogBytes +=
+          Math.min(
+              bytesByClass.getOrDefault(queue.trafficClass, 0L),
+              (long) (bytesPerWeight * getWeight(queue, nowNanos)));
+    }
+    return backlogBytes;
+  }
+
+  private double getWeight(ClassQueue queue, long nowNanos) {
+    ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
+    TrafficClass promoted =
+        urgent != null && urgent.flowCount > 0 ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR;
+    long doublingCount =
+        Math.clamp((nowNanos - queue.completionTimeNanos) / PROMOTION_INTERVAL_NANOS, 0, 8);
+    return queue.trafficClass == promoted && queue.flowCount > 0
+        ? Math.min(MAX_PROMOTED_WEIGHT, queue.trafficClass.weight << doublingCount)
+        : queue.trafficClass.weight;
+  }
+
+  private ClassQueue getQueue(Priority priority) {
+    return queues.computeIfAbsent(priority.trafficClass(), ClassQueue::new);
+  }
+}

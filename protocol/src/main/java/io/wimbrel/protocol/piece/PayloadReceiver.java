@@ -1,0 +1,149 @@
+package io.wimbrel.protocol.piece;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.protocol.link.Flow;
+import io.wimbrel.protocol.link.LinkScheduler;
+import io.wimbrel.protocol.link.Priority;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the sliced payloads of one connection. It passes the grants of this end's link to the
+ * sender as credit, and answers each slice with a receipt. Confined to the event loop.
+ */
+public final class PayloadReceiver {
+  private final class Stream {
+    final long sequence;
+    final Flow flow;
+    int creditBytes;
+    int receivedBytes;
+    @Nullable Payload payload;
+
+    Stream(long sequence, Priority priority, int maxBytes) {
+      this.sequence = sequence;
+      flow =
+          scheduler.openFlow(
+              priority,
+              maxBytes,
+              () -> {
+                grantedStreams.add(this);
+                session.scheduleFlush();
+              });
+    }
+  }
+
+  private record Payload(Frame.Type sliceType, PayloadTarget target, Consumer<byte[]> listener) {}
+
+  private final Session session;
+  private final LinkScheduler scheduler;
+  private final Long2ObjectMap<Stream> streams = new Long2ObjectOpenHashMap<>(0);
+
+  /**
+   * Holds a stream at least once while it has grants that the sender does not know. Thread-safe.
+   */
+  private final Queue<Stream> grantedStreams = new ConcurrentLinkedQueue<>();
+
+  PayloadReceiver(Session session, LinkScheduler scheduler) {
+    this.session = session;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts to give credit for at most maxBytes of sequence, unless that has already begun. */
+  public void openStream(long sequence, Priority priority, int maxBytes) {
+    if (!streams.containsKey(sequence)) {
+      var stream = new Stream(sequence, priority, maxBytes);
+      streams.put(sequence, stream);
+      stream.flow.setLimit(maxBytes);
+    }
+  }
+
+  /**
+   * Receives the payload of head on its open stream.
+   *
+   * @param listener gets the complete payload, or an empty array if opener has taken it
+   */
+  public void receivePayload(Frame head, @Nullable PieceOpener opener, Consumer<byte[]> listener) {
+    Stream stream = requireNonNull(streams.get(head.sequence()));
+    if (stream.payload != null) {
+      throw new CorruptedFrameException("sequence " + head.sequence() + " has a second payload");
+    }
+    stream.payload =
+        new Payload(head.getSliceType(), new PayloadTarget(head.payloadLength(), opener), listener);
+  }
+
+  /** Discards the payload of sequence, if there is one. */
+  public void closeStream(long sequence) {
+    Stream stream = streams.remove(sequence);
+    if (stream != null) {
+      stream.flow.close();
+      session.getCodec().discardPayload(sequence);
+    }
+  }
+
+  public int getStreamCount() {
+    return streams.size();
+  }
+
+  void setPriority(long sequence, Priority priority) {
+    Stream stream = streams.get(sequence);
+    if (stream != null) {
+      stream.flow.setPriority(priority);
+    }
+  }
+
+  void closeStreams() {
+    Arrays.stream(streams.keySet().toLongArray()).forEach(this::closeStream);
+  }
+
+  /** Returns the target of slice, or null if its stream was closed. */
+  @Nullable PayloadTarget findTarget(Frame slice) {
+    Stream stream = streams.get(slice.sequence());
+    if (stream == null) {
+      return null;
+    }
+    Payload payload = stream.payload;
+    if (payload == null
+        || slice.type() != payload.sliceType()
+        || slice.firstArgument() != stream.receivedBytes
+        || slice.payloadLength() == 0
+        || stream.receivedBytes + slice.payloadLength()
+            > Math.min(stream.creditBytes, payload.target().getLength())) {
+      throw new CorruptedFrameException(
+          "a slice must continue its payload at offset %d within the credit of %d, but was %s"
+              .formatted(stream.receivedBytes, stream.creditBytes, slice));
+    }
+    return payload.target();
+  }
+
+  void handleSlice(Frame slice, long queueNanos) {
+    Stream stream = requireNonNull(streams.get(slice.sequence()));
+    Payload payload = requireNonNull(stream.payload);
+    stream.receivedBytes += slice.payloadLength();
+    stream.flow.recordDelivery(stream.receivedBytes, queueNanos, 0);
+    session.writeControlFrame(
+        Frame.Type.RECEIPT, stream.sequence, stream.receivedBytes, queueNanos);
+    session.reportProgress(stream.sequence, stream.receivedBytes);
+    if (stream.receivedBytes == payload.target().getLength()) {
+      closeStream(stream.sequence);
+      payload.listener().accept(payload.target().getContent());
+    }
+  }
+
+  void writeGrantedCredit() {
+    for (Stream stream = grantedStreams.poll(); stream != null; stream = grantedStreams.poll()) {
+      if (stream.flow.getGrantedBytes() > stream.creditBytes) {
+        stream.creditBytes = stream.flow.getGrantedBytes();
+        session.writeControlFrame(
+            Frame.Type.CREDIT, stream.sequence, stream.creditBytes, scheduler.getSliceBytes());
+      }
+    }
+  }
+}

@@ -1,0 +1,282 @@
+package io.wimbrel.testkit.simulation;
+
+import com.google.common.math.Quantiles;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.link.Link;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.transfer.ChunkReader;
+import io.wimbrel.transfer.ChunkRepairer;
+import io.wimbrel.transfer.TransferEnvironment;
+import io.wimbrel.transfer.Transfers;
+import io.wimbrel.transfer.fleet.EvidenceReporter;
+import io.wimbrel.transfer.fleet.SuspectMonitor;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * An outage with full-size pieces. Shards, the scheduler, workers, transfers and link schedulers
+ * are the production classes; the network, the hosts' disks and failure detection are models.
+ */
+public final class LinkSimulation implements EvidenceReporter {
+  private static final Duration DETECTION = Duration.ofSeconds(3);
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(15);
+  private static final Duration STEP = Duration.ofMillis(50);
+  private static final Duration MAX_DURATION = Duration.ofHours(2);
+  private static final int PAYLOAD_BYTES = 8213;
+  private static final int CHUNKS_PER_FILE = 10;
+  private static final byte[] MASTER_KEY = new byte[32];
+
+  private record HostClass(double mbit, int roundTripMs) {}
+
+  /** Each element is a tenth of the hosts. */
+  private static final List<HostClass> HOST_CLASSES =
+      Stream.of(
+              Collections.nCopies(6, new HostClass(50, 20)),
+              Collections.nCopies(3, new HostClass(20, 80)),
+              List.of(new HostClass(8, 160)))
+          .flatMap(List::stream)
+          .toList();
+
+  private final LinkSimulationOptions options;
+  private final VirtualTime time;
+  private final SimulatedCluster cluster;
+  private final List<SimulatedLink> hostLinks = new ArrayList<>();
+  private final List<SimulatedHostClient> workerClients = new ArrayList<>();
+  private final List<Transfers> dataPaths = new ArrayList<>();
+  private final List<Double> readLatenciesS = new ArrayList<>();
+  private final byte[] plaintext;
+  private final ChunkRecord template;
+  private final byte[][] sealedPieces;
+  private int failedReadCount;
+  private boolean reading = true;
+  private boolean measuring;
+
+  private LinkSimulation(LinkSimulationOptions options, SimulatedCluster cluster) {
+    this.options = options;
+    this.cluster = cluster;
+    time = cluster.time;
+    ErasureScheme scheme = cluster.config.toErasureScheme();
+    plaintext = new byte[scheme.dataPieces() * PAYLOAD_BYTES];
+    time.getRandom().nextBytes(plaintext);
+    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
+    template =
+        ChunkRecord.newBuilder()
+            .setSalt(ByteString.copyFrom(salt))
+            .setLength(plaintext.length)
+            .build();
+    ChunkCodec codec =
+        new ChunkCodecFactory(scheme, MASTER_KEY).createCodec(0, salt, plaintext.length);
+    sealedPieces = Arrays.copyOf(codec.encodePieces(plaintext), scheme.getMaxPieces());
+    long pieceMask = (1L << scheme.getMaxPieces()) - 1;
+    try {
+      codec.rebuildPieces(sealedPieces, scheme.getDataPiecesMask(), pieceMask);
+    } catch (ChecksumMismatchException e) {
+      throw new IllegalStateException(e);
+    }
+    codec.sealPieces(sealedPieces, pieceMask);
+  }
+
+  /**
+   * Runs the outage, with the shards' stores in directory. It throws if a guarantee is violated.
+   */
+  public static LinkSimulationResult runOutage(LinkSimulationOptions options, Path directory) {
+    try (var cluster =
+        new SimulatedCluster(
+            new VirtualTime(options.seed()), Map.of(), Duration.ofSeconds(2), directory)) {
+      var simulation = new LinkSimulation(options, cluster);
+      simulation.loadCluster();
+      return simulation.measureOutage();
+    }
+  }
+
+  private void loadCluster() {
+    for (int index = 0; index < options.hosts(); index++) {
+      HostClass hostClass = HOST_CLASSES.get(index % HOST_CLASSES.size());
+      hostLinks.add(
+          new SimulatedLink(
+              time,
+              Link.createHostLink(time),
+              hostClass.mbit() * options.linkScale(),
+              hostClass.roundTripMs()));
+    }
+    cluster.group.commitHostChange(() -> cluster.hosts.addHosts(options.hosts()));
+    time.advanceTime(Duration.ofSeconds(1));
+    for (int index = 0; index < options.chunks(); index += CHUNKS_PER_FILE) {
+      cluster.putFile(
+          time.drawElement(cluster.shards),
+          "d" + index % 170 + "/" + index,
+          Math.min(CHUNKS_PER_FILE, options.chunks() - index),
+          options::initialHealth);
+    }
+    Transfers gateway = createDataPath(createClient(0));
+
+    for (int index = 0; index < options.workers(); index++) {
+      workerClients.add(createClient(options.workerMbit()));
+      ChunkRepairer repairer = createDataPath(workerClients.getLast()).getRepairer();
+      cluster.addProcess(
+          new SimulatedWorker(
+              cluster, new TemplateRepairer(repairer, template, options.ablation())));
+    }
+    publishHosts();
+    scheduleRead(gateway.getReader());
+    time.advanceTime(QUIET_PERIOD);
+  }
+
+  private LinkSimulationResult measureOutage() {
+    takeHostsDown(options.offlineHosts());
+    if (options.secondOfflineHosts() > 0) {
+      time.advanceTime(QUIET_PERIOD);
+      takeHostsDown(options.secondOfflineHosts());
+    }
+    measuring = true;
+    time.advanceTime(DETECTION.plus(STEP));
+    Duration elapsed = DETECTION.plus(STEP);
+    int initialCount = countChunksAtRisk();
+    double chunkSeconds = initialCount * elapsed.toMillis() / 1e3;
+    for (; countChunksAtRisk() > 0; elapsed = elapsed.plus(STEP)) {
+      if (elapsed.compareTo(MAX_DURATION) > 0) {
+        throw new IllegalStateException(
+            countChunksAtRisk() + " chunks are at risk after " + elapsed);
+      }
+      chunkSeconds += countChunksAtRisk() * STEP.toMillis() / 1e3;
+      time.advanceTime(STEP);
+    }
+    reading = false;
+    SimulationSummary summary = cluster.finishRun(MAX_DURATION);
+    long movedBytes = workerClients.stream().mapToLong(client -> client.movedBytes).sum();
+    return new LinkSimulationResult(
+        initialCount,
+        computeLimitS(initialCount),
+        elapsed.toMillis() / 1e3,
+        chunkSeconds,
+        getReadPercentileS(50),
+        getReadPercentileS(99),
+        failedReadCount,
+        (double) workerClients.stream().mapToLong(client -> client.unusedBytes).sum()
+            / Math.max(1, movedBytes),
+        (double) movedBytes / (1 << 30),
+        summary.maxReadsPerRepair());
+  }
+
+  private double getReadPercentileS(int percent) {
+    return readLatenciesS.isEmpty()
+        ? 0
+        : Quantiles.percentiles().index(percent).compute(readLatenciesS);
+  }
+
+  private double computeLimitS(int chunkCount) {
+    double chunkMbit =
+        8e-6
+            * cluster.config.dataPieces()
+            * sealedPieces[0].length
+            * SimulatedHostClient.BYTE_SCALE;
+    double spareMbit =
+        hostLinks.stream().filter(link -> !link.isDown()).mapToDouble(link -> link.mbit).sum()
+            - options.readsPerS() * chunkMbit;
+    if (options.workerMbit() > 0) {
+      spareMbit = Math.min(spareMbit, options.workers() * options.workerMbit());
+    }
+    return DETECTION.toSeconds() + chunkCount * chunkMbit / spareMbit;
+  }
+
+  private int countChunksAtRisk() {
+    return IntStream.range(0, cluster.config.minUploadPieces())
+        .map(health -> cluster.model.getDegradedChunks(health).size())
+        .sum();
+  }
+
+  private void takeHostsDown(int hostCount) {
+    List<Integer> hostIds = cluster.hosts.drawHosts(hostCount, _ -> true);
+    hostIds.forEach(hostId -> hostLinks.get(hostId - 1).takeDown());
+    time.scheduleAction(
+        DETECTION.toNanos(),
+        () ->
+            cluster.group.commitHostChange(() -> {
+              cluster.hosts.updateHosts(hostIds, status -> status.setOnline(false));
+              publishHosts();
+            }));
+  }
+
+  private void publishHosts() {
+    List<HostRecord> records =
+        IntStream.rangeClosed(1, options.hosts())
+            .mapToObj(hostId ->
+                HostRecord.newBuilder()
+                    .setStatus(cluster.hosts.getStatus(hostId))
+                    .setProvider(Integer.toString(hostId))
+                    .build())
+            .toList();
+    dataPaths.forEach(transfers -> transfers.updateHosts(records));
+  }
+
+  private SimulatedHostClient createClient(double mbit) {
+    return new SimulatedHostClient(time, options, mbit, hostLinks, sealedPieces);
+  }
+
+  private Transfers createDataPath(SimulatedHostClient client) {
+    var environment =
+        new TransferEnvironment(client, this, time, time::getRandom, _ -> Runnable::run);
+    var transfers =
+        new Transfers(cluster.config, MASTER_KEY, environment, new SimpleMeterRegistry());
+    dataPaths.add(transfers);
+    checkSuspects(transfers);
+    return transfers;
+  }
+
+  private void checkSuspects(Transfers transfers) {
+    transfers.checkSuspects();
+    time.scheduleAction(SuspectMonitor.CHECK_INTERVAL.toNanos(), () -> checkSuspects(transfers));
+  }
+
+  /** Reads arrive as a Poisson process. Each is of a chunk that no repair has changed. */
+  private void scheduleRead(ChunkReader reader) {
+    if (!reading || options.readsPerS() == 0) {
+      return;
+    }
+    time.scheduleAction(
+        (long) (1e9 * time.getRandom().nextExponential() / options.readsPerS()),
+        () -> scheduleRead(reader));
+    List<Integer> hostIds =
+        time.getRandom()
+            .ints(1, options.hosts() + 1)
+            .distinct()
+            .limit(options.initialHealth())
+            .boxed()
+            .toList();
+    boolean measured = measuring;
+    long startNanos = time.getTimeNanos();
+    var _ =
+        reader
+            .readChunk(
+                0, 0, template.toBuilder().addAllHostIds(hostIds).build(), 0, plaintext.length)
+            .whenComplete((content, _) -> {
+              failedReadCount += Arrays.equals(content, plaintext) ? 0 : 1;
+              if (measured) {
+                readLatenciesS.add((time.getTimeNanos() - startNanos) / 1e9);
+              }
+            });
+  }
+
+  /** Detection takes a fixed time, so reports do not shorten it. */
+  @Override
+  public void reportSuspectHosts(List<Integer> hostIds) {}
+
+  @Override
+  public void reportPieces(int shardId, List<PieceReport> reports) {
+    throw new IllegalStateException("every piece is intact, but these were reported: " + reports);
+  }
+}

@@ -1,7 +1,0 @@
-package io.wimbrel.transfer;
-
-/** The direction of a piece transfer. Each has its own bandwidth at a host. */
-enum Direction {
-  READ,
-  WRITE
-}

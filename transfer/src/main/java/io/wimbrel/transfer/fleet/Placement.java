@@ -1,0 +1,270 @@
+package io.wimbrel.transfer.fleet;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.transfer.host.Direction;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the provider cap only after a
+ * host within it was tried, and a piece that moves between providers never does. Not thread-safe.
+ */
+public final class Placement {
+  private static final int MAX_SAMPLE_COUNT = 32;
+
+  /** A whole provider may be silent, so a piece's later choices put responsive hosts first. */
+  private static final int STRICT_CHOICE_COUNT = 2;
+
+  private final PlacementPool pool;
+  private final Supplier<RandomGenerator> random;
+  private final int sealedBytes;
+  private final int choiceCount;
+  private final long typicalWriteNanos;
+  private final IntArrayList excludedHostIds = new IntArrayList(32);
+
+  /** One entry for each live or planned piece. */
+  private final List<TrackedHost> countedHosts = new ArrayList<>(32);
+
+  private final ListMultimap<Integer, TrackedHost> choicesByPiece = ArrayListMultimap.create();
+
+  /** By piece index, the suspect host that was chosen to meet the cap. */
+  private final Int2ObjectMap<TrackedHost> trialHosts = new Int2ObjectArrayMap<>();
+
+  private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
+  private List<TrackedHost> rankedHosts = List.of();
+  private long overwritableMask;
+  private long deferredMask;
+  private long misplacedMask;
+
+  /**
+   * Creates an empty placement.
+   *
+   * @param choiceCount the most eligible hosts to compare for one piece; the first that is
+   *     predicted to take at most typicalWriteNanos ends the comparison
+   */
+  Placement(
+      PlacementPool pool,
+      Supplier<RandomGenerator> random,
+      int sealedBytes,
+      int choiceCount,
+      long typicalWriteNanos) {
+    this.random = random;
+    this.pool = pool;
+    this.sealedBytes = sealedBytes;
+    this.choiceCount = choiceCount;
+    this.typicalWriteNanos = typicalWriteNanos;
+  }
+
+  /** Returns up to hostCount eligible hosts, drawn in proportion to their free space. */
+  public List<TrackedHost> sampleCandidates(int hostCount, long nowNanos) {
+    Set<TrackedHost> candidates = new LinkedHashSet<>();
+    int sampleCount = pool.isEmpty() ? 0 : MAX_SAMPLE_COUNT + 2 * hostCount;
+    for (int sample = 0; sample < sampleCount && candidates.size() < hostCount; sample++) {
+      TrackedHost host = pool.sampleHost(random.get());
+      if (isPreferred(host, nowNanos)) {
+        candidates.add(host);
+      }
+    }
+    return List.copyOf(candidates);
+  }
+
+  /** Makes each later choice take the first of hosts that meets the rules, if there is one. */
+  public void rankHosts(List<TrackedHost> hosts) {
+    rankedHosts = hosts;
+  }
+
+  /** Excludes a host that the chunk's record names. */
+  public void excludeHost(int hostId) {
+    excludedHostIds.add(hostId);
+  }
+
+  /** Counts a piece on host toward the provider cap. */
+  public void addProviderPiece(TrackedHost host) {
+    countedHosts.add(host);
+  }
+
+  public void removeProviderPiece(TrackedHost host) {
+    countedHosts.remove(host);
+  }
+
+  /** Lets an excluded host replace its own unreadable piece when no other host is eligible. */
+  public void allowOverwrite(int pieceIndex, TrackedHost host) {
+    overwriteHosts.put(pieceIndex, host);
+    overwritableMask |= 1L << pieceIndex;
+  }
+
+  /**
+   * Marks a live piece, which gets a host last because its move does not raise health. Unless
+   * source is draining, the move only serves the provider cap.
+   */
+  public void movePiece(int pieceIndex, TrackedHost source) {
+    deferredMask |= 1L << pieceIndex;
+    if (!source.getRecord().getStatus().getDraining()) {
+      misplacedMask |= 1L << pieceIndex;
+    }
+  }
+
+  /** Returns the pieces that were passed to {@link #movePiece}. */
+  public long getMovedMask() {
+    return deferredMask;
+  }
+
+  /** Returns the indexes of pieceMask in the order in which they should get hosts. */
+  public int[] orderPieces(long pieceMask) {
+    int[] indexes = PieceMasks.toIndexes(pieceMask);
+    if (deferredMask != 0) {
+      IntArrays.stableSort(
+          indexes,
+          (left, right) ->
+              Boolean.compare(
+                  PieceMasks.containsIndex(deferredMask, left),
+                  PieceMasks.containsIndex(deferredMask, right)));
+    }
+    return indexes;
+  }
+
+  /** Makes a chosen host eligible again, because the chunk's record will not name it. */
+  public void releaseHost(TrackedHost host) {
+    removeProviderPiece(host);
+    if (!overwriteHosts.containsValue(host)) {
+      excludedHostIds.rem(host.getHostId());
+    }
+  }
+
+  public boolean hasEligibleHost(long nowNanos) {
+    return overwritableMask != 0 || findHost(nowNanos) != null;
+  }
+
+  /** Returns a host that holds no other piece of the chunk, or null when none remains. */
+  public @Nullable TrackedHost chooseHost(int pieceIndex, long nowNanos) {
+    List<TrackedHost> choices = choicesByPiece.get(pieceIndex);
+    boolean strict = choices.size() < STRICT_CHOICE_COUNT;
+    // Only one copy of a piece is recorded, so a hedge does not compete with its overdue request.
+    boolean hedging = strict && !choices.isEmpty() && countedHosts.remove(choices.getLast());
+    TrackedHost host = findHost(nowNanos);
+    if (host != null && !isBelowCap(host)) {
+      boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
+      TrackedHost suspect =
+          strict && !trialHosts.containsKey(pieceIndex)
+              ? scanProviders(other -> other.isSuspect() && isBelowCap(other))
+              : null;
+      if (suspect != null) {
+        trialHosts.put(pieceIndex, suspect);
+      }
+      host = suspect != null || misplaced ? suspect : host;
+    }
+    if (hedging && (host == null || host.getProviderId() != choices.getLast().getProviderId())) {
+      addProviderPiece(choices.getLast());
+    }
+    if (host == null && PieceMasks.containsIndex(overwritableMask, pieceIndex)) {
+      overwritableMask &= ~(1L << pieceIndex);
+      host = overwriteHosts.get(pieceIndex);
+    }
+    if (host != null) {
+      excludeHost(host.getHostId());
+      addProviderPiece(host);
+      choices.add(host);
+    }
+    return host;
+  }
+
+  /** Returns whether the piece's request to a chosen host is awaited before another is sent. */
+  public boolean isResponseExpected(int pieceIndex, TrackedHost host) {
+    return !host.isSuspect() || host.equals(trialHosts.get(pieceIndex));
+  }
+
+  private @Nullable TrackedHost findHost(long nowNanos) {
+    if (pool.isEmpty()) {
+      return null;
+    }
+    TrackedHost host = Iterables.find(rankedHosts, ranked -> isPreferred(ranked, nowNanos), null);
+    if (host == null) {
+      host = sampleHosts(nowNanos);
+    }
+    if (host == null) {
+      host = scanProviders(other -> other.isPreferredTarget(nowNanos));
+    }
+    // Local observations only rank hosts: an isolated process must not conclude that none exists.
+    return host != null ? host : scanProviders(_ -> true);
+  }
+
+  private boolean isPreferred(TrackedHost host, long nowNanos) {
+    return isEligible(host) && host.isPreferredTarget(nowNanos) && isBelowCap(host);
+  }
+
+  private boolean isBelowCap(TrackedHost host) {
+    return countProviderPieces(host) < pool.getProviderCap();
+  }
+
+  private @Nullable TrackedHost sampleHosts(long nowNanos) {
+    TrackedHost best = null;
+    long bestNanos = Long.MAX_VALUE;
+    int comparedCount = 0;
+    for (int sample = 0;
+        sample < MAX_SAMPLE_COUNT && comparedCount < choiceCount && bestNanos > typicalWriteNanos;
+        sample++) {
+      TrackedHost host = pool.sampleHost(random.get());
+      if (isPreferred(host, nowNanos)) {
+        comparedCount++;
+        long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);
+        if (predictedNanos < bestNanos) {
+          best = host;
+          bestNanos = predictedNanos;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Returns an eligible host of the provider with the fewest pieces, ignoring the cap. */
+  private @Nullable TrackedHost scanProviders(Predicate<TrackedHost> filter) {
+    List<List<TrackedHost>> providers = pool.getHostsByProvider();
+    int offset = random.get().nextInt(1 << 30);
+    TrackedHost best = null;
+    int bestPieceCount = Integer.MAX_VALUE;
+    for (int provider = 0; provider < providers.size() && bestPieceCount > 0; provider++) {
+      List<TrackedHost> hosts = providers.get((offset + provider) % providers.size());
+      int pieceCount = countProviderPieces(hosts.getFirst());
+      int hostOffset = offset / providers.size();
+      for (int index = 0; index < hosts.size() && pieceCount < bestPieceCount; index++) {
+        TrackedHost host = hosts.get((hostOffset + index) % hosts.size());
+        if (isEligible(host) && filter.test(host)) {
+          best = host;
+          bestPieceCount = pieceCount;
+        }
+      }
+    }
+    return best;
+  }
+
+  private boolean isEligible(TrackedHost host) {
+    // The pool is from the start of the transfer, so the status is checked again.
+    return HostStatuses.acceptsPieces(host.getRecord().getStatus())
+        && !excludedHostIds.contains(host.getHostId());
+  }
+
+  private int countProviderPieces(TrackedHost host) {
+    int providerId = host.getProviderId();
+    int pieceCount = 0;
+    for (TrackedHost counted : countedHosts) {
+      if (counted.getProviderId() == providerId) {
+        pieceCount++;
+      }
+    }
+    return pieceCount;
+  }
+}

@@ -1,0 +1,97 @@
+package io.wimbrel.transfer.fleet;
+
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.transfer.host.Direction;
+import java.util.concurrent.TimeUnit;
+
+/** A host's cluster record, with what this process observed of it. Thread-safe. */
+public final class TrackedHost {
+  private static final long WRITE_REFUSAL_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final int hostId;
+  private final LinkObservations readLink;
+  private final LinkObservations writeLink;
+  private volatile HostRecord record;
+  private volatile int providerId;
+  private volatile boolean suspect;
+  private volatile long responseTimeNanos;
+  private volatile long writeRefusalExpiryNanos;
+
+  TrackedHost(
+      HostRecord record, LinkObservations readLink, LinkObservations writeLink, long nowNanos) {
+    hostId = record.getStatus().getHostId();
+    this.record = record;
+    this.readLink = readLink;
+    this.writeLink = writeLink;
+    responseTimeNanos = nowNanos - TimeUnit.DAYS.toNanos(1);
+    writeRefusalExpiryNanos = nowNanos;
+  }
+
+  public int getHostId() {
+    return hostId;
+  }
+
+  int getProviderId() {
+    return providerId;
+  }
+
+  public HostRecord getRecord() {
+    return record;
+  }
+
+  void updateRecord(HostRecord newRecord, int newProviderId) {
+    record = newRecord;
+    providerId = newProviderId;
+  }
+
+  public boolean isOnline() {
+    return record.getStatus().getOnline() && !record.getStatus().getRemoved();
+  }
+
+  public LinkObservations getLink(Direction direction) {
+    return direction == Direction.READ ? readLink : writeLink;
+  }
+
+  public long getProbeLatencyNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(record.getProbeLatencyMs());
+  }
+
+  public long predictNanos(Direction direction, int byteCount, long nowNanos) {
+    return getLink(direction)
+        .getEstimate(byteCount)
+        .predictNanos(byteCount, getProbeLatencyNanos(), nowNanos);
+  }
+
+  /** Returns whether the host has answered nothing since a request failed or became overdue. */
+  public boolean isSuspect() {
+    return suspect;
+  }
+
+  void markSuspect() {
+    suspect = true;
+  }
+
+  void clearSuspect() {
+    if (suspect) {
+      suspect = false;
+    }
+  }
+
+  public void recordResponse(long nowNanos) {
+    responseTimeNanos = nowNanos;
+    clearSuspect();
+  }
+
+  boolean hasRespondedSince(long timeNanos) {
+    return responseTimeNanos - timeNanos > 0;
+  }
+
+  public void recordWriteRefusal(long nowNanos) {
+    writeRefusalExpiryNanos = nowNanos + WRITE_REFUSAL_LIFETIME_NANOS;
+  }
+
+  /** Returns whether a write is likely to succeed. */
+  boolean isPreferredTarget(long nowNanos) {
+    return !suspect && nowNanos - writeRefusalExpiryNanos >= 0;
+  }
+}

@@ -1,0 +1,133 @@
+package io.wimbrel.transfer.piece;
+
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.link.TrafficClass;
+import io.wimbrel.transfer.fleet.LinkObservations;
+import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.host.Direction;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The candidate hosts of one operation, and how long each would take. A process meets each host too
+ * rarely to know its queue, so it asks. Without an answer, its own measurements predict the
+ * duration. Only the operation's events access it.
+ */
+final class HostSurvey {
+  /** Waiting for further answers may cost this fraction of the transfer's predicted duration. */
+  private static final int WAIT_DIVISOR = 4;
+
+  /** Assumed when no host knows its rate. Only the backlogs then order the hosts. */
+  private static final long DEFAULT_BYTES_PER_SECOND = 1 << 20;
+
+  /**
+   * The expected duration of one request.
+   *
+   * @param reportedNanos what the host's report alone implies; 0 without a report
+   * @param idleNanos the part of reportedNanos that remains on an idle link
+   */
+  record Prediction(long nanos, long reportedNanos, long idleNanos) {}
+
+  /**
+   * A load report, and the bytes that this process had requested from the host before its query.
+   */
+  record Answer(LinkLoad load, long requestedBytes, long roundTripNanos) {}
+
+  private final Direction direction;
+  private final TrafficClass trafficClass;
+  private final Map<TrackedHost, Answer> answers = new LinkedHashMap<>();
+  private long maxBytesPerSecond;
+  private int unansweredCount;
+  private int neededCount;
+  private int pieceBytes;
+  private long startNanos;
+  private boolean open;
+
+  HostSurvey(Direction direction, TrafficClass trafficClass) {
+    this.direction = direction;
+    this.trafficClass = trafficClass;
+  }
+
+  /**
+   * Starts to wait for queryCount answers, of which the best hostCount will transfer byteCount
+   * each.
+   */
+  void openSurvey(int queryCount, int hostCount, int byteCount, long nowNanos) {
+    unansweredCount = queryCount;
+    neededCount = hostCount;
+    pieceBytes = byteCount;
+    startNanos = nowNanos;
+    open = true;
+  }
+
+  /** Records the end of a query; answer is null if it failed. */
+  void recordAnswer(TrackedHost host, @Nullable Answer answer) {
+    unansweredCount--;
+    if (answer != null) {
+      answers.put(host, answer);
+      maxBytesPerSecond = Math.max(maxBytesPerSecond, answer.load().bytesPerSecond());
+    }
+  }
+
+  /** Returns how much longer the operation should wait for answers. Once it is 0, it stays 0. */
+  long getRemainingNanos(long nowNanos) {
+    long remainingNanos =
+        !open || unansweredCount == 0
+            ? 0
+            : answers.size() < neededCount
+                ? Long.MAX_VALUE
+                : getLastNeeded(nowNanos).nanos() / WAIT_DIVISOR - (nowNanos - startNanos);
+    open = remainingNanos > 0;
+    return Math.max(0, remainingNanos);
+  }
+
+  boolean hasAnswered(TrackedHost host) {
+    return answers.containsKey(host);
+  }
+
+  boolean hasAnswers() {
+    return !answers.isEmpty();
+  }
+
+  /** Returns the prediction for the slowest of the best hosts. There must be an answer. */
+  Prediction getLastNeeded(long nowNanos) {
+    return answers.keySet().stream()
+        .map(host -> predictRequest(host, pieceBytes, nowNanos))
+        .sorted(Comparator.comparingLong(Prediction::nanos))
+        .toList()
+        .get(Math.min(neededCount, answers.size()) - 1);
+  }
+
+  Prediction predictRequest(TrackedHost host, int byteCount, long nowNanos) {
+    Answer answer = answers.get(host);
+    if (answer == null) {
+      return new Prediction(host.predictNanos(direction, byteCount, nowNanos), 0, 0);
+    }
+    LinkObservations link = host.getLink(direction);
+    double nanosPerByte = 1e9 / getBytesPerSecond(answer.load());
+    double unreportedNanos =
+        (link.getRequestedBytes() - answer.requestedBytes()) * nanosPerByte
+            - (nowNanos - startNanos);
+    double idleNanos = answer.roundTripNanos() + byteCount * nanosPerByte;
+    double reportedNanos =
+        idleNanos + answer.load().backlogBytes() * nanosPerByte + Math.max(0, unreportedNanos);
+    return new Prediction(
+        limitNanos(reportedNanos * link.getPenaltyFactor(trafficClass, nowNanos)),
+        limitNanos(reportedNanos),
+        limitNanos(idleNanos));
+  }
+
+  /** A host that does not know its rate counts as fast, so that a transfer measures it. */
+  private long getBytesPerSecond(LinkLoad load) {
+    long bytesPerSecond = load.bytesPerSecond() > 0 ? load.bytesPerSecond() : maxBytesPerSecond;
+    return bytesPerSecond > 0 ? bytesPerSecond : DEFAULT_BYTES_PER_SECOND;
+  }
+
+  /** Keeps sums and multiples of an untrusted report from overflowing. */
+  private static long limitNanos(double nanos) {
+    return Math.clamp((long) nanos, 1, TimeUnit.HOURS.toNanos(1));
+  }
+}

@@ -1,0 +1,429 @@
+package io.wimbrel.transfer.piece;
+
+import static java.util.Objects.requireNonNull;
+
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.piece.Frame;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.host.Direction;
+import io.wimbrel.transfer.host.HostException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Concurrent requests for one chunk's pieces in one direction. It measures them, marks slow ones
+ * overdue with a single timer, and withdraws the rest when the result completes or is cancelled.
+ *
+ * <p>Events run one at a time, without a lock, on whichever thread finds the event queue idle.
+ * Subclass state is accessed only from events.
+ *
+ * @param <R> the result type
+ */
+public abstract class PieceOperation<R> {
+  private static final long MAX_TIMER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Bounds the wait for a host that the cluster marks offline while a request is pending. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long OFFLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A shorter transfer gains less from a survey than its round trip and its requests cost. */
+  private static final long MIN_SURVEYED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A request that is late by this further factor is hedged even without budget. */
+  private static final int UNBUDGETED_HEDGE_FACTOR = 4;
+
+  final TransferContext context;
+  final TransferPolicy policy;
+  final HostSurvey survey;
+  final List<PieceRequest> pendingRequests = new ArrayList<>();
+
+  /** The priority of further requests. */
+  Priority priority;
+
+  private final Direction direction;
+  private final TransferMetrics.Counters counters;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger eventCount = new AtomicInteger();
+  private Supplier<Priority> prioritySource;
+  private @Nullable Runnable timerCancellation;
+  private long timerDeadlineNanos;
+  private boolean deadlinesChanged;
+  private boolean released;
+  private long medianNanos;
+  private int sentCount;
+  private int succeededCount;
+  private int failedCount;
+  private long byteCount;
+  private long unusedBytes;
+  private long serviceNanos;
+
+  PieceOperation(TransferContext context, TransferPolicy policy, Direction direction) {
+    this.context = context;
+    this.policy = policy;
+    this.direction = direction;
+    priority = policy.priority();
+    prioritySource = policy::priority;
+    survey = new HostSurvey(direction, priority.trafficClass());
+    counters = context.metrics().getCounters(direction);
+  }
+
+  /** Runs once, first. It may start a survey, which then precedes advanceOperation. */
+  abstract void prepareOperation(long nowNanos);
+
+  /** Runs after each event. Sends requests, and returns the result or null to keep waiting. */
+  abstract @Nullable R advanceOperation(long nowNanos);
+
+  abstract void handleFailure(PieceRequest request, HostException.Code code, long nowNanos);
+
+  /**
+   * Makes the requests follow source when it becomes more urgent, because the chunk loses pieces.
+   */
+  public final PieceOperation<R> followPriority(Supplier<Priority> source) {
+    prioritySource = source;
+    return this;
+  }
+
+  /** Sends the first requests, and stops early if owner completes first. */
+  public final CompletableFuture<R> startOperation(CompletableFuture<?> owner) {
+    var _ =
+        owner.whenComplete((_, _) -> {
+          if (!result.isDone()) {
+            submitEvent(
+                () -> failOperation(new CancellationException("the transfer was cancelled")));
+          }
+        });
+    submitEvent(() -> prepareOperation(context.getTimeNanos()));
+    return result;
+  }
+
+  final boolean isSurveyUseful(int pieceBytes) {
+    long typicalNanos = context.hosts().getTypicalNanos(direction, pieceBytes);
+    return Frame.isSliced(pieceBytes) && (typicalNanos == 0 || typicalNanos >= MIN_SURVEYED_NANOS);
+  }
+
+  /** Asks the candidates for their load, to find the best hostCount for pieceBytes each. */
+  final void startSurvey(
+      List<TrackedHost> candidates, int hostCount, int pieceBytes, long nowNanos) {
+    survey.openSurvey(candidates.size(), hostCount, pieceBytes, nowNanos);
+    for (TrackedHost host : candidates) {
+      long requestedBytes = host.getLink(direction).getRequestedBytes();
+      var _ =
+          context
+              .client()
+              .queryLoad(host.getRecord(), direction, pieceBytes, policy.priority(), QUERY_TIMEOUT)
+              .whenComplete((load, failure) -> {
+                long answerNanos = context.getTimeNanos();
+                if (failure == null) {
+                  host.recordResponse(answerNanos);
+                } else if (HostException.getFailureCode(failure)
+                    != HostException.Code.UNSUPPORTED) {
+                  context.suspects().suspectHost(host, nowNanos);
+                }
+                submitEvent(() ->
+                    survey.recordAnswer(
+                        host,
+                        failure == null
+                            ? new HostSurvey.Answer(load, requestedBytes, answerNanos - nowNanos)
+                            : null));
+              });
+    }
+  }
+
+  /**
+   * Registers a request that the caller then sends.
+   *
+   * @param reliable false when no response is expected, so the request is overdue at once
+   */
+  final PieceRequest beginRequest(
+      int pieceIndex, TrackedHost host, int requestBytes, boolean reliable, long nowNanos) {
+    var request =
+        new PieceRequest(
+            pieceIndex,
+            host,
+            direction,
+            priority.trafficClass(),
+            requestBytes,
+            survey.predictRequest(host, requestBytes, nowNanos),
+            nowNanos);
+    request.overdue = !reliable;
+    pendingRequests.add(request);
+    sentCount++;
+    deadlinesChanged = true;
+    return request;
+  }
+
+  /**
+   * Handles the response to request when it arrives.
+   *
+   * @param responseHandler runs on the I/O thread, concurrently with events, and returns the event
+   *     that applies the response
+   */
+  final <T> void trackResponse(
+      PieceRequest request, CompletableFuture<T> response, Function<T, Runnable> responseHandler) {
+    request.response = response;
+    var _ =
+        response.whenComplete((value, failure) -> {
+          long nowNanos = context.getTimeNanos();
+          if (failure != null) {
+            submitEvent(
+                () -> failRequest(request, HostException.getFailureCode(failure), nowNanos));
+            return;
+          }
+          try {
+            Runnable event = responseHandler.apply(value);
+            submitEvent(() -> {
+              if (pendingRequests.remove(request)) {
+                completeRequest(request, nowNanos);
+                event.run();
+              }
+            });
+          } catch (RuntimeException e) {
+            submitEvent(() -> failOperation(e));
+          }
+        });
+  }
+
+  /** Runs event once prerequisite succeeds, and fails the operation if it fails. */
+  final void resumeAfter(CompletableFuture<?> prerequisite, Runnable event) {
+    var _ =
+        prerequisite.whenComplete((_, _) ->
+            submitEvent(() -> {
+              Rpcs.await(prerequisite);
+              event.run();
+            }));
+  }
+
+  /** Cancels the pending requests that match filter, and ignores their responses. */
+  final void withdrawRequests(Predicate<PieceRequest> filter) {
+    for (int index = pendingRequests.size() - 1; index >= 0; index--) {
+      if (filter.test(pendingRequests.get(index))) {
+        PieceRequest request = pendingRequests.remove(index);
+        request.recordAbort(context.getTimeNanos());
+        recordUnusedBytes(getTransferredBytes(request));
+        if (request.response != null) {
+          request.response.cancel(false);
+        }
+      }
+    }
+  }
+
+  final void recordUnusedBytes(int unusedByteCount) {
+    unusedBytes += unusedByteCount;
+  }
+
+  long getHedgeDelayNanos(PieceRequest request, long nowNanos) {
+    return policy.computeHedgeDelayNanos(request, medianNanos, nowNanos);
+  }
+
+  /** Makes advanceOperation run again after at most delayNanos. */
+  final void requestCheck(long nowNanos, long delayNanos) {
+    long boundedNanos = Math.min(delayNanos, CHECK_INTERVAL_NANOS);
+    if (timerCancellation == null || boundedNanos < timerDeadlineNanos - nowNanos) {
+      scheduleTimer(nowNanos, boundedNanos, true);
+    }
+  }
+
+  final TransferStatistics getStatistics() {
+    return new TransferStatistics(byteCount, succeededCount, failedCount, serviceNanos);
+  }
+
+  private void submitEvent(Runnable event) {
+    if (eventCount.compareAndSet(0, 1)) {
+      runEvent(event);
+    } else {
+      events.add(event);
+      if (eventCount.getAndIncrement() > 0) {
+        return;
+      }
+      runEvent(events.remove());
+    }
+    while (eventCount.decrementAndGet() > 0) {
+      runEvent(events.remove());
+    }
+  }
+
+  private void runEvent(Runnable event) {
+    if (released) {
+      return;
+    }
+    try {
+      event.run();
+      if (!released) {
+        runStep(context.getTimeNanos());
+      }
+    } catch (RuntimeException e) {
+      failOperation(e);
+    }
+  }
+
+  private void runStep(long nowNanos) {
+    long surveyNanos = survey.getRemainingNanos(nowNanos);
+    if (surveyNanos > 0) {
+      requestCheck(nowNanos, surveyNanos);
+      return;
+    }
+    R value = advanceOperation(nowNanos);
+    if (value != null) {
+      releaseRequests();
+      result.complete(value);
+    } else if (deadlinesChanged) {
+      updateTimer(nowNanos);
+    }
+  }
+
+  /** Withdraws the requests first, because the result's callbacks reuse their buffers. */
+  private void failOperation(RuntimeException failure) {
+    releaseRequests();
+    result.completeExceptionally(failure);
+  }
+
+  private void completeRequest(PieceRequest request, long nowNanos) {
+    serviceNanos = Math.max(serviceNanos, request.recordSuccess(nowNanos));
+    byteCount += request.byteCount;
+    succeededCount++;
+    if (medianNanos == 0 && succeededCount >= pendingRequests.size()) {
+      medianNanos = Math.max(1, nowNanos - request.startNanos);
+      deadlinesChanged = true;
+    }
+  }
+
+  private void failRequest(PieceRequest request, HostException.Code code, long nowNanos) {
+    if (!pendingRequests.remove(request)) {
+      return;
+    }
+    request.recordAbort(nowNanos);
+    recordUnusedBytes(getTransferredBytes(request));
+    switch (code) {
+      case NOT_FOUND, FULL, STALE_EPOCH -> request.host.recordResponse(nowNanos);
+      case TIMEOUT, UNREACHABLE, UNAUTHENTICATED, STORAGE_ERROR, UNSUPPORTED -> {
+        // A failure of an offline host is no evidence about this process's connectivity.
+        if (request.host.isOnline()) {
+          failedCount++;
+        }
+        context.suspects().suspectHost(request.host, request.startNanos);
+      }
+    }
+    handleFailure(request, code, nowNanos);
+  }
+
+  private int getTransferredBytes(PieceRequest request) {
+    return request.response == null ? 0 : context.client().getTransferredBytes(request.response);
+  }
+
+  private void updateTimer(long nowNanos) {
+    deadlinesChanged = false;
+    long delayNanos = Long.MAX_VALUE;
+    for (PieceRequest request : pendingRequests) {
+      if (!request.overdue) {
+        long ageNanos = nowNanos - request.startNanos;
+        long remainingNanos = getHedgeDelayNanos(request, nowNanos) - ageNanos;
+        delayNanos = Math.min(delayNanos, Math.max(remainingNanos, ageNanos / 8));
+      }
+    }
+    requestCheck(nowNanos, delayNanos);
+  }
+
+  private void scheduleTimer(long nowNanos, long delayNanos, boolean deferrable) {
+    cancelTimer();
+    timerDeadlineNanos = nowNanos + delayNanos;
+    timerCancellation =
+        context.timer().scheduleTask(delayNanos, () -> submitEvent(() -> handleTimer(deferrable)));
+  }
+
+  private void handleTimer(boolean deferrable) {
+    long nowNanos = context.getTimeNanos();
+    if (deferrable && nowNanos - timerDeadlineNanos > MAX_TIMER_LAG_NANOS) {
+      // This process was paused or short of CPU, so responses may be waiting in its sockets.
+      scheduleTimer(nowNanos, MAX_TIMER_LAG_NANOS, false);
+      return;
+    }
+    cancelTimer();
+    deadlinesChanged = true;
+    raisePriority(prioritySource.get());
+    for (PieceRequest request : pendingRequests) {
+      if (!request.overdue && needsHedge(request, nowNanos)) {
+        request.overdue = true;
+        counters.overdueRequests().increment();
+        context.suspects().suspectHost(request.host, request.startNanos);
+      }
+    }
+    if (!policy.awaitsOfflineHosts()) {
+      expireOfflineRequests(nowNanos);
+    }
+  }
+
+  private void raisePriority(Priority current) {
+    if (current.getRank() < Math.min(priority.getRank(), policy.priority().getRank())) {
+      priority = current;
+      for (PieceRequest request : pendingRequests) {
+        context.client().changePriority(requireNonNull(request.response), current);
+      }
+    }
+  }
+
+  /** A late request needs a hedge unless, at its own rate, it ends before a new one would. */
+  private boolean needsHedge(PieceRequest request, long nowNanos) {
+    if (!request.host.isOnline()) {
+      return true;
+    }
+    long ageNanos = nowNanos - request.startNanos;
+    long delayNanos = getHedgeDelayNanos(request, nowNanos);
+    int transferredBytes = getTransferredBytes(request);
+    double remainingNanos =
+        (double) ageNanos * (request.byteCount - transferredBytes) / transferredBytes;
+    if (ageNanos / UNBUDGETED_HEDGE_FACTOR >= delayNanos) {
+      // A host may also take all bytes of a write, and never confirm it.
+      return remainingNanos == 0 || remainingNanos >= delayNanos;
+    }
+    return ageNanos >= delayNanos
+        && remainingNanos * policy.hedgeFactor() >= delayNanos
+        && context.hedgeBudget().trySpendBytes(request.byteCount);
+  }
+
+  /** Keeps a transfer that cannot succeed from holding its slot until its requests time out. */
+  private void expireOfflineRequests(long nowNanos) {
+    List<PieceRequest> expired =
+        pendingRequests.stream()
+            .filter(request ->
+                !request.host.isOnline()
+                    && nowNanos - request.startNanos >= OFFLINE_TIMEOUT_NANOS
+                    && getTransferredBytes(request) == 0)
+            .toList();
+    withdrawRequests(expired::contains);
+    expired.forEach(request -> handleFailure(request, HostException.Code.TIMEOUT, nowNanos));
+  }
+
+  private void cancelTimer() {
+    if (timerCancellation != null) {
+      timerCancellation.run();
+      timerCancellation = null;
+    }
+  }
+
+  private void releaseRequests() {
+    released = true;
+    cancelTimer();
+    withdrawRequests(_ -> true);
+    context.hedgeBudget().recordUsefulBytes(byteCount);
+    counters.requests().increment(sentCount);
+    counters.failedRequests().increment(failedCount);
+    counters.bytes().increment((double) byteCount);
+    counters.unusedBytes().increment((double) unusedBytes);
+  }
+}

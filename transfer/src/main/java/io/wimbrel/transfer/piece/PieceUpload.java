@@ -1,0 +1,302 @@
+package io.wimbrel.transfer.piece;
+
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficClass;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.transfer.fleet.Placement;
+import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.host.Direction;
+import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path. It stores sealed pieces on distinct hosts, and sends a piece to another host when
+ * its request fails or becomes overdue.
+ */
+public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
+  /**
+   * The pieces to store.
+   *
+   * @param sealedPieces by piece index, for the bits of pieceMask
+   * @param cachedMask the pieces that hosts should keep in their page cache
+   * @param requiredCount below this many stored pieces, an overdue request is awaited until it
+   *     times out
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Plan(
+      int shardId,
+      long chunkId,
+      long epoch,
+      byte[][] sealedPieces,
+      long pieceMask,
+      long cachedMask,
+      int requiredCount) {}
+
+  /**
+   * The confirmed pieces, at most one for each index.
+   *
+   * @param allHostsFull every eligible host was tried and answered FULL
+   */
+  public record Result(
+      List<StoredPiece> storedPieces, boolean allHostsFull, TransferStatistics statistics) {}
+
+  /** Refusals are immediate and do not count. */
+  private static final int MAX_REQUESTS_PER_PIECE = 5;
+
+  private static final int MAX_REFUSAL_COUNT = 256;
+  private static final long MIN_ABANDON_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Confirmed pieces wait at most this long for slower ones before they are reported. */
+  private static final long MAX_STAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Unless the chunk is at risk, a host this many times slower than needed is as good as any. */
+  private static final int ACCEPTED_SLOWDOWN = 4;
+
+  private static final int SPARE_CANDIDATE_COUNT = 6;
+  private static final int SPARE_STAGE_PIECE_COUNT = 2;
+
+  private final Plan plan;
+  private final Placement placement;
+
+  private final int[] requestCounts;
+  private final List<StoredPiece> storedPieces = new ArrayList<>();
+  private long remainingMask;
+
+  /** Pieces for which no host or request remains. */
+  private long exhaustedMask;
+
+  private int refusalCount;
+
+  private List<TrackedHost> unrankedCandidates = List.of();
+  private @Nullable Consumer<List<StoredPiece>> stageListener;
+  private int stagePieceCount = Integer.MAX_VALUE;
+
+  /** The pieces that wait until the first stage is confirmed. */
+  private long laterMask;
+
+  private long stageDeadlineNanos;
+
+  public PieceUpload(
+      TransferContext context, TransferPolicy policy, Plan plan, Placement placement) {
+    super(context, policy, Direction.WRITE);
+    this.plan = plan;
+    this.placement = placement;
+
+    requestCounts = new int[plan.sealedPieces().length];
+    remainingMask = plan.pieceMask();
+  }
+
+  /**
+   * Passes the confirmed pieces to listener, at most once and only while others are pending: when
+   * there are pieceCount of them, or when the first has waited for MAX_STAGE_DELAY_NANOS. In the
+   * first case the others are sent afterwards, at the priority of a safe chunk.
+   */
+  public PieceUpload reportStage(int pieceCount, Consumer<List<StoredPiece>> listener) {
+    stagePieceCount = pieceCount;
+    stageListener = listener;
+    return this;
+  }
+
+  @Override
+  void prepareOperation(long nowNanos) {
+    if (remainingMask == 0 || policy.placementChoiceCount() == 1) {
+      return;
+    }
+    int pieceBytes = plan.sealedPieces()[Long.numberOfTrailingZeros(remainingMask)].length;
+    if (isSurveyUseful(pieceBytes)) {
+      int pieceCount = Long.bitCount(remainingMask);
+      unrankedCandidates =
+          placement.sampleCandidates(2 * pieceCount + SPARE_CANDIDATE_COUNT, nowNanos);
+      startSurvey(unrankedCandidates, pieceCount, pieceBytes, nowNanos);
+      int firstCount = Math.min(stagePieceCount, pieceCount) + SPARE_STAGE_PIECE_COUNT;
+      laterMask =
+          remainingMask
+              & ~PieceMasks.addLowestIndexes(
+                  0, remainingMask & ~placement.getMovedMask(), firstCount);
+    } else {
+      // All pieces together take less time than a commit.
+      stagePieceCount = Integer.MAX_VALUE;
+    }
+  }
+
+  /** Acceptable hosts keep their random order, so that the fastest ones do not get all pieces. */
+  private void rankCandidates(long nowNanos) {
+    int pieceBytes = plan.sealedPieces()[Long.numberOfTrailingZeros(plan.pieceMask())].length;
+    long acceptedNanos =
+        policy.priority().trafficClass() == TrafficClass.URGENT_REPAIR
+            ? 0
+            : ACCEPTED_SLOWDOWN * survey.getLastNeeded(nowNanos).idleNanos();
+    Map<TrackedHost, Long> nanosByHost = new LinkedHashMap<>();
+    for (TrackedHost host : unrankedCandidates) {
+      if (survey.hasAnswered(host)) {
+        nanosByHost.put(
+            host,
+            Math.max(acceptedNanos, survey.predictRequest(host, pieceBytes, nowNanos).nanos()));
+      }
+    }
+    placement.rankHosts(
+        nanosByHost.keySet().stream().sorted(Comparator.comparing(nanosByHost::get)).toList());
+    unrankedCandidates = List.of();
+  }
+
+  private void reportDueStage(long nowNanos) {
+    if (stageListener == null || storedPieces.isEmpty()) {
+      return;
+    }
+    if (nowNanos - stageDeadlineNanos >= 0) {
+      stageListener.accept(List.copyOf(storedPieces));
+      stageListener = null;
+    } else {
+      requestCheck(nowNanos, stageDeadlineNanos - nowNanos);
+    }
+  }
+
+  @Override
+  @Nullable Result advanceOperation(long nowNanos) {
+    if (!unrankedCandidates.isEmpty() && survey.hasAnswers()) {
+      rankCandidates(nowNanos);
+    }
+
+    sendPieces(nowNanos);
+    if (laterMask != 0
+        && (storedPieces.size() >= stagePieceCount
+            || exhaustedMask != 0
+            || pendingRequests.isEmpty())) {
+      if (storedPieces.size() >= stagePieceCount) {
+        priority = new Priority(TrafficClass.REPAIR, priority.health() + storedPieces.size());
+      }
+      laterMask = 0;
+      sendPieces(nowNanos);
+    }
+    for (PieceRequest request : pendingRequests) {
+      if (isAwaited(request, nowNanos)) {
+        reportDueStage(nowNanos);
+        return null;
+      }
+    }
+    boolean allHostsFull =
+        storedPieces.isEmpty()
+            && refusalCount < MAX_REFUSAL_COUNT
+            && Arrays.stream(requestCounts).allMatch(count -> count == 0);
+    return new Result(storedPieces, allHostsFull, getStatistics());
+  }
+
+  @Override
+  void handleFailure(PieceRequest request, HostException.Code code, long nowNanos) {
+    placement.removeProviderPiece(request.host);
+    if (code == HostException.Code.FULL || code == HostException.Code.STORAGE_ERROR) {
+      request.host.recordWriteRefusal(nowNanos);
+    }
+    if (code == HostException.Code.FULL && refusalCount < MAX_REFUSAL_COUNT) {
+      refusalCount++;
+      requestCounts[request.pieceIndex]--;
+    }
+  }
+
+  private void sendPieces(long nowNanos) {
+    long unsentMask = remainingMask & ~exhaustedMask & ~laterMask;
+    for (PieceRequest request : pendingRequests) {
+      if (!request.overdue) {
+        unsentMask &= ~(1L << request.pieceIndex);
+      }
+    }
+    while (unsentMask != 0) {
+      // One request per piece and pass, so that a few pieces cannot take all remaining hosts.
+      for (int index : placement.orderPieces(unsentMask)) {
+        if (sendPiece(index, nowNanos)) {
+          unsentMask &= ~(1L << index);
+        }
+      }
+      unsentMask &= ~exhaustedMask;
+    }
+  }
+
+  private boolean isAwaited(PieceRequest request, long nowNanos) {
+    // A host that confirms a redundant copy can take a piece for which no other host remains.
+    boolean useful =
+        PieceMasks.containsIndex(remainingMask, request.pieceIndex)
+            || (remainingMask & exhaustedMask) != 0;
+
+    return useful
+        && (!request.overdue
+            || storedPieces.size() < plan.requiredCount()
+            || nowNanos - request.startNanos
+                < Math.max(MIN_ABANDON_DELAY_NANOS, getHedgeDelayNanos(request, nowNanos)));
+  }
+
+  /** Returns whether the piece was sent to a host that is expected to respond. */
+  private boolean sendPiece(int index, long nowNanos) {
+    TrackedHost host =
+        requestCounts[index] < MAX_REQUESTS_PER_PIECE
+            ? placement.chooseHost(index, nowNanos)
+            : null;
+    if (host == null) {
+      exhaustedMask |= 1L << index;
+      return false;
+    }
+    requestCounts[index]++;
+    byte[] piece = plan.sealedPieces()[index];
+    PieceRequest request =
+        beginRequest(
+            index, host, piece.length, placement.isResponseExpected(index, host), nowNanos);
+    PieceKey key = new PieceKey(plan.shardId(), plan.chunkId(), index);
+    trackResponse(
+        request,
+        context
+            .client()
+            .writePiece(
+                host.getRecord(),
+                key,
+                plan.epoch(),
+                piece,
+                priority,
+                PieceMasks.containsIndex(plan.cachedMask(), index)
+                    ? HostClient.Caching.CACHED
+                    : HostClient.Caching.UNCACHED,
+                HostClient.NO_DEADLINE),
+        bootId -> () -> confirmPiece(index, host, bootId));
+    return !request.overdue;
+  }
+
+  private void confirmPiece(int index, TrackedHost host, long bootId) {
+    if (!PieceMasks.containsIndex(remainingMask, index)) {
+      // The copy stays unreferenced, and garbage collection removes it.
+      recordUnusedBytes(plan.sealedPieces()[index].length);
+      placement.releaseHost(host);
+      exhaustedMask = 0;
+      return;
+    }
+    long nowNanos = context.getTimeNanos();
+    long knownBootId = host.getRecord().getStatus().getBootId();
+    if (knownBootId != 0 && bootId != knownBootId) {
+      // The shard records the piece only if the host shows this boot id in its next probe.
+      host.recordWriteRefusal(nowNanos);
+    }
+    remainingMask &= ~(1L << index);
+    if (requestCounts[index] > 1 && exhaustedMask == 0) {
+      withdrawRequests(request -> request.pieceIndex == index);
+    }
+    storedPieces.add(
+        StoredPiece.newBuilder()
+            .setPieceIndex(index)
+            .setHostId(host.getHostId())
+            .setBootId(bootId)
+            .build());
+    if (storedPieces.size() == stagePieceCount) {
+      stageDeadlineNanos = nowNanos;
+    } else if (storedPieces.size() == 1) {
+      stageDeadlineNanos = nowNanos + MAX_STAGE_DELAY_NANOS;
+    }
+  }
+}

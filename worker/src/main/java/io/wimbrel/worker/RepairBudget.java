@@ -1,0 +1,84 @@
+package io.wimbrel.worker;
+
+import io.wimbrel.protocol.link.MovingAverage;
+import java.time.Duration;
+
+/**
+ * The admission rule: how many repairs a worker may have in progress. By Little's law, a budget of
+ * several times the bytes that finish in one unloaded repair duration keeps the bottleneck busy,
+ * and lets a repair wait for only a few such durations. Until repairs finish, the budget is the
+ * worker's share of a few downloads per host.
+ */
+final class RepairBudget {
+  private static final int MIN_REPAIR_COUNT = 4;
+  private static final int MAX_REPAIR_COUNT = 8000;
+
+  /** A repair waits for its slowest source, so a link stays busy only with several in its queue. */
+  private static final int URGENT_DOWNLOADS_PER_HOST = 8;
+
+  private static final int URGENT_DURATION_FACTOR = 3;
+
+  /** Fewer for other repairs, because a fault wastes the metadata read of each one in progress. */
+  private static final int DOWNLOADS_PER_HOST = 2;
+
+  private static final int DURATION_FACTOR = 2;
+
+  /** Covers the batches of grants, requests and commits. */
+  private static final double MIN_DURATION_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final double SAMPLE_WEIGHT = 0.1;
+
+  private double meanRepairBytes;
+  private double meanServiceNanos;
+  private double meanDurationNanos;
+  private double hostShare;
+
+  /** An exponentially decaying sum of the finished repairs' bytes, as of finishedNanos. */
+  private double finishedBytes;
+
+  private long finishedNanos;
+
+  RepairBudget(long nowNanos) {
+    finishedNanos = nowNanos;
+  }
+
+  /** Sets the number of repairs per worker at which each host serves one download. */
+  void setHostShare(double repairCount) {
+    hostShare = repairCount;
+  }
+
+  /** Returns the budget, in repairs of the recent mean size. */
+  int getLimit(boolean urgent, long nowNanos) {
+    double bytesPerNano = getFinishedBytes(nowNanos) / getDecayNanos();
+    double finishedCount =
+        bytesPerNano
+            * Math.max(MIN_DURATION_NANOS, meanServiceNanos)
+            / Math.max(1, meanRepairBytes);
+    double repairCount =
+        urgent
+            ? URGENT_DOWNLOADS_PER_HOST * hostShare + URGENT_DURATION_FACTOR * finishedCount
+            : DOWNLOADS_PER_HOST * hostShare + DURATION_FACTOR * finishedCount;
+    return Math.clamp((long) Math.ceil(repairCount), MIN_REPAIR_COUNT, MAX_REPAIR_COUNT);
+  }
+
+  void recordStart(long byteCount) {
+    meanRepairBytes = MovingAverage.addSample(meanRepairBytes, byteCount, SAMPLE_WEIGHT);
+  }
+
+  /** Records a repair that took durationNanos, and would have taken serviceNanos on idle links. */
+  void recordSuccess(long byteCount, long durationNanos, long serviceNanos, long nowNanos) {
+    finishedBytes = getFinishedBytes(nowNanos) + byteCount;
+    finishedNanos = nowNanos;
+    meanServiceNanos = MovingAverage.addSample(meanServiceNanos, serviceNanos, SAMPLE_WEIGHT);
+    meanDurationNanos = MovingAverage.addSample(meanDurationNanos, durationNanos, SAMPLE_WEIGHT);
+  }
+
+  private double getFinishedBytes(long nowNanos) {
+    return finishedBytes * Math.exp((finishedNanos - nowNanos) / getDecayNanos());
+  }
+
+  /** Repairs that begin together end together, so a shorter average would inflate the rate. */
+  private double getDecayNanos() {
+    return Math.max(MIN_DURATION_NANOS, meanDurationNanos);
+  }
+}

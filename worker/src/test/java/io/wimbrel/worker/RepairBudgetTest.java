@@ -1,0 +1,41 @@
+package io.wimbrel.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RepairBudgetTest {
+  private record Repair(long startNanos, long endNanos) {}
+
+  /** Repairs take serviceS on idle links, and a bottleneck passes repairsPerS of them. */
+  @ParameterizedTest
+  @CsvSource({"1, 40", "10, 4", "1, 400", "30, 1"})
+  void keepsABottleneckBusyWithABoundedWait(double serviceS, double repairsPerS) {
+    var budget = new RepairBudget(0);
+    Queue<Repair> running = new ArrayDeque<>();
+    long serviceNanos = (long) (serviceS * 1e9);
+    long nowNanos = 0;
+    long freeNanos = 0;
+    List<Repair> finished = new ArrayList<>();
+    while (nowNanos < 100 * serviceNanos) {
+      while (running.size() < budget.getLimit(true, nowNanos)) {
+        freeNanos = Math.max(freeNanos, nowNanos) + (long) (1e9 / repairsPerS);
+        running.add(new Repair(nowNanos, freeNanos + serviceNanos));
+        budget.recordStart(1000);
+      }
+      Repair repair = running.remove();
+      nowNanos = repair.endNanos();
+      budget.recordSuccess(1000, nowNanos - repair.startNanos(), serviceNanos, nowNanos);
+      finished.add(repair);
+    }
+
+    assertThat(finished.size() / (100 * serviceS)).isGreaterThan(0.9 * repairsPerS);
+    assertThat(finished)
+        .allMatch(repair -> repair.endNanos() - repair.startNanos() < 6 * serviceNanos);
+  }
+}
