@@ -31,7 +31,7 @@
     <maven.compiler.target>25</maven.compiler.target>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <argLine>-Xmx2g --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --add-opens=java.base/java.io=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/config/logback-test.xml</argLine>
+    <argLine>-Xmx2g --add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dlogback.configurationFile=${maven.multiModuleProjectDirectory}/config/logback-test.xml</argLine>
   </properties>
 
   <dependencyManagement>

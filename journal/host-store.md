@@ -19,6 +19,8 @@ The state word is safe because every failure leans toward keeping data: a lost o
 
 The index takes 20 bytes per slot. Epochs and trash times stay on disk, since only overwrites and collection need them. Slots are in hash order, so an inventory cursor is a hash value and needs no sorted copy or server-side state.
 
+[Index files](host-index.md) later replaced the rewriting in place, and `mincore` replaced `preadv2`.
+
 ## Measured
 
 While 8 host processes loaded about 42,000 pieces/s on a shared 8-core AMD EPYC VM, the log writer took 27% of one process's CPU, `fdatasync` alone 11%, and the network threads 72%. Background writes wait 8 ms after a small batch to share an fsync; client writes do not wait. The effect of that delay by itself was not measured.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * which costs more than a small read, so a file with many small reads stays mapped. Thread-safe.
  */
 final class PageResidency implements AutoCloseable {
+  private static final int MAX_SMALL_BYTES = 32 << 10;
   private static final int SMALL_READS_PER_MAPPING = 256;
 
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -23,8 +24,7 @@ final class PageResidency implements AutoCloseable {
 
   // replaceMapping takes ownership of the shared arena.
   @SuppressWarnings("MustBeClosedChecker")
-  boolean isLoaded(FileChannel channel, long offset, long length, boolean small)
-      throws IOException {
+  boolean isLoaded(FileChannel channel, long offset, long length) throws IOException {
     lock.readLock().lock();
     try {
       if (offset + length <= mapping.byteSize()) {
@@ -37,7 +37,8 @@ final class PageResidency implements AutoCloseable {
     if (offset + length > channel.size()) {
       return false;
     }
-    if (small && unmappedReadCount.incrementAndGet() % SMALL_READS_PER_MAPPING == 0) {
+    if (length <= MAX_SMALL_BYTES
+        && unmappedReadCount.incrementAndGet() % SMALL_READS_PER_MAPPING == 0) {
       Arena arena = Arena.ofShared();
       replaceMapping(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, offset + length, arena));
     }

@@ -12,9 +12,6 @@ import java.nio.file.StandardOpenOption;
 
 /** Part of a stored piece. It keeps its segment open across compaction until it is released. */
 public final class PieceRange extends DefaultFileRegion {
-  /** Up to this size a copy costs less than sendfile. */
-  private static final int MAX_SMALL_BYTES = 32 << 10;
-
   private static final FileChannel NULL_DEVICE = openNullDevice();
 
   private final Segment segment;
@@ -24,10 +21,6 @@ public final class PieceRange extends DefaultFileRegion {
     super(segment.getChannel(), position, count);
     channel = segment.getChannel();
     this.segment = segment;
-  }
-
-  public boolean isSmall() {
-    return count() <= MAX_SMALL_BYTES;
   }
 
   /**
@@ -43,11 +36,6 @@ public final class PieceRange extends DefaultFileRegion {
     };
   }
 
-  /** As {@link #readBytes}, for a range that {@link #isCached}. */
-  public void readCachedBytes(ByteBuffer target) throws IOException {
-    readBytes(target);
-  }
-
   /** Fills target, which has at most count() bytes remaining, from the start of the range. */
   public void readBytes(ByteBuffer target) throws IOException {
     segment.readFully(target, position());
@@ -56,7 +44,7 @@ public final class PieceRange extends DefaultFileRegion {
   /** Returns whether the whole range is in the page cache. It does not wait for the disk. */
   public boolean isCached() {
     try {
-      return segment.residency.isLoaded(channel, position(), count(), isSmall());
+      return segment.residency.isLoaded(channel, position(), count());
     } catch (IOException e) {
       return false;
     }
