@@ -43,7 +43,7 @@ final class FaultCommand implements Runnable {
   @Parameters(
       paramLabel = "ACTION",
       description =
-          "hosts_offline, hosts_slow, hosts_flap, hosts_corrupt, hosts_drop_pieces, hosts_wipe, hosts_full, hosts_join, or hosts_recover, which ends the faults of --hosts or of all hosts.")
+          "hosts_offline, hosts_slow, hosts_flap, hosts_corrupt, hosts_drop_pieces, hosts_evade_audits, hosts_wipe, hosts_full, hosts_join, or hosts_recover, which ends the faults of --hosts or of all hosts.")
   private @Nullable String actionName;
 
   @Option(

@@ -57,6 +57,8 @@ final class AuditSampler {
         samplesByHost.getOrDefault(hostId, List.of()).stream()
             .mapToInt(Integer::intValue)
             .toArray();
+    // A second visit in the same round needs other pieces.
+    samplesByHost.remove(hostId);
     int[] source =
         candidates.length >= count
             ? candidates

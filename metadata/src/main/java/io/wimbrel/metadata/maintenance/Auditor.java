@@ -1,212 +1,200 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
-import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import io.wimbrel.protocol.v1.HostStatus;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Samples pieces on every online host, once per round, in the shards that this node leads. Shards
- * get samples in proportion to their chunk counts, so the cluster's total does not depend on the
- * number of shards or nodes. Confined to one thread.
+ * Samples pieces on every online host, in the shards that this node leads, and commits failed
+ * audits, quarantines and releases. A visit starts by the clock alone: it waits for no listing and
+ * no other host. Confined to one thread, except for {@link #getClearedHostIds}.
  */
 final class Auditor {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
-  /** Any two minutes hold 18 samples of a host, which miss a 30% loss with probability 0.16%. */
-  static final Duration ROUND_DURATION = Duration.ofSeconds(54);
-
-  private static final int SAMPLES_PER_ROUND = 9;
-
-  /** Consecutive visits with an unanswered read that count as one failed audit. */
-  private static final int MAX_UNANSWERED_VISITS = 3;
-
-  private static final int MAX_OPEN_VISITS = 1024;
-  private static final int QUARANTINE_AUDIT_COUNT = 3;
-
-  private record ShardSamples(
-      ShardInventory inventory, AuditSampler sampler, double samplesPerHost) {}
-
-  private record Visit(
-      int hostId, List<PieceLocation> pieces, List<CompletableFuture<Verdict>> verdicts) {}
+  /** More than three rounds. */
+  static final Duration MAX_AUDIT_AGE = Duration.ofMinutes(3);
 
   private final MaintenanceContext context;
   private final List<ShardInventory> inventories;
-  private final List<Visit> openVisits = new ArrayList<>();
-  private final Int2IntOpenHashMap unansweredVisitCounts = new Int2IntOpenHashMap();
-
-  /** Gives each host a fixed phase in the round, which differs between nodes. */
-  private final int phaseSeed = ThreadLocalRandom.current().nextInt();
-
-  private final Queue<Integer> remainingHostIds = new ArrayDeque<>();
-  private List<ShardInventory> sampledInventories = List.of();
-  private List<ShardSamples> samples = List.of();
-  private long sampledChunkCount;
-  private long roundStartNanos;
-
-  /** A moving average over visits. When it is low, the fault is likely at this node. */
-  private double answeredFraction = 1;
+  private final WeightedSampler sampler;
+  private final HostRelease release;
+  private final Map<Integer, HostAudit> audits = new HashMap<>();
+  private final Map<Integer, CompletableFuture<AuditVisit>> openVisits = new HashMap<>();
+  private volatile Set<Integer> clearedHostIds = Set.of();
+  private long lastStepNanos;
 
   Auditor(MaintenanceContext context, List<ShardInventory> inventories, long nowNanos) {
     this.context = context;
     this.inventories = inventories;
-    roundStartNanos = nowNanos - ROUND_DURATION.toNanos();
+    sampler = new WeightedSampler(context);
+    release = new HostRelease(context);
+    lastStepNanos = nowNanos;
   }
 
   /** Evaluates finished visits and starts those that are due. It does not wait for hosts. */
   void runAudits(long nowNanos) {
-    finishVisits();
-    if (remainingHostIds.isEmpty() && nowNanos - roundStartNanos >= ROUND_DURATION.toNanos()) {
-      context.cluster().getSnapshot().getHosts().stream()
-          .filter(host -> !host.getStatus().getRemoved())
-          .map(host -> host.getStatus().getHostId())
-          .sorted(Comparator.comparingLong(this::getPhaseNanos))
-          .forEach(remainingHostIds::add);
-      if (remainingHostIds.isEmpty()) {
-        return;
-      }
-      unansweredVisitCounts
-          .keySet()
-          .removeIf((int hostId) -> context.cluster().getSnapshot().findHost(hostId) == null);
-      roundStartNanos = nowNanos;
-      sampledInventories = List.of();
-      samples = List.of();
-    }
-    updateSamples();
-    while (!remainingHostIds.isEmpty()
-        && getPhaseNanos(remainingHostIds.element()) <= nowNanos - roundStartNanos
-        && openVisits.size() < MAX_OPEN_VISITS) {
-      HostRecord host = context.cluster().findReachableHost(remainingHostIds.remove());
-      if (host != null) {
-        startVisit(host);
-      }
-    }
-  }
-
-  /** Evaluates the visits whose reads have ended, and returns whether none remains open. */
-  boolean finishVisits() {
-    List<Visit> finished = new ArrayList<>();
-    openVisits.removeIf(visit ->
-        visit.verdicts.stream().allMatch(CompletableFuture::isDone) && finished.add(visit));
-    finished.forEach(this::evaluateVisit);
-    return openVisits.isEmpty();
-  }
-
-  private long getPhaseNanos(int hostId) {
-    return Math.floorMod(
-        HashCommon.murmurHash3((long) hostId + phaseSeed), ROUND_DURATION.toNanos());
-  }
-
-  /** Draws again in a new round, after a leader change, or when the shards have grown by half. */
-  private void updateSamples() {
     List<ShardInventory> led =
         inventories.stream().filter(inventory -> inventory.getShard().isLeader()).toList();
-    long ledChunkCount =
-        led.stream().mapToLong(inventory -> inventory.getShard().countChunks()).sum();
-    if (led.equals(sampledInventories) && ledChunkCount <= sampledChunkCount * 1.5) {
-      return;
+    List<Shard> ledShards = led.stream().map(ShardInventory::getShard).toList();
+    sampler.updateSamples(ledShards, nowNanos);
+    List<HostRecord> hosts = observeHosts(nowNanos);
+    Set<Integer> reconciledHostIds = applyListings(hosts, led);
+    List<HostChange> changes = finishVisits(hosts, nowNanos);
+    clearedHostIds =
+        reconciledHostIds.stream()
+            .filter(hostId -> getAudit(hostId).isCleared(nowNanos))
+            .collect(Collectors.toUnmodifiableSet());
+    changes.addAll(
+        release.pollReleases(
+            clearedHostIds.stream()
+                .filter(hostId -> getAudit(hostId).mayProposeRelease(nowNanos))
+                .toList(),
+            ledShards));
+    hosts.forEach(host -> startVisitIfDue(host, nowNanos));
+    updateAlerts(hosts);
+    if (!changes.isEmpty()) {
+      context.cluster().updateHosts(changes);
     }
-    Set<Integer> ledIds =
-        led.stream()
-            .map(inventory -> inventory.getShard().getShardId())
-            .collect(Collectors.toSet());
-    // An unreachable shard counts as empty, which only adds samples.
-    long totalChunkCount =
-        ledChunkCount
-            + IntStream.range(0, context.config().shardCount())
-                .filter(shardId -> !ledIds.contains(shardId))
-                .mapToObj(shardId -> context.cluster().countChunks(shardId).exceptionally(_ -> 0L))
-                .toList()
-                .stream()
-                .mapToLong(Rpcs::await)
-                .sum();
-    int hostCount = context.cluster().listReachableHosts().size();
-    List<ShardSamples> drawn = new ArrayList<>();
-    for (ShardInventory inventory : led) {
-      double share =
-          Math.min(1, inventory.getShard().countChunks() / (double) Math.max(1, totalChunkCount));
-      var sampler =
-          new AuditSampler(
-              inventory.getShard(),
-              hostCount,
-              (int) Math.ceil(SAMPLES_PER_ROUND * share),
-              context.config().totalPieces());
-      drawn.add(new ShardSamples(inventory, sampler, SAMPLES_PER_ROUND * share));
-    }
-    samples = drawn;
-    sampledInventories = led;
-    sampledChunkCount = ledChunkCount;
   }
 
-  private void startVisit(HostRecord host) {
-    List<PieceLocation> pieces = new ArrayList<>();
-    double credit = ThreadLocalRandom.current().nextDouble();
-    for (ShardSamples shard : samples) {
-      credit += shard.samplesPerHost;
-      int count = (int) credit;
-      credit -= count;
-      // Before reconciliation, a referenced piece may be in the trash through no fault of the host.
-      if (count > 0 && shard.inventory.hasExaminedHost(host)) {
-        pieces.addAll(shard.sampler.drawSamples(host, count));
+  /** Returns the suspect hosts whose check by this node is clean. Thread-safe. */
+  Set<Integer> getClearedHostIds() {
+    return clearedHostIds;
+  }
+
+  private List<HostRecord> observeHosts(long nowNanos) {
+    List<HostRecord> hosts =
+        context.cluster().getSnapshot().getHosts().stream()
+            .filter(host -> !host.getStatus().getRemoved())
+            .toList();
+    // The time for which this node was paused says nothing about the hosts.
+    long elapsedNanos = Math.min(nowNanos - lastStepNanos, HostAudit.ROUND_DURATION.toNanos());
+    lastStepNanos = nowNanos;
+    Set<Integer> hostIds = new HashSet<>();
+    for (HostRecord host : hosts) {
+      hostIds.add(host.getStatus().getHostId());
+      getAudit(host.getStatus().getHostId()).observeHost(host, nowNanos, elapsedNanos);
+    }
+    audits.keySet().retainAll(hostIds);
+    openVisits.keySet().retainAll(hostIds);
+    return hosts;
+  }
+
+  /** Returns the suspect hosts that every led shard has reconciled, and records their losses. */
+  private Set<Integer> applyListings(List<HostRecord> hosts, List<ShardInventory> led) {
+    Set<Integer> hostIds = new HashSet<>();
+    for (HostRecord host : hosts) {
+      int hostId = host.getStatus().getHostId();
+      if (HostAudit.isSuspect(host)
+          && led.stream().allMatch(inventory -> inventory.getSchedule().isReconciled(host))) {
+        hostIds.add(hostId);
+        if (led.stream().anyMatch(inventory -> inventory.getSchedule().hasListedLoss(hostId))) {
+          getAudit(hostId).recordListedLoss();
+        }
       }
     }
-    if (!pieces.isEmpty()) {
-      openVisits.add(
-          new Visit(
-              host.getStatus().getHostId(),
-              pieces,
-              pieces.stream().map(context.checker()::checkRandomFrame).toList()));
-    }
+    return hostIds;
   }
 
-  private void evaluateVisit(Visit visit) {
-    boolean failed = false;
-    boolean answered = true;
-    for (int i = 0; i < visit.pieces.size(); i++) {
-      PieceLocation piece = visit.pieces.get(i);
-      Verdict verdict = visit.verdicts.get(i).join();
-      answered &= verdict != Verdict.UNKNOWN;
-      if (verdict == Verdict.BAD && piece.shard().isLeader() && piece.isStillRecorded()) {
-        PieceChecker.commitReports(piece.shard(), List.of(piece.toReport(false)));
-        failed = true;
+  private List<HostChange> finishVisits(List<HostRecord> hosts, long nowNanos) {
+    List<HostAudit> sampled =
+        hosts.stream()
+            .filter(HostRegistry::isReachable)
+            .map(host -> getAudit(host.getStatus().getHostId()))
+            .filter(HostAudit::hasBeenSampled)
+            .toList();
+    // If most hosts do not answer, the fault is likely at this node. They still become overdue.
+    if (2 * sampled.stream().filter(HostAudit::hasUnansweredRead).count() > sampled.size()) {
+      sampled.forEach(HostAudit::discardUnansweredVisits);
+    }
+    List<HostChange> changes = new ArrayList<>();
+    for (HostRecord host : hosts) {
+      int hostId = host.getStatus().getHostId();
+      CompletableFuture<AuditVisit> visit = openVisits.get(hostId);
+      if (visit == null || !visit.isDone()) {
+        continue;
+      }
+      openVisits.remove(hostId, visit);
+      if (visit.isCompletedExceptionally()) {
+        LOG.warn("The audit of host {} has no result: {}", hostId, visit.exceptionNow().toString());
+      } else {
+        evaluateVisit(host, visit.join(), nowNanos).ifPresent(changes::add);
       }
     }
-    answeredFraction += 0.1 * ((answered ? 1 : 0) - answeredFraction);
-    HostRecord host = context.cluster().findReachableHost(visit.hostId);
-    if (answered || host == null || answeredFraction < 0.5) {
-      unansweredVisitCounts.remove(visit.hostId);
-    } else {
-      failed |= unansweredVisitCounts.addTo(visit.hostId, 1) + 1 >= MAX_UNANSWERED_VISITS;
-    }
-    if (failed && host != null) {
-      recordFailedAudit(host);
-    }
+    return changes;
   }
 
-  /** Every shard leader reacts to the new count by checking the whole host. */
-  private void recordFailedAudit(HostRecord host) {
-    int count = host.getFailedAuditCount() + 1;
-    var change =
-        HostChange.newBuilder().setHostId(host.getStatus().getHostId()).setFailedAuditCount(count);
-    if (count >= QUARANTINE_AUDIT_COUNT) {
+  private Optional<HostChange> evaluateVisit(HostRecord host, AuditVisit visit, long nowNanos) {
+    int hostId = host.getStatus().getHostId();
+    HostAudit.Outcome outcome = getAudit(hostId).finishVisit(visit, nowNanos);
+    // Every node writes the same count, so an incident counts once.
+    var change = HostChange.newBuilder().setHostId(hostId).setFailedAuditCount(1);
+    if (outcome == HostAudit.Outcome.NO_CHANGE || host.getStatus().getQuarantined()) {
+      return Optional.empty();
+    }
+    if (outcome == HostAudit.Outcome.QUARANTINED) {
       change.setQuarantined(true);
+    } else if (HostAudit.isSuspect(host)) {
+      inventories.forEach(inventory -> inventory.getSchedule().requestHost(hostId));
+      return Optional.empty();
     }
-    LOG.warn("Host {} failed audit number {}", change.getHostId(), count);
-    context.cluster().updateHost(change.build());
+    LOG.warn(
+        "Host {} {}: {} pieces of its last audit were bad, and {} reads unanswered",
+        hostId,
+        change.getQuarantined() ? "is quarantined" : "is suspect",
+        visit.badPieces().size(),
+        visit.unansweredPieces().size());
+    return Optional.of(change.build());
+  }
+
+  private void startVisitIfDue(HostRecord host, long nowNanos) {
+    int hostId = host.getStatus().getHostId();
+    HostAudit audit = getAudit(hostId);
+    if (HostRegistry.isReachable(host)
+        && audit.isDue(nowNanos)
+        && !openVisits.containsKey(hostId)) {
+      AuditVisit.Plan plan = audit.startVisit(sampler.drawSamples(host), nowNanos);
+      openVisits.put(
+          hostId,
+          CompletableFuture.supplyAsync(
+              () -> AuditVisit.runVisit(context.checker(), plan), context.executor()));
+    }
+  }
+
+  private void updateAlerts(List<HostRecord> hosts) {
+    List<HostStatus> statuses = hosts.stream().map(HostRecord::getStatus).toList();
+    context.updateHostAlert(
+        "hosts_quarantined",
+        "cluster",
+        statuses.stream().filter(HostStatus::getQuarantined).map(HostStatus::getHostId).toList(),
+        "are quarantined after failed audits");
+    context.updateHostAlert(
+        "audits_overdue",
+        "cluster",
+        statuses.stream()
+            .filter(HostStatuses::isLive)
+            .map(HostStatus::getHostId)
+            .filter(hostId -> getAudit(hostId).getUnauditedNanos() > MAX_AUDIT_AGE.toNanos())
+            .toList(),
+        "count as live but have passed no audit for " + MAX_AUDIT_AGE.toMinutes() + " minutes");
+  }
+
+  private HostAudit getAudit(int hostId) {
+    return audits.computeIfAbsent(hostId, _ -> new HostAudit(lastStepNanos));
   }
 }

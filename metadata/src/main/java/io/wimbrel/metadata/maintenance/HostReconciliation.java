@@ -6,8 +6,6 @@ import com.google.common.collect.Lists;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.piece.InventoryEntry;
-import io.wimbrel.protocol.piece.PieceKey;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
@@ -22,8 +20,9 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,10 +30,13 @@ import java.util.stream.IntStream;
  * is trashed or deleted until the host's referenced pieces are out of the trash.
  */
 final class HostReconciliation {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Bounds how long a host can delay a pass, once by its listing and once by adoption. */
-  private static final Duration PHASE_TIMEOUT = Duration.ofMinutes(2);
+  /** Bounds how long a host holds a slot. The next attempt does the remaining work. */
+  private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Nine times the pieces of a full-size host. Bounds the CPU time that a listing can use. */
+  private static final long MAX_UNREFERENCED_COUNT = 1 << 24;
 
   private static final int REQUEST_ENTRY_COUNT = 512;
 
@@ -42,84 +44,99 @@ final class HostReconciliation {
   private static final int MAX_CANDIDATE_COUNT = 1 << 16;
 
   private final InventoryPass pass;
-  private final ReferenceBatch batch;
+  private final PieceAdoption adoption;
+  private final HostDeadline deadline = HostDeadline.startTimer(HOST_TIMEOUT);
   private final HostRecord host;
   private final InventoryReport.Builder report;
   private final Shard shard;
   private final InventoryClient client;
   private final HostReferences references;
-  private final Map<PieceKey, Integer> referenceIndexes;
+  private final ToIntFunction<InventoryEntry> referenceLookup;
   private final BitSet listedReferences = new BitSet();
   private final List<InventoryEntry> restorable = new ArrayList<>();
   private final List<InventoryEntry> adoptable = new ArrayList<>();
   private final List<InventoryEntry> garbage = new ArrayList<>();
   private final List<InventoryEntry> trash = new ArrayList<>();
   private int trashCount;
+  private int recordReadCount;
 
   HostReconciliation(
-      InventoryPass pass, ReferenceBatch batch, HostRecord host, InventoryReport.Builder report) {
+      InventoryPass pass,
+      HostReferences references,
+      HostRecord host,
+      InventoryReport.Builder report) {
     this.pass = pass;
-    this.batch = batch;
+    this.references = references;
     this.host = host;
     this.report = report;
     shard = pass.shard;
     client = pass.context.client();
-    references = batch.readReferences(host);
-    referenceIndexes = references.indexByKey(shard.getShardId());
+    referenceLookup = references.createLookup();
+    adoption = new PieceAdoption(pass, host);
   }
 
   /** Throws HostException if a request to the host fails. */
-  void reconcileHost() {
+  ReconciliationSchedule.Outcome reconcileHost() {
+    pass.adoptableChunks.refreshIfStale();
     listInventory();
     List<PieceReport> missing = findMissingPieces();
     report.setReferencedPieces(references.getCount()).setMissingPieces(missing.size());
-    if (pass.options.mode() == Mode.DRY_RUN) {
+    Mode mode = pass.options.mode();
+    if (mode == Mode.DRY_RUN) {
       report.setRestoredPieces(restorable.size());
     } else {
-      restoreReferencedPieces();
       PieceChecker.commitReports(shard, missing);
-      adoptPieces();
+      restoreReferencedPieces();
     }
-    // Chunks may have become unavailable since the scan, and their spare pieces must stay.
-    boolean unavailableCountStable =
-        shard.countUnavailableChunks()
-            <= (missing.isEmpty() ? batch.getInitialUnavailableCount() : 0);
-    if (pass.options.mode() != Mode.RECONCILE
-        && unavailableCountStable
-        && batch.listsAllUnavailableChunks()) {
+    // Adoption comes last, because the host ignores this pass's trash requests after it.
+    if (mode != Mode.RECONCILE
+        && host.getStatus().getBootId() != 0
+        && protectUnavailableChunks(!missing.isEmpty())) {
       collectGarbage();
     }
+    if (mode != Mode.DRY_RUN) {
+      adoptPieces();
+    }
+    return listedReferences.cardinality() < references.getCount()
+        ? ReconciliationSchedule.Outcome.LISTED_LOSS
+        : ReconciliationSchedule.Outcome.COMPLETE;
   }
 
+  /** Any boot id is accepted, or a host could avoid reconciliation by changing it. */
   private void listInventory() {
-    long deadlineNanos = System.nanoTime() + PHASE_TIMEOUT.toNanos();
+    long maxEntryCount = references.getCount() + MAX_UNREFERENCED_COUNT;
+    long entryCount = 0;
+    long bootId = 0;
     long cursor = 0;
     do {
       InventoryClient.InventoryPage page =
-          Rpcs.await(client.listPieces(host, shard.getShardId(), cursor, REQUEST_TIMEOUT));
-      if (page.bootId() != host.getStatus().getBootId()) {
+          deadline.awaitResponse(
+              client.listPieces(host, shard.getShardId(), cursor, REQUEST_TIMEOUT));
+      if (cursor != 0 && page.bootId() != bootId) {
         throw new HostException(
-            HostException.Code.UNREACHABLE, "the host restarted during the pass");
+            HostException.Code.UNREACHABLE, "the host restarted during its listing");
       }
-      if (page.nextCursor() != 0
-          && (page.nextCursor() <= cursor || System.nanoTime() - deadlineNanos > 0)) {
+      entryCount += page.entries().size();
+      if (page.nextCursor() != 0 && (page.nextCursor() <= cursor || entryCount > maxEntryCount)) {
         throw new HostException(
             HostException.Code.TIMEOUT,
-            "the listing does not end; its cursor is " + page.nextCursor());
+            "the listing does not end; its cursor is %d after %d entries"
+                .formatted(page.nextCursor(), entryCount));
       }
       page.entries().forEach(this::classifyEntry);
+      bootId = page.bootId();
       cursor = page.nextCursor();
     } while (cursor != 0);
   }
 
   private void classifyEntry(InventoryEntry entry) {
-    Integer index = referenceIndexes.get(entry.toKey(shard.getShardId()));
-    if (index != null) {
+    int index = referenceLookup.applyAsInt(entry);
+    if (index >= 0) {
       if (entry.trashed() && !listedReferences.get(index)) {
         restorable.add(entry);
       }
       listedReferences.set(index);
-    } else if (batch.findUnavailableChunk(entry.chunkId()) >= 0) {
+    } else if (isAdoptable(entry)) {
       addCandidate(adoptable, entry);
     } else if (entry.trashed()) {
       // A random sample, so that recent trash cannot hide expired trash pass after pass.
@@ -127,6 +144,28 @@ final class HostReconciliation {
     } else {
       addCandidate(garbage, entry);
     }
+  }
+
+  /** Bounds the record reads that a listing causes. Beyond the bound, entries are kept unread. */
+  private boolean isAdoptable(InventoryEntry entry) {
+    return pass.adoptableChunks.findChunkIndex(entry.chunkId()) >= 0
+        && (++recordReadCount > MAX_CANDIDATE_COUNT || adoption.isCandidate(entry));
+  }
+
+  /**
+   * Withdraws the pieces of chunks that became unavailable during the listing. Returns whether the
+   * rest may be collected.
+   */
+  private boolean protectUnavailableChunks(boolean healthLowered) {
+    AdoptableChunks chunks = pass.adoptableChunks;
+    if (healthLowered) {
+      chunks.addUnavailableChunks();
+    } else {
+      chunks.refreshIfStale();
+    }
+    garbage.removeIf(entry -> chunks.isUnavailable(entry.chunkId()));
+    trash.removeIf(entry -> chunks.isUnavailable(entry.chunkId()));
+    return chunks.containsAllUnavailableChunks();
   }
 
   private void addCandidate(List<InventoryEntry> candidates, InventoryEntry entry) {
@@ -151,44 +190,41 @@ final class HostReconciliation {
   }
 
   private void restoreReferencedPieces() {
-    for (List<InventoryEntry> entries :
-        Lists.partition(restorable, pass.context.getReadBatchSize())) {
-      report.setRestoredPieces(report.getRestoredPieces() + restoreEntries(entries));
-      // A read that found the piece in the trash has marked it unreadable.
-      int[] markedChunks =
-          entries.stream()
-              .mapToInt(
-                  entry -> requireNonNull(referenceIndexes.get(entry.toKey(shard.getShardId()))))
-              .filter(references::isUnreadable)
-              .map(references::getChunkIndex)
-              .toArray();
-      pass.context
-          .checker()
-          .verifyPieces(
-              shard,
-              PieceLocation.readHostPieces(shard, ReadPurpose.RECONCILIATION, host, markedChunks));
+    for (List<InventoryEntry> entries : Lists.partition(restorable, REQUEST_ENTRY_COUNT)) {
+      List<InventoryEntry> restored =
+          deadline.awaitResponse(
+              client.restorePieces(host, shard.getShardId(), entries, REQUEST_TIMEOUT));
+      report.setRestoredPieces(
+          report.getRestoredPieces() + Math.min(restored.size(), entries.size()));
     }
-  }
-
-  private int restoreEntries(List<InventoryEntry> entries) {
-    return Rpcs.await(client.restorePieces(host, shard.getShardId(), entries, REQUEST_TIMEOUT))
-        .size();
+    // A worker that found the piece in the trash has marked it unreadable.
+    int[] markedChunks =
+        restorable.stream()
+            .mapToInt(referenceLookup)
+            .filter(references::isUnreadable)
+            .map(references::getChunkIndex)
+            .toArray();
+    Lists.partition(
+            PieceLocation.readHostPieces(shard, ReadPurpose.RECONCILIATION, host, markedChunks),
+            pass.context.getReadBatchSize())
+        .stream()
+        .takeWhile(_ -> !deadline.hasExpired())
+        .forEach(pieces -> pass.context.checker().verifyPieces(shard, pieces, deadline));
   }
 
   private void adoptPieces() {
-    var adoption = new PieceAdoption(pass.context, shard, batch, host);
-    long deadlineNanos = System.nanoTime() + PHASE_TIMEOUT.toNanos();
     // A random order, so that invalid pieces cannot hide valid ones pass after pass.
     Collections.shuffle(adoptable);
-    for (List<InventoryEntry> entries :
-        Lists.partition(adoptable, pass.context.getReadBatchSize())) {
-      restoreEntries(entries);
-      report.setAdoptedPieces(
-          report.getAdoptedPieces() + adoption.adoptPieces(entries, deadlineNanos));
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new HostException(
-            HostException.Code.TIMEOUT, "adoption took longer than " + PHASE_TIMEOUT);
-      }
+    Map<Boolean, List<InventoryEntry>> entriesByUnavailable =
+        adoptable.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    entry -> pass.adoptableChunks.isUnavailable(entry.chunkId())));
+    for (boolean unavailable : List.of(true, false)) {
+      adoption.adoptPieces(
+          requireNonNull(entriesByUnavailable.get(unavailable)),
+          deadline,
+          count -> report.setAdoptedPieces(report.getAdoptedPieces() + count));
     }
   }
 
@@ -221,25 +257,23 @@ final class HostReconciliation {
   /** Sends entries while budget lasts, and returns statistics of the changed pieces' lengths. */
   private LongSummaryStatistics changeEntries(
       List<InventoryEntry> entries,
-      AtomicLong budget,
+      PieceBudget budget,
       Function<List<InventoryEntry>, CompletableFuture<List<InventoryEntry>>> request) {
     var changed = new LongSummaryStatistics();
     int start = 0;
-    while (start < entries.size()) {
-      int maxCount = Math.min(REQUEST_ENTRY_COUNT, entries.size() - start);
-      int count =
-          (int)
-              Math.min(
-                  maxCount, budget.getAndUpdate(remaining -> Math.max(0, remaining - maxCount)));
-      if (count == 0) {
-        break;
+    try (PieceBudget.HostShare share = budget.openShare()) {
+      while (start < entries.size()) {
+        int count = share.takePieces(Math.min(REQUEST_ENTRY_COUNT, entries.size() - start));
+        if (count == 0) {
+          break;
+        }
+        InventoryPass.checkLeadership(shard);
+        List<InventoryEntry> result =
+            deadline.awaitResponse(request.apply(entries.subList(start, start + count)));
+        result.stream().limit(count).forEach(entry -> changed.accept(entry.length()));
+        share.returnPieces(Math.max(0, count - result.size()));
+        start += count;
       }
-      InventoryPass.checkLeadership(shard);
-      List<InventoryEntry> result =
-          Rpcs.await(request.apply(entries.subList(start, start + count)));
-      result.stream().limit(count).forEach(entry -> changed.accept(entry.length()));
-      budget.addAndGet(Math.max(0, count - result.size()));
-      start += count;
     }
     report.setDeferredPieces(report.getDeferredPieces() + entries.size() - start);
     return changed;

@@ -1,11 +1,16 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.LongBuffer;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.function.ToIntFunction;
 
 /**
  * The pieces that one shard's chunk table records on one host, at 16 bytes each. Not thread-safe.
@@ -19,6 +24,22 @@ final class HostReferences {
    * Per reference: the chunk id, then chunk index (32 bits), UNREADABLE and piece index (8 bits).
    */
   private final LongArrayList words = new LongArrayList();
+
+  /** Reads one host's references through the host index. Not sufficient for deleting pieces. */
+  static HostReferences readHostIndex(Shard shard, int hostId) {
+    var references = new HostReferences();
+    ChunkRecords.visitChunks(
+        shard,
+        ReadPurpose.RECONCILIATION,
+        shard.callLocked(health -> health.listHostChunks(hostId, 0, Integer.MAX_VALUE)),
+        (record, chunkIndex) -> {
+          int pieceIndex = new ChunkLocations(record).findPieceIndex(hostId);
+          if (pieceIndex >= 0) {
+            references.addReference(chunkIndex, record, pieceIndex);
+          }
+        });
+    return references;
+  }
 
   void addReference(int chunkIndex, ChunkRecord record, int pieceIndex) {
     words.add(record.getChunkId());
@@ -63,12 +84,13 @@ final class HostReferences {
     return (words.getLong(2 * index + 1) & UNREADABLE) != 0;
   }
 
-  /** Returns each reference's index by key. */
-  Map<PieceKey, Integer> indexByKey(int shardId) {
-    Map<PieceKey, Integer> indexes = HashMap.newHashMap(getCount());
+  /** Returns a function from an entry to the index of its reference, or to -1. */
+  ToIntFunction<InventoryEntry> createLookup() {
+    var indexesByPiece = new Long2IntOpenHashMap[ErasureScheme.MAX_TOTAL_PIECES];
+    Arrays.setAll(indexesByPiece, _ -> new Long2IntOpenHashMap(0));
     for (int index = 0; index < getCount(); index++) {
-      indexes.put(new PieceKey(shardId, getChunkId(index), getPieceIndex(index)), index);
+      indexesByPiece[getPieceIndex(index)].put(getChunkId(index), index);
     }
-    return indexes;
+    return entry -> indexesByPiece[entry.pieceIndex()].getOrDefault(entry.chunkId(), -1);
   }
 }

@@ -4,6 +4,7 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 interface HostRegistry {
   ClusterSnapshot getSnapshot();
 
-  /** Returns once the change is committed. */
-  void updateHost(HostChange change);
+  /** Returns once the changes are committed. */
+  void updateHosts(List<HostChange> changes);
+
+  /** Asks the shard's leader for the suspect hosts whose check is clean. */
+  CompletableFuture<Set<Integer>> listClearedHosts(int shardId);
 
   /** Asks the shard's leader for its chunk count. */
   CompletableFuture<Long> countChunks(int shardId);

@@ -1,6 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import io.grpc.Status;
+import io.wimbrel.metadata.maintenance.ReconciliationSchedule.Outcome;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -12,11 +15,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class InventoryPass {
   private static final Logger LOG = LoggerFactory.getLogger(InventoryPass.class);
-  private static final int CONCURRENT_HOST_COUNT = 16;
-
-  /** Up to this many hosts, point reads through the host index replace a table scan. */
-  private static final int MAX_INDEXED_HOST_COUNT = 16;
-
   static final int MAX_REFERENCE_COUNT = 1 << 20;
   static final double MAX_SPILL_FRACTION = 0.25;
 
@@ -49,40 +45,88 @@ final class InventoryPass {
   final MaintenanceContext context;
   final Shard shard;
   final Options options;
-  final AtomicLong trashBudget;
-  final AtomicLong deletionBudget;
-  private final Set<Integer> completedHostIds = ConcurrentHashMap.newKeySet();
+  final PieceBudget trashBudget;
+  final PieceBudget deletionBudget;
+  final AdoptableChunks adoptableChunks;
+  private final ReconciliationSchedule schedule;
+  private final Supplier<Long> committedFence;
 
-  InventoryPass(MaintenanceContext context, Shard shard, Options options) {
+  /** Taken before the node's slots, so that concurrent passes share those equally. */
+  private final InventorySlots slots = new InventorySlots();
+
+  private final List<HostRecord> hosts;
+  private final long startSequence;
+
+  /** The hosts count as started in schedule, so call one of the start methods next. */
+  InventoryPass(
+      MaintenanceContext context,
+      Shard shard,
+      ReconciliationSchedule schedule,
+      Options options,
+      List<HostRecord> hosts) {
     this.context = context;
     this.shard = shard;
+    this.schedule = schedule;
     this.options = options;
-    trashBudget = new AtomicLong(options.maxPieces);
-    deletionBudget = new AtomicLong(options.maxPieces);
+    trashBudget = new PieceBudget(options.maxPieces, hosts.size());
+    deletionBudget = new PieceBudget(options.maxPieces, hosts.size());
+    committedFence = Suppliers.memoize(() -> Rpcs.await(shard.fenceEpochs(0)))::get;
+    adoptableChunks = new AdoptableChunks(shard, context.config());
+    adoptableChunks.addUnavailableChunks();
+    // A trash request names the boot id that the shard had applied before the references were read.
+    // Any adoption under an earlier boot id is then among them.
+    var statuses = shard.callLocked(_ -> shard.getHostTable());
+    this.hosts =
+        hosts.stream()
+            .map(host -> {
+              HostRecord.Builder builder = host.toBuilder();
+              builder
+                  .getStatusBuilder()
+                  .setBootId(statuses.getStatus(host.getStatus().getHostId()).getBootId());
+              return builder.build();
+            })
+            .toList();
+    startSequence = schedule.startAttempts(hosts);
   }
 
-  /** Throws if the chunk table cannot be read or this replica stops leading. */
-  InventoryReport runPass(List<HostRecord> hosts) {
-    InventoryReport total = InventoryReport.getDefaultInstance();
-    boolean indexed =
-        options.mode == Mode.RECONCILE
-            && hosts.size() <= MAX_INDEXED_HOST_COUNT
-            && shard.countUnavailableChunks() == 0;
+  /**
+   * Scans the chunk table, and returns while the hosts are being listed. Fails if the table cannot
+   * be read or this replica stops leading.
+   */
+  CompletableFuture<InventoryReport> startScanningPass() {
     ReadPurpose purpose =
         options.mode == Mode.RECONCILE
             ? ReadPurpose.RECONCILIATION
             : ReadPurpose.GARBAGE_COLLECTION;
-    for (int start = 0; start < hosts.size(); ) {
-      try (ReferenceBatch batch =
-          indexed
-              ? ReferenceBatch.readHostIndex(shard, hosts.get(start))
-              : ReferenceBatch.scanChunkTable(this, purpose, hosts.subList(start, hosts.size()))) {
-        total = InventoryReports.addReports(total, reconcileHosts(batch));
-        start += batch.getHosts().size();
+    var total = CompletableFuture.completedFuture(InventoryReport.getDefaultInstance());
+    List<HostRecord> remaining = hosts;
+    try {
+      while (!remaining.isEmpty()) {
+        InventoryReport previous = Rpcs.await(total);
+        ReferenceBatch batch = ReferenceBatch.scanChunkTable(this, purpose, remaining);
+        remaining = remaining.subList(batch.getHosts().size(), remaining.size());
+        total =
+            reconcileHosts(batch.getHosts(), batch::readReferences)
+                .whenComplete((_, _) -> batch.close())
+                .thenApply(report -> InventoryReports.addReports(previous, report));
       }
-      checkLeadership(shard);
+    } finally {
+      remaining.forEach(host -> schedule.finishAttempt(host, startSequence, Outcome.FAILED, 0));
     }
     return total;
+  }
+
+  /** Reads each host's references through the host index, which is cheaper for a few hosts. */
+  CompletableFuture<InventoryReport> startIndexedPass() {
+    Preconditions.checkState(
+        options.mode == Mode.RECONCILE, "mode %s requires a scan", options.mode);
+    return reconcileHosts(
+        hosts, host -> HostReferences.readHostIndex(shard, host.getStatus().getHostId()));
+  }
+
+  /** Returns an epoch below which the shard accepts no piece. */
+  long getCommittedFence() {
+    return committedFence.get();
   }
 
   long computeMaxSpillBytes() {
@@ -95,10 +139,6 @@ final class InventoryPass {
     }
   }
 
-  boolean hasCompletedHost(int hostId) {
-    return completedHostIds.contains(hostId);
-  }
-
   static void checkLeadership(Shard shard) {
     if (!shard.isLeader()) {
       throw Status.UNAVAILABLE
@@ -107,34 +147,43 @@ final class InventoryPass {
     }
   }
 
-  /** A host that does not answer occupies one thread, and delays no other host. */
-  private InventoryReport reconcileHosts(ReferenceBatch batch) {
-    try (var executor =
-        Executors.newFixedThreadPool(CONCURRENT_HOST_COUNT, Thread.ofVirtual().factory())) {
-      try {
-        return batch.getHosts().stream()
-            .map(host -> CompletableFuture.supplyAsync(() -> reconcileHost(batch, host), executor))
-            .toList()
-            .stream()
-            .map(Rpcs::await)
-            .reduce(InventoryReport.getDefaultInstance(), InventoryReports::addReports);
-      } finally {
-        executor.shutdownNow();
-      }
+  private CompletableFuture<InventoryReport> reconcileHosts(
+      List<HostRecord> batchHosts, Function<HostRecord, HostReferences> references) {
+    var total = CompletableFuture.completedFuture(InventoryReport.getDefaultInstance());
+    for (HostRecord host : batchHosts) {
+      boolean slow = schedule.isSlow(host);
+      Supplier<InventoryReport> task =
+          () -> context.inventorySlots().callWithSlot(slow, () -> reconcileHost(host, references));
+      total =
+          total.thenCombine(
+              CompletableFuture.supplyAsync(
+                  () -> slots.callWithSlot(slow, task), context.executor()),
+              InventoryReports::addReports);
     }
+    return total.thenApply(report -> {
+      checkLeadership(shard);
+      return report;
+    });
   }
 
-  private InventoryReport reconcileHost(ReferenceBatch batch, HostRecord host) {
+  private InventoryReport reconcileHost(
+      HostRecord host, Function<HostRecord, HostReferences> references) {
     int hostId = host.getStatus().getHostId();
+    long startNanos = System.nanoTime();
     var report = InventoryReport.newBuilder();
+    Outcome outcome = Outcome.FAILED;
     try {
-      if (shard.isLeader() && context.cluster().findReachableHost(hostId) != null) {
-        new HostReconciliation(this, batch, host, report).reconcileHost();
-        completedHostIds.add(hostId);
+      if (!Thread.currentThread().isInterrupted()
+          && shard.isLeader()
+          && context.cluster().findReachableHost(hostId) != null) {
+        outcome =
+            new HostReconciliation(this, references.apply(host), host, report).reconcileHost();
         return report.setCheckedHosts(1).build();
       }
     } catch (HostException e) {
       LOG.debug("Shard {} skips host {}: {}", shard.getShardId(), hostId, e.getMessage());
+    } finally {
+      schedule.finishAttempt(host, startSequence, outcome, System.nanoTime() - startNanos);
     }
     return report.setSkippedHosts(1).build();
   }

@@ -5,17 +5,16 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import io.wimbrel.protocol.v1.ShardHosts;
+import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,31 +23,31 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Runs the maintenance jobs of a metadata node, for whichever of its shards it leads. */
 public final class Maintenance implements AutoCloseable {
   private static final Duration STEP_DELAY = Duration.ofSeconds(1);
-  private static final Duration HOST_CHECK_DELAY = Duration.ofMillis(100);
 
   private final MaintenanceContext context;
+  private final ExecutorService executor;
+  private final Auditor auditor;
   private final List<ShardInventory> inventories = new CopyOnWriteArrayList<>();
-  private final Map<Integer, HostChecks> checks = new ConcurrentHashMap<>();
+  private final Map<Integer, UnavailableSweep> sweeps = new ConcurrentHashMap<>();
   private final Map<Integer, PieceRechecks> rechecks = new ConcurrentHashMap<>();
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
-  /** Hosts that failed an audit or are quarantined, as of suspectsVersion; for the check thread. */
-  private List<HostRecord> suspects = List.of();
-
-  private long suspectsVersion = -1;
-
-  private Maintenance(MaintenanceContext context) {
+  private Maintenance(MaintenanceContext context, ExecutorService executor) {
     this.context = context;
+    this.executor = executor;
+    auditor = new Auditor(context, inventories, System.nanoTime());
   }
 
   /** Starts the jobs. Close the result before the shards and the client. */
   public static Maintenance start(
       NodeContext node, ClusterView view, InventoryClient client, AlertRegistry alerts) {
-
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     var codecs =
         new ChunkCodecFactory(node.config().toErasureScheme(), node.credentials().getMasterKey());
     var context =
@@ -56,11 +55,14 @@ public final class Maintenance implements AutoCloseable {
             node.config(),
             new RemoteHostRegistry(view, node.metadata()),
             client,
-            new PieceChecker(client, codecs),
+            new PieceChecker(client, codecs, executor),
             alerts,
             node.events(),
-            node.dataDirectory());
-    var maintenance = new Maintenance(context);
+            node.dataDirectory(),
+            executor,
+            new InventorySlots(),
+            new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND));
+    var maintenance = new Maintenance(context, executor);
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();
     }
@@ -74,13 +76,13 @@ public final class Maintenance implements AutoCloseable {
       shard.addListener(inventory);
     }
     inventories.add(inventory);
-    checks.put(shard.getShardId(), new HostChecks(context, inventory));
+    sweeps.put(shard.getShardId(), new UnavailableSweep(context, shard, System.nanoTime()));
     rechecks.put(shard.getShardId(), new PieceRechecks(context, shard, System.nanoTime()));
   }
 
   public void removeShard(Shard shard) {
     inventories.removeIf(inventory -> inventory.getShard().equals(shard));
-    checks.remove(shard.getShardId());
+    sweeps.remove(shard.getShardId());
     rechecks.remove(shard.getShardId());
   }
 
@@ -95,18 +97,30 @@ public final class Maintenance implements AutoCloseable {
                 CompletableFuture.completedFuture(
                     getInventory(request.getShardId()).runRequestedPass(request)));
       }
+
+      @Override
+      public void listClearedHosts(ShardRequest request, StreamObserver<ShardHosts> response) {
+        Rpcs.respond(
+            response,
+            () -> {
+              InventoryPass.checkLeadership(getInventory(request.getShardId()).getShard());
+              return CompletableFuture.completedFuture(
+                  ShardHosts.newBuilder()
+                      .setShardId(request.getShardId())
+                      .addAllHostIds(auditor.getClearedHostIds())
+                      .build());
+            });
+      }
     };
   }
 
   @Override
   public void close() {
     tasks.forEach(PeriodicTask::close);
+    executor.shutdownNow();
   }
 
   private void startTasks() {
-
-    var auditor = new Auditor(context, inventories, System.nanoTime());
-
     tasks.add(
         PeriodicTask.start(
             "reconciliation",
@@ -125,36 +139,9 @@ public final class Maintenance implements AutoCloseable {
             () -> rechecks.values().forEach(recheck -> recheck.runStep(System.nanoTime()))));
     tasks.add(
         PeriodicTask.start(
-            "host-checks",
-            HOST_CHECK_DELAY,
-            () -> checks.values().forEach(check -> check.runStep(updateSuspects()))));
-  }
-
-  private List<HostRecord> updateSuspects() {
-    ClusterSnapshot snapshot = context.cluster().getSnapshot();
-    if (snapshot.getVersion() != suspectsVersion) {
-      suspectsVersion = snapshot.getVersion();
-      suspects = snapshot.getHosts().stream().filter(HostChecks::isSuspect).toList();
-      List<Integer> hostIds =
-          suspects.stream()
-              .map(HostRecord::getStatus)
-              .filter(HostStatus::getQuarantined)
-              .map(HostStatus::getHostId)
-              .toList();
-      if (hostIds.isEmpty()) {
-        context.alerts().clearAlert("hosts_quarantined", "cluster");
-      } else {
-        context
-            .alerts()
-            .raiseAlert(
-                "hosts_quarantined",
-                "cluster",
-                hostIds.size()
-                    + " hosts are quarantined after failed audits, including "
-                    + hostIds.stream().limit(20).toList());
-      }
-    }
-    return suspects;
+            "unavailable-chunks",
+            STEP_DELAY,
+            () -> sweeps.values().forEach(sweep -> sweep.runStep(System.nanoTime()))));
   }
 
   private ShardInventory getInventory(int shardId) {

@@ -1,12 +1,22 @@
 package io.wimbrel.metadata.maintenance;
 
+import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** The collaborators that all maintenance jobs of a metadata node share. */
+/**
+ * The collaborators that all maintenance jobs of a metadata node share.
+ *
+ * @param executor runs everything that waits for a host, each task on its own virtual thread
+ */
 record MaintenanceContext(
     ClusterConfig config,
     HostRegistry cluster,
@@ -14,10 +24,34 @@ record MaintenanceContext(
     PieceChecker checker,
     AlertRegistry alerts,
     EventSink events,
-    Path spillDirectory) {
+    Path spillDirectory,
+    Executor executor,
+    InventorySlots inventorySlots,
+    RecheckLimiter recheckLimiter) {
 
-  /** Returns how many whole pieces a job may read at once: up to 16 MiB. */
+  /** Returns how many whole pieces a job may read from one host at once: about 1 MiB. */
   int getReadBatchSize() {
-    return Math.clamp((16 << 20) / config.pieceBytes(), 2, 256);
+    return Math.clamp((1 << 20) / config.pieceBytes(), 1, 64);
+  }
+
+  List<Integer> listOtherShardIds(List<Shard> shards) {
+    Set<Integer> excludedIds = shards.stream().map(Shard::getShardId).collect(Collectors.toSet());
+    return IntStream.range(0, config.shardCount())
+        .filter(shardId -> !excludedIds.contains(shardId))
+        .boxed()
+        .toList();
+  }
+
+  /** Raises an alert that counts and names hostIds, or clears it if there are none. */
+  void updateHostAlert(String name, String subject, List<Integer> hostIds, String problem) {
+    if (hostIds.isEmpty()) {
+      alerts.clearAlert(name, subject);
+    } else {
+      alerts.raiseAlert(
+          name,
+          subject,
+          "%d hosts %s, including %s"
+              .formatted(hostIds.size(), problem, hostIds.stream().sorted().limit(20).toList()));
+    }
   }
 }

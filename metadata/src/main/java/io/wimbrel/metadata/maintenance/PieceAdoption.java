@@ -1,101 +1,216 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.collect.Lists;
+import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceAdoptionProposed;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.StoredPiece;
-import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException;
+import io.wimbrel.transfer.host.InventoryClient;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records one host's unreferenced pieces of unavailable chunks, such as those that repair has moved
- * since a restored backup.
+ * Records one host's unreferenced pieces for chunks that lack them: pieces that repair replaced
+ * while the host was offline, or has moved since a restored backup. It writes no piece, so it works
+ * on a full host.
  */
-record PieceAdoption(
-    MaintenanceContext context, Shard shard, ReferenceBatch batch, HostRecord host) {
-  /**
-   * Commits the entries that verify, and returns how many were adopted. It starts no read after
-   * deadlineNanos. The entries must not be in the trash.
-   */
-  int adoptPieces(List<InventoryEntry> entries, long deadlineNanos) {
-    List<RepairCommit> commits =
-        entries.stream()
-            .takeWhile(_ -> System.nanoTime() - deadlineNanos < 0)
-            .map(this::prepareAdoption)
-            .flatMap(Optional::stream)
-            .toList();
-    if (commits.isEmpty()) {
-      return 0;
-    }
-    return Rpcs.await(shard.commitRepairs(commits)).stream()
-        .mapToInt(Shard.RepairResult::replacedPieceCount)
-        .sum();
+record PieceAdoption(InventoryPass pass, HostRecord host) {
+  private static final int REQUEST_ENTRY_COUNT = 1024;
+
+  /** Returns whether the entry must stay out of garbage collection. */
+  boolean isCandidate(InventoryEntry entry) {
+    return pass.adoptableChunks.isUnavailable(entry.chunkId()) || findLocation(entry) != null;
   }
 
-  private Optional<RepairCommit> prepareAdoption(InventoryEntry entry) {
-    int chunkIndex = batch.findUnavailableChunk(entry.chunkId());
+  /** Commits the entries that verify, and passes each committed count to listener. */
+  void adoptPieces(List<InventoryEntry> candidates, HostDeadline deadline, IntConsumer listener) {
+    for (List<InventoryEntry> page : Lists.partition(candidates, REQUEST_ENTRY_COUNT)) {
+      for (List<InventoryEntry> entries :
+          Lists.partition(excludeUnfencedWrites(page, deadline), pass.context.getReadBatchSize())) {
+        List<PieceLocation> pieces = verifyEntries(entries, deadline);
+        if (!pieces.isEmpty()) {
+          listener.accept(commitPieces(pieces, deadline));
+        }
+      }
+    }
+  }
+
+  /** A worker may be about to commit a piece above the fence, and a recoverable chunk can wait. */
+  private List<InventoryEntry> excludeUnfencedWrites(
+      List<InventoryEntry> entries, HostDeadline deadline) {
+    List<InventoryEntry> selected = new ArrayList<>();
+    Set<InventoryEntry> uncertain = new HashSet<>();
+    for (InventoryEntry entry : entries) {
+      (entry.trashed() || pass.adoptableChunks.isUnavailable(entry.chunkId())
+              ? selected
+              : uncertain)
+          .add(entry);
+    }
+    if (!uncertain.isEmpty()) {
+      var request =
+          pass.context
+              .client()
+              .trashPieces(
+                  host,
+                  pass.shard.getShardId(),
+                  List.copyOf(uncertain),
+                  pass.getCommittedFence(),
+                  true,
+                  HostReconciliation.REQUEST_TIMEOUT);
+      deadline.awaitResponse(request).stream().filter(uncertain::remove).forEach(selected::add);
+    }
+    return selected;
+  }
+
+  /** Returns the location that the entry would have, or null if its chunk does not need it. */
+  private @Nullable PieceLocation findLocation(InventoryEntry entry) {
+    int chunkIndex = pass.adoptableChunks.findChunkIndex(entry.chunkId());
+    ClusterConfig config = pass.context.config();
+    if (chunkIndex < 0
+        || entry.pieceIndex() >= config.toErasureScheme().getMaxPieces()
+        || !HostStatuses.isLive(host.getStatus())
+        || (host.getStatus().getDraining()
+            && !pass.adoptableChunks.isUnavailable(entry.chunkId()))) {
+      return null;
+    }
     ChunkRecord record =
-        shard.readChunks(ReadPurpose.RECONCILIATION, new int[] {chunkIndex}).getFirst();
-    int hostId = host.getStatus().getHostId();
+        pass.shard.readChunks(ReadPurpose.RECONCILIATION, new int[] {chunkIndex}).getFirst();
     if (record == null
         || record.getChunkId() != entry.chunkId()
-        || entry.pieceIndex() >= record.getHostIdsCount()
-        || record.getHostIdsList().contains(hostId)) {
-      return Optional.empty();
+        || record.getHostIdsList().contains(host.getStatus().getHostId())
+        || pass.shard.getHostTable().computeHealth(record) >= config.totalPieces()) {
+      return null;
     }
-    var piece = new PieceLocation(shard, chunkIndex, record, entry.pieceIndex(), host);
-    if (piece.isLive()) {
-      return Optional.empty();
+    var piece = new PieceLocation(pass.shard, chunkIndex, record, entry.pieceIndex(), host);
+    return piece.isLive() ? null : piece;
+  }
+
+  private List<PieceLocation> verifyEntries(List<InventoryEntry> entries, HostDeadline deadline) {
+    List<PieceLocation> pieces = new ArrayList<>();
+    List<InventoryEntry> trashed = new ArrayList<>();
+    for (InventoryEntry entry : entries) {
+      PieceLocation piece = findLocation(entry);
+      if (piece != null) {
+        pieces.add(piece);
+        if (entry.trashed()) {
+          trashed.add(entry);
+        }
+      }
     }
-    byte[] sealedPiece = Rpcs.await(context.checker().readPiece(piece));
-    if (!context.checker().openPiece(piece, sealedPiece.clone())) {
-      return Optional.empty();
+    if (!trashed.isEmpty()) {
+      deadline.awaitResponse(
+          pass.context
+              .client()
+              .restorePieces(
+                  host, pass.shard.getShardId(), trashed, HostReconciliation.REQUEST_TIMEOUT));
     }
-    // Rewriting it in the current epoch makes a delayed trash request miss the piece.
+    List<Verdict> verdicts =
+        PieceChecker.awaitVerdicts(pieces, piece -> checkPiece(piece, deadline));
+    if (verdicts.contains(Verdict.UNKNOWN)) {
+      throw new HostException(HostException.Code.TIMEOUT, "the read of a listed piece failed");
+    }
+    return IntStream.range(0, pieces.size())
+        .filter(i -> verdicts.get(i) == Verdict.VALID)
+        .mapToObj(pieces::get)
+        .toList();
+  }
+
+  /** An unavailable chunk cannot rebuild the location that it loses, so every byte is checked. */
+  private CompletableFuture<Verdict> checkPiece(PieceLocation piece, HostDeadline deadline) {
+    PieceChecker checker = pass.context.checker();
+    return pass.adoptableChunks.isUnavailable(piece.record().getChunkId())
+        ? checker.checkWholePiece(piece, deadline)
+        : checker.checkRandomFrame(piece, Priority.MAINTENANCE, deadline);
+  }
+
+  /**
+   * The host ignores collections with a fence up to epoch from now on. A collection with a higher
+   * fence either sees this commit, or makes the shard reject it.
+   */
+  private int commitPieces(List<PieceLocation> pieces, HostDeadline deadline) {
+    Shard shard = pass.shard;
     long epoch = shard.getWriteEpoch();
-    long bootId =
-        Rpcs.await(
-            context
+    InventoryClient.InventoryPage retained =
+        deadline.awaitResponse(
+            pass.context
                 .client()
-                .writePiece(
+                .retainPieces(
                     host,
-                    piece.getKey(),
+                    shard.getShardId(),
+                    pieces.stream().map(PieceLocation::toEntry).toList(),
                     epoch,
-                    sealedPiece,
-                    Priority.MAINTENANCE,
-                    HostClient.Caching.UNCACHED,
-                    PieceChecker.TIMEOUT));
-    context
+                    HostReconciliation.REQUEST_TIMEOUT));
+    Set<PieceKey> retainedKeys =
+        retained.entries().stream()
+            .map(entry -> entry.toKey(shard.getShardId()))
+            .collect(Collectors.toSet());
+    List<PieceLocation> proposed =
+        pieces.stream().filter(piece -> retainedKeys.contains(piece.getKey())).toList();
+    if (proposed.isEmpty()) {
+      return 0;
+    }
+    List<RepairCommit> commits =
+        proposed.stream().map(piece -> proposePiece(piece, epoch, retained.bootId())).toList();
+    int adoptedCount =
+        Rpcs.await(shard.commitRepairs(commits)).stream()
+            .mapToInt(Shard.RepairResult::replacedPieceCount)
+            .sum();
+    HostStatus status = shard.getHostTable().getStatus(host.getStatus().getHostId());
+    if (adoptedCount == 0
+        && (epoch != shard.getWriteEpoch() || status.getBootId() != retained.bootId())) {
+      throw new HostException(
+          HostException.Code.STALE_EPOCH, "the epoch or boot id changed during adoption");
+    }
+    return adoptedCount;
+  }
+
+  private RepairCommit proposePiece(PieceLocation piece, long epoch, long bootId) {
+    int hostId = host.getStatus().getHostId();
+    long chunkId = piece.record().getChunkId();
+    pass.context
         .events()
         .recordEvent(() ->
             PieceAdoptionProposed.newBuilder()
-                .setChunkId(entry.chunkId())
-                .setPieceIndex(entry.pieceIndex())
+                .setChunkId(chunkId)
+                .setPieceIndex(piece.pieceIndex())
                 .setHostId(hostId)
                 .build());
     var stored =
         StoredPiece.newBuilder()
-            .setPieceIndex(entry.pieceIndex())
+            .setPieceIndex(piece.pieceIndex())
             .setHostId(hostId)
             .setBootId(bootId);
-    return Optional.of(
-        RepairCommit.newBuilder()
-            .setAdoption(true)
-            .setChunkIndex(chunkIndex)
-            .setChunkId(entry.chunkId())
-            .setEpoch(epoch)
-            .addReplacements(
-                PieceReplacement.newBuilder()
-                    .setPiece(stored)
-                    .setReplacedHostId(record.getHostIds(entry.pieceIndex())))
-            .build());
+    return RepairCommit.newBuilder()
+        .setAdoption(true)
+        .setChunkIndex(piece.chunkIndex())
+        .setChunkId(chunkId)
+        .setEpoch(epoch)
+        .addReplacements(
+            PieceReplacement.newBuilder()
+                .setPiece(stored)
+                .setReplacedHostId(
+                    new ChunkLocations(piece.record()).getHostId(piece.pieceIndex())))
+        .build();
   }
 }

@@ -11,74 +11,91 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
+import io.wimbrel.transfer.host.InventoryClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Reads pieces from hosts and authenticates them. Thread-safe. */
 final class PieceChecker {
-  static final Duration TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(25);
 
   /** What a read showed about a piece. */
   enum Verdict {
     VALID,
-    /** Missing, unreadable on the host, or failed authentication. */
-    BAD,
+    MISSING,
+    /** Unreadable on the host, or failed authentication. */
+    CORRUPT,
     /** The request failed without evidence about the piece. */
-    UNKNOWN
+    UNKNOWN;
+
+    boolean isBad() {
+      return this == MISSING || this == CORRUPT;
+    }
   }
 
-  private final HostClient client;
+  private final InventoryClient client;
   private final ChunkCodecFactory codecs;
+  private final Executor executor;
 
-  PieceChecker(HostClient client, ChunkCodecFactory codecs) {
+  PieceChecker(InventoryClient client, ChunkCodecFactory codecs, Executor executor) {
     this.client = client;
     this.codecs = codecs;
+    this.executor = executor;
   }
 
-  /** Checks the frame that holds a random payload byte. The future never fails. */
-  CompletableFuture<Verdict> checkRandomFrame(PieceLocation piece) {
+  /** Checks the frame that holds a random payload byte. */
+  CompletableFuture<Verdict> checkRandomFrame(
+      PieceLocation piece, Priority priority, HostDeadline deadline) {
     ChunkCodec codec = createCodec(piece);
     PieceFormat format = codec.getFormat();
     int position = ThreadLocalRandom.current().nextInt(format.payloadBytes());
     int frameIndex = format.getFrameIndex(position);
     int start = format.getFrameStart(frameIndex);
-    return client
-        .readPiece(
-            piece.host(),
-            piece.getKey(),
-            start,
-            format.getFrameEnd(frameIndex) - start,
-            Priority.MAINTENANCE,
-            TIMEOUT)
-        .thenApply(frame ->
-            toVerdict(
-                codec.getCipher().openFrames(piece.pieceIndex(), frame, position, position + 1)))
-        .exceptionally(PieceChecker::classifyFailure);
+    int length = format.getFrameEnd(frameIndex) - start;
+    return startCheck(
+        piece,
+        deadline,
+        () ->
+            client.readPiece(
+                piece.host(), piece.getKey(), start, length, priority, HostClient.NO_DEADLINE),
+        frame -> codec.getCipher().openFrames(piece.pieceIndex(), frame, position, position + 1));
+  }
+
+  CompletableFuture<Verdict> checkWholePiece(PieceLocation piece, HostDeadline deadline) {
+    ChunkCodec codec = createCodec(piece);
+    int length = codec.getFormat().getSealedBytes();
+    return startCheck(
+        piece,
+        deadline,
+        () ->
+            client.readPiece(
+                piece.host(),
+                piece.getKey(),
+                0,
+                length,
+                Priority.MAINTENANCE,
+                HostClient.NO_DEADLINE),
+        bytes -> codec.getCipher().openPiece(piece.pieceIndex(), bytes) != null);
   }
 
   /**
    * Checks whole pieces of one shard concurrently, commits what changed, and returns the verdicts.
    */
-  List<Verdict> verifyPieces(Shard shard, List<PieceLocation> pieces) {
-    List<Verdict> verdicts =
-        pieces.stream()
-            .map(piece ->
-                readPiece(piece)
-                    .thenApplyAsync(bytes -> toVerdict(openPiece(piece, bytes)))
-                    .exceptionally(PieceChecker::classifyFailure))
-            .toList()
-            .stream()
-            .map(Rpcs::await)
-            .toList();
+  List<Verdict> verifyPieces(Shard shard, List<PieceLocation> pieces, HostDeadline deadline) {
+    List<Verdict> verdicts = awaitVerdicts(pieces, piece -> checkWholePiece(piece, deadline));
     List<PieceReport> reports = new ArrayList<>();
     for (int i = 0; i < pieces.size(); i++) {
       PieceLocation piece = pieces.get(i);
       if (verdicts.get(i) == Verdict.VALID && !piece.isLive()) {
         reports.add(piece.toReport(true));
-      } else if (verdicts.get(i) == Verdict.BAD && !piece.isMarkedUnreadable()) {
+      } else if (verdicts.get(i).isBad() && !piece.isMarkedUnreadable()) {
         reports.add(piece.toReport(false));
       }
     }
@@ -86,41 +103,65 @@ final class PieceChecker {
     return verdicts;
   }
 
+  /** Starts check for all pieces, and then waits for each. */
+  static List<Verdict> awaitVerdicts(
+      List<PieceLocation> pieces, Function<PieceLocation, CompletableFuture<Verdict>> check) {
+    return pieces.stream().map(check).toList().stream().map(Rpcs::await).toList();
+  }
+
   static void commitReports(Shard shard, List<PieceReport> reports) {
     Lists.partition(reports, 4096).forEach(batch -> Rpcs.await(shard.reportPieces(batch)));
   }
 
-  /** Reads the sealed bytes without authenticating them. */
-  CompletableFuture<byte[]> readPiece(PieceLocation piece) {
-    return client.readPiece(
-        piece.host(),
-        piece.getKey(),
-        0,
-        createCodec(piece).getFormat().getSealedBytes(),
-        Priority.MAINTENANCE,
-        TIMEOUT);
+  private CompletableFuture<Verdict> startCheck(
+      PieceLocation piece,
+      HostDeadline deadline,
+      Supplier<CompletableFuture<byte[]>> request,
+      Predicate<byte[]> authenticator) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Verdict verdict = awaitRead(request.get(), deadline, authenticator);
+          return verdict == Verdict.MISSING && requestRestore(piece, deadline)
+              ? awaitRead(request.get(), deadline, authenticator)
+              : verdict;
+        },
+        executor);
   }
 
-  /** Returns whether sealedPiece is authentic, and overwrites it. */
-  boolean openPiece(PieceLocation piece, byte[] sealedPiece) {
-    return createCodec(piece).getCipher().openPiece(piece.pieceIndex(), sealedPiece) != null;
+  private static Verdict awaitRead(
+      CompletableFuture<byte[]> read, HostDeadline deadline, Predicate<byte[]> authenticator) {
+    try {
+      return authenticator.test(deadline.awaitResponse(read)) ? Verdict.VALID : Verdict.CORRUPT;
+    } catch (HostException e) {
+      return switch (e.getCode()) {
+        case NOT_FOUND -> Verdict.MISSING;
+        case STORAGE_ERROR -> Verdict.CORRUPT;
+        default -> Verdict.UNKNOWN;
+      };
+    }
+  }
+
+  /**
+   * After a metadata restore, a recorded piece can be in the trash through no fault of its host.
+   * Returns whether the host answered a request to restore it.
+   */
+  private boolean requestRestore(PieceLocation piece, HostDeadline deadline) {
+    if (!piece.isStillRecorded()) {
+      return false;
+    }
+    try {
+      deadline.awaitResponse(
+          client.restorePieces(
+              piece.host(), piece.shard().getShardId(), List.of(piece.toEntry()), RESTORE_TIMEOUT));
+      return true;
+    } catch (HostException e) {
+      return false;
+    }
   }
 
   private ChunkCodec createCodec(PieceLocation piece) {
     ChunkRecord record = piece.record();
     return codecs.createCodec(
         record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
-  }
-
-  private static Verdict toVerdict(boolean authentic) {
-    return authentic ? Verdict.VALID : Verdict.BAD;
-  }
-
-  private static Verdict classifyFailure(Throwable failure) {
-    return failure.getCause() instanceof HostException cause
-            && (cause.getCode() == HostException.Code.NOT_FOUND
-                || cause.getCode() == HostException.Code.STORAGE_ERROR)
-        ? Verdict.BAD
-        : Verdict.UNKNOWN;
   }
 }

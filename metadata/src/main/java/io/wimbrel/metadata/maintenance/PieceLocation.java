@@ -2,13 +2,14 @@ package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A piece of a chunk, and the host that should hold it. */
 record PieceLocation(
@@ -17,16 +18,16 @@ record PieceLocation(
   static List<PieceLocation> readHostPieces(
       Shard shard, ReadPurpose purpose, HostRecord host, int[] chunkIndexes) {
     List<PieceLocation> pieces = new ArrayList<>();
-    List<@Nullable ChunkRecord> records =
-        chunkIndexes.length == 0 ? List.of() : shard.readChunks(purpose, chunkIndexes);
-    for (int i = 0; i < chunkIndexes.length; i++) {
-      ChunkRecord record = records.get(i);
-      int pieceIndex =
-          record == null ? -1 : record.getHostIdsList().indexOf(host.getStatus().getHostId());
-      if (record != null && pieceIndex >= 0) {
-        pieces.add(new PieceLocation(shard, chunkIndexes[i], record, pieceIndex, host));
-      }
-    }
+    ChunkRecords.visitChunks(
+        shard,
+        purpose,
+        chunkIndexes,
+        (record, chunkIndex) -> {
+          int pieceIndex = new ChunkLocations(record).findPieceIndex(host.getStatus().getHostId());
+          if (pieceIndex >= 0) {
+            pieces.add(new PieceLocation(shard, chunkIndex, record, pieceIndex, host));
+          }
+        });
     return pieces;
   }
 
@@ -39,13 +40,20 @@ record PieceLocation(
   }
 
   boolean isLive() {
-    return shard.getHostTable().isPieceLive(record, pieceIndex);
+    return pieceIndex < record.getHostIdsCount()
+        && shard.getHostTable().isPieceLive(record, pieceIndex);
   }
 
-  /** Returns whether the chunk table still refers to this piece on this host. */
+  /** Returns whether this replica leads, and its chunk table still has this piece on this host. */
   boolean isStillRecorded() {
-    return readHostPieces(shard, ReadPurpose.AUDIT, host, new int[] {chunkIndex}).stream()
-        .anyMatch(current -> current.getKey().equals(getKey()));
+    return shard.isLeader()
+        && readHostPieces(shard, ReadPurpose.AUDIT, host, new int[] {chunkIndex}).stream()
+            .anyMatch(current -> current.getKey().equals(getKey()));
+  }
+
+  /** Returns an entry for a request, which names the piece and nothing else. */
+  InventoryEntry toEntry() {
+    return new InventoryEntry(record.getChunkId(), pieceIndex, 0, false);
   }
 
   PieceReport toReport(boolean readable) {

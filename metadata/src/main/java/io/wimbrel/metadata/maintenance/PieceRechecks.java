@@ -1,108 +1,78 @@
 package io.wimbrel.metadata.maintenance;
 
-import com.google.common.collect.Lists;
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.HostRecord;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Reads the pieces of one shard that are on online hosts but not live, and makes those that verify
- * live again. Unavailable chunks come first, least healthy first. Confined to one thread.
+ * Reads a sample of each online host's unreadable pieces in one shard, and makes those that verify
+ * live again. Confined to one thread.
  */
 final class PieceRechecks {
-  private static final int SWEEP_STEP_CHUNKS = 2000;
-  private static final long UNAVAILABLE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int STEP_CHUNK_COUNT = 2000;
+  private static final int MAX_SAMPLE_COUNT = 512;
   private static final long SWEEP_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final MaintenanceContext context;
   private final Shard shard;
-  private long unavailablePosition;
-  private long unavailableTimeNanos;
+  private final HostRechecks rechecks;
+  private final Map<Integer, List<Integer>> samplesByHost = new HashMap<>();
+  private final Int2IntOpenHashMap markedCountByHost = new Int2IntOpenHashMap();
   private int sweepChunkIndex;
   private long sweepTimeNanos;
 
   PieceRechecks(MaintenanceContext context, Shard shard, long nowNanos) {
     this.context = context;
     this.shard = shard;
-    unavailableTimeNanos = nowNanos;
+    rechecks = new HostRechecks(context, shard, false);
     sweepTimeNanos = nowNanos;
   }
 
+  /** Scans the next marked chunks, and starts the reads after the last. Waits for no host. */
   void runStep(long nowNanos) {
-    if (shard.isLeader() && nowNanos - unavailableTimeNanos >= 0 && !recheckUnavailableChunks()) {
-      unavailablePosition = 0;
-      unavailableTimeNanos = nowNanos + UNAVAILABLE_PAUSE_NANOS;
+    if (!shard.isLeader() || nowNanos - sweepTimeNanos < 0) {
+      return;
     }
-    if (shard.isLeader() && nowNanos - sweepTimeNanos >= 0 && !sweepChunkTable()) {
+    var remainingCount = new AtomicInteger(STEP_CHUNK_COUNT);
+    shard.scanMarkedChunks(
+        ReadPurpose.AUDIT,
+        sweepChunkIndex,
+        (chunkIndex, record) -> {
+          sampleMarkedPieces(chunkIndex, record);
+          sweepChunkIndex = chunkIndex + 1;
+          return remainingCount.decrementAndGet() > 0;
+        });
+    if (remainingCount.get() > 0) {
+      samplesByHost.forEach((hostId, chunkIndexes) -> {
+        Collections.shuffle(chunkIndexes);
+        rechecks.startTask(hostId, host -> rechecks.verifyPieces(host, chunkIndexes));
+      });
+      samplesByHost.clear();
+      markedCountByHost.clear();
       sweepChunkIndex = 0;
       sweepTimeNanos = nowNanos + SWEEP_PAUSE_NANOS;
     }
   }
 
-  /** Returns whether more unavailable chunks follow. */
-  private boolean recheckUnavailableChunks() {
-    int maxCount = context.getReadBatchSize();
-    int[] chunkIndexes =
-        shard
-            .callLocked(
-                health -> health.listUnavailableChunks(unavailablePosition, SWEEP_STEP_CHUNKS))
-            .stream()
-            .mapToInt(chunk -> chunk.chunkIndex())
-            .toArray();
-    List<PieceLocation> pieces = new ArrayList<>();
-    int count = 0;
-    for (; count < chunkIndexes.length && pieces.size() < maxCount; count++) {
-      ChunkRecord record =
-          shard.readChunks(ReadPurpose.AUDIT, new int[] {chunkIndexes[count]}).getFirst();
-      if (record != null) {
-        addPieces(
-            chunkIndexes[count], record, ~shard.getHostTable().computeLiveMask(record), pieces);
+  private void sampleMarkedPieces(int chunkIndex, ChunkRecord record) {
+    for (int pieceIndex : PieceMasks.toIndexes(record.getUnreadableMask())) {
+      int hostId = record.getHostIds(pieceIndex);
+      if (context.cluster().findReachableHost(hostId) != null) {
+        Sampling.addToReservoir(
+            samplesByHost.computeIfAbsent(hostId, _ -> new ArrayList<>()),
+            MAX_SAMPLE_COUNT,
+            markedCountByHost.addTo(hostId, 1),
+            chunkIndex);
       }
     }
-    unavailablePosition += count;
-    verifyPieces(pieces);
-    return count < chunkIndexes.length || count == SWEEP_STEP_CHUNKS;
-  }
-
-  /** Rechecks the unreadable pieces of the next chunks, and returns whether more chunks follow. */
-  private boolean sweepChunkTable() {
-    int maxCount = Math.ceilDiv(context.getReadBatchSize(), 8);
-    List<PieceLocation> pieces = new ArrayList<>();
-    var remainingChunks = new AtomicInteger(SWEEP_STEP_CHUNKS);
-    shard.scanMarkedChunks(
-        ReadPurpose.AUDIT,
-        sweepChunkIndex,
-        (chunkIndex, record) -> {
-          addPieces(chunkIndex, record, record.getUnreadableMask(), pieces);
-          sweepChunkIndex = chunkIndex + 1;
-          return remainingChunks.decrementAndGet() > 0 && pieces.size() < maxCount;
-        });
-    verifyPieces(pieces);
-    return remainingChunks.get() == 0 || pieces.size() >= maxCount;
-  }
-
-  private void addPieces(
-      int chunkIndex, ChunkRecord record, long pieceMask, List<PieceLocation> pieces) {
-    for (int pieceIndex = 0;
-        pieceMask != 0 && pieceIndex < record.getHostIdsCount();
-        pieceIndex++) {
-      HostRecord host =
-          (pieceMask & (1L << pieceIndex)) == 0
-              ? null
-              : context.cluster().findReachableHost(record.getHostIds(pieceIndex));
-      if (host != null) {
-        pieces.add(new PieceLocation(shard, chunkIndex, record, pieceIndex, host));
-      }
-    }
-  }
-
-  private void verifyPieces(List<PieceLocation> pieces) {
-    Lists.partition(pieces, context.getReadBatchSize())
-        .forEach(batch -> context.checker().verifyPieces(shard, batch));
   }
 }

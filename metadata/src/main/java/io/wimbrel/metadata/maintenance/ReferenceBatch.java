@@ -1,36 +1,27 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The references of some hosts, and the shard's unavailable chunks. References beyond a fixed
- * amount of memory are spilled to disk. Read-only once loaded.
+ * The references of some hosts. References beyond a fixed amount of memory are spilled to disk.
+ * Read-only once loaded.
  */
 final class ReferenceBatch implements AutoCloseable {
-  private static final int MAX_UNAVAILABLE_CHUNKS = 1 << 20;
-  private static final int READ_BATCH_CHUNKS = 1024;
-
   private final List<HostRecord> hosts;
   private final Int2ObjectOpenHashMap<HostReferences> referencesByHost =
       new Int2ObjectOpenHashMap<>();
-  private final Long2IntOpenHashMap unavailableIndexesById = new Long2IntOpenHashMap();
-  private final long initialUnavailableCount;
   private @Nullable ReferenceSpill spill;
   private long spilledCount;
   private int bufferedCount;
 
-  private ReferenceBatch(Shard shard, List<HostRecord> candidates) {
-    initialUnavailableCount = shard.countUnavailableChunks();
+  private ReferenceBatch(List<HostRecord> candidates) {
     hosts = new ArrayList<>(candidates);
     hosts.forEach(host -> referencesByHost.put(host.getStatus().getHostId(), new HostReferences()));
   }
@@ -41,7 +32,7 @@ final class ReferenceBatch implements AutoCloseable {
    */
   static ReferenceBatch scanChunkTable(
       InventoryPass pass, ReadPurpose purpose, List<HostRecord> candidates) {
-    var batch = new ReferenceBatch(pass.shard, candidates);
+    var batch = new ReferenceBatch(candidates);
     var statuses = pass.shard.getHostTable();
     long maxSpilledCount = pass.computeMaxSpillBytes() / HostReferences.REFERENCE_BYTES;
     try {
@@ -59,11 +50,8 @@ final class ReferenceBatch implements AutoCloseable {
                 batch.removeLastHost();
               }
             }
-            if (batch.initialUnavailableCount > 0
-                && batch.listsAllUnavailableChunks()
-                && statuses.computeHealth(record) < pass.context.config().dataPieces()) {
-              batch.unavailableIndexesById.put(record.getChunkId(), chunkIndex);
-            }
+            pass.adoptableChunks.offerChunk(
+                chunkIndex, record.getChunkId(), statuses.computeHealth(record));
             return true;
           });
       return batch;
@@ -71,22 +59,6 @@ final class ReferenceBatch implements AutoCloseable {
       batch.close();
       throw e;
     }
-  }
-
-  /** Reads one host's references through the host index. Not sufficient for deleting pieces. */
-  static ReferenceBatch readHostIndex(Shard shard, HostRecord host) {
-    var batch = new ReferenceBatch(shard, List.of(host));
-    int[] chunkIndexes =
-        shard.callLocked(
-            health -> health.listHostChunks(host.getStatus().getHostId(), 0, Integer.MAX_VALUE));
-    for (int start = 0; start < chunkIndexes.length; start += READ_BATCH_CHUNKS) {
-      int[] page =
-          Arrays.copyOfRange(
-              chunkIndexes, start, Math.min(chunkIndexes.length, start + READ_BATCH_CHUNKS));
-      PieceLocation.readHostPieces(shard, ReadPurpose.RECONCILIATION, host, page)
-          .forEach(piece -> batch.addChunk(piece.chunkIndex(), piece.record()));
-    }
-    return batch;
   }
 
   List<HostRecord> getHosts() {
@@ -102,20 +74,6 @@ final class ReferenceBatch implements AutoCloseable {
       spill.readReferences(hostId, references);
     }
     return references;
-  }
-
-  /** Returns the shard's unavailable chunk count just before the references were read. */
-  long getInitialUnavailableCount() {
-    return initialUnavailableCount;
-  }
-
-  /** Returns the index of the chunk if it is unavailable, or -1. */
-  int findUnavailableChunk(long chunkId) {
-    return unavailableIndexesById.getOrDefault(chunkId, -1);
-  }
-
-  boolean listsAllUnavailableChunks() {
-    return unavailableIndexesById.size() < MAX_UNAVAILABLE_CHUNKS;
   }
 
   @Override

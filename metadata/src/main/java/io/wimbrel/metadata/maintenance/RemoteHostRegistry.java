@@ -6,25 +6,41 @@ import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches the cluster group and other shards by RPC. */
 record RemoteHostRegistry(ClusterView view, MetadataClient metadata) implements HostRegistry {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
   @Override
   public ClusterSnapshot getSnapshot() {
     return view.getSnapshot();
   }
 
   @Override
-  public void updateHost(HostChange change) {
+  public void updateHosts(List<HostChange> changes) {
     Rpcs.await(
         metadata.callCluster(
             ClusterServiceGrpc.getUpdateHostsMethod(),
-            UpdateHostsRequest.newBuilder().addChanges(change).build()));
+            UpdateHostsRequest.newBuilder().addAllChanges(changes).build()));
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> listClearedHosts(int shardId) {
+    return metadata
+        .callShard(
+            shardId,
+            MaintenanceServiceGrpc.getListClearedHostsMethod(),
+            ShardRequest.newBuilder().setShardId(shardId).build(),
+            QUERY_TIMEOUT)
+        .thenApply(hosts -> Set.copyOf(hosts.getHostIdsList()));
   }
 
   @Override
@@ -34,7 +50,7 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata) implements 
             shardId,
             ShardHealthServiceGrpc.getGetShardStatusMethod(),
             ShardRequest.newBuilder().setShardId(shardId).build(),
-            Duration.ofSeconds(2))
+            QUERY_TIMEOUT)
         .thenApply(
             status -> status.getHealthHistogramList().stream().mapToLong(Long::longValue).sum());
   }

@@ -1,8 +1,10 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
+import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -13,19 +15,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Decides when one shard reconciles and collects. A new leader reconciles every host, which also
- * covers a metadata restore; after that, a host is reconciled when it restarts or fails an audit.
- */
+/** Starts the reconciliation and collection passes of one shard. */
 final class ShardInventory implements ShardListener {
   private static final Logger LOG = LoggerFactory.getLogger(ShardInventory.class);
 
@@ -35,30 +33,28 @@ final class ShardInventory implements ShardListener {
   /** Shorter than gc_interval_s, so that frequent leader changes cannot prevent collection. */
   private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(10);
 
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+  private static final Duration MIN_SEARCH_INTERVAL = Duration.ofSeconds(10);
 
-  /** Reconciliation pauses for this multiple of its last duration, up to RETRY_DELAY. */
+  /** A scan or search is followed by a pause of this multiple of its duration. */
   private static final int PAUSE_FACTOR = 4;
+
+  /** Up to this many hosts, point reads through the host index replace a table scan. */
+  private static final int MAX_INDEXED_HOST_COUNT = 16;
 
   private static final long MIN_DEFAULT_CAP = 100_000;
 
-  private record HostVersion(long bootId, int failedAuditCount) {
-    HostVersion(HostRecord host) {
-      this(host.getStatus().getBootId(), host.getFailedAuditCount());
-    }
-  }
+  /** What a leader forgets when its term ends. Only schedule is shared between threads. */
+  private final class TermState {
+    final ReconciliationSchedule schedule = new ReconciliationSchedule(clockNanos);
+    long scanTimeNanos = clockNanos.getAsLong();
+    long searchTimeNanos = scanTimeNanos;
+    long collectTimeNanos =
+        scanTimeNanos + Math.min(FIRST_COLLECTION_DELAY.toNanos(), getIntervalNanos());
 
-  private record Attempt(HostVersion version, boolean completed, long timeNanos) {}
+    /** The hash of the unavailable chunks for which all inventories were last requested. */
+    long searchedHash;
 
-  /** What a leader forgets when its term ends. Only attempts is shared between threads. */
-  private static final class TermState {
-    final Map<Integer, Attempt> attempts = new ConcurrentHashMap<>();
-    long reconcileTimeNanos;
-    long searchTimeNanos;
-    long collectTimeNanos;
-
-    /** The unavailable chunk count for which all inventories were searched. */
-    long searchedUnavailableCount;
+    boolean searchRequired;
 
     /** The epoch to fence at collectTimeNanos, or 0 if it has yet to be started. */
     long pendingEpoch;
@@ -74,7 +70,7 @@ final class ShardInventory implements ShardListener {
     this.context = context;
     this.shard = shard;
     this.clockNanos = clockNanos;
-    term = createTermState();
+    term = new TermState();
   }
 
   Shard getShard() {
@@ -83,7 +79,7 @@ final class ShardInventory implements ShardListener {
 
   @Override
   public void startLeading(long newTerm) {
-    term = createTermState();
+    term = new TermState();
   }
 
   @Override
@@ -91,65 +87,109 @@ final class ShardInventory implements ShardListener {
     context.alerts().clearAlert("gc_incomplete", getAlertSubject());
   }
 
-  /**
-   * Returns whether reconciliation was attempted since the host's last restart and failed audit.
-   */
-  boolean hasExaminedHost(HostRecord host) {
-    Attempt attempt = term.attempts.get(host.getStatus().getHostId());
-    return attempt != null && attempt.version.equals(new HostVersion(host));
+  ReconciliationSchedule getSchedule() {
+    return term.schedule;
   }
 
-  /** Reconciles the hosts that need it. Call it from one thread. */
+  /** Starts to reconcile the hosts that need it, and waits for none. Call it from one thread. */
   void reconcileDueHosts() {
     TermState state = term;
+    boolean leader = shard.isLeader();
+    if (leader) {
+      ClusterSnapshot snapshot = context.cluster().getSnapshot();
+      // Restored metadata shows hosts as online whose pieces have since been moved.
+      state.searchRequired |=
+          state.schedule.observeHosts(snapshot) && snapshot.getRestoreVersion() > 0;
+    }
+    context.updateHostAlert(
+        "reconciliation_overdue",
+        getAlertSubject(),
+        leader ? state.schedule.listOverdueHostIds() : List.of(),
+        "are online but have not been reconciled with " + getAlertSubject());
+    if (leader) {
+      requestSearchIfDue(state);
+      startReconciliation(state);
+    }
+  }
+
+  /** Searches all inventories when an unavailable chunk or its live pieces have changed. */
+  private void requestSearchIfDue(TermState state) {
     long startNanos = clockNanos.getAsLong();
-    if (!shard.isLeader() || startNanos - state.reconcileTimeNanos < 0) {
+    if (startNanos - state.searchTimeNanos < 0 || startNanos - state.scanTimeNanos < 0) {
       return;
     }
-    long unavailableCount = shard.countUnavailableChunks();
-    state.searchedUnavailableCount = Math.min(state.searchedUnavailableCount, unavailableCount);
-    boolean searchAll =
-        unavailableCount > state.searchedUnavailableCount
-            && startNanos - state.searchTimeNanos >= 0;
+    long hash = hashUnavailableChunks();
+    long pauseNanos = (PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
+    if (state.searchRequired || (hash != 0 && hash != state.searchedHash)) {
+      state.schedule.requestAllHosts();
+      pauseNanos = Math.max(pauseNanos, MIN_SEARCH_INTERVAL.toNanos());
+    }
+    state.searchRequired = false;
+    state.searchedHash = hash;
+    state.searchTimeNanos = startNanos + pauseNanos;
+  }
+
+  /** Returns 0 if there are none. The hash does not depend on the order of the chunks. */
+  private long hashUnavailableChunks() {
+    var sum = new AtomicLong();
     var statuses = shard.getHostTable();
+    ChunkRecords.visitChunks(
+        shard,
+        ReadPurpose.RECONCILIATION,
+        shard.callLocked(health -> health.listUnavailableIndexes()),
+        (record, _) ->
+            sum.addAndGet(
+                Hashing.murmur3_128()
+                    .newHasher()
+                    .putBytes(record.toByteArray())
+                    .putLong(statuses.computeLiveMask(record))
+                    .hash()
+                    .asLong()));
+    return sum.get();
+  }
+
+  private void startReconciliation(TermState state) {
+    List<HostRecord> reachable = context.cluster().listReachableHosts();
+    // An adoption commits only if the shard has applied the host's status.
+    long eventSequence = shard.getHostTable().getEventSequence();
     List<HostRecord> hosts =
-        context.cluster().listReachableHosts().stream()
-            .filter(host -> searchAll || isDue(state, host, startNanos))
-            .toList();
-    // An adoption commits only if the shard has applied the host's boot id.
-    if (hosts.isEmpty()
-        || hosts.stream()
-            .anyMatch(host -> host.getStatus().getEventSequence() > statuses.getEventSequence())) {
+        state.schedule.listStartableHosts(
+            reachable.stream()
+                .filter(host -> host.getStatus().getEventSequence() <= eventSequence)
+                .toList());
+    if (hosts.isEmpty()) {
       return;
     }
-    // An empty shard has nothing to compare.
-    boolean empty = shard.countChunks() == 0;
-    var pass = new InventoryPass(context, shard, InventoryPass.Options.RECONCILE);
-    state.reconcileTimeNanos = startNanos + RETRY_DELAY.toNanos();
-    long adoptedCount = empty ? 0 : runPass(pass, hosts).getAdoptedPieces();
-    long endNanos = clockNanos.getAsLong();
-    for (HostRecord host : hosts) {
-      int hostId = host.getStatus().getHostId();
-      state.attempts.put(
-          hostId,
-          new Attempt(new HostVersion(host), empty || pass.hasCompletedHost(hostId), endNanos));
+    if (shard.countChunks() == 0) {
+      long sequence = state.schedule.startAttempts(hosts);
+      hosts.forEach(host ->
+          state.schedule.finishAttempt(host, sequence, ReconciliationSchedule.Outcome.COMPLETE, 0));
+      return;
     }
-    ClusterSnapshot snapshot = context.cluster().getSnapshot();
-    state.attempts.keySet().removeIf(hostId -> snapshot.findHost(hostId) == null);
-    long pauseNanos = PAUSE_FACTOR * (endNanos - startNanos);
-    state.reconcileTimeNanos = endNanos + Math.min(pauseNanos, RETRY_DELAY.toNanos());
-    if (searchAll) {
-      // Hosts that are offline now are searched when they return.
-      state
-          .attempts
-          .keySet()
-          .removeIf(hostId -> context.cluster().findReachableHost(hostId) == null);
-      state.searchedUnavailableCount = unavailableCount;
-      state.searchTimeNanos = endNanos + Math.max(pauseNanos, RETRY_DELAY.toNanos());
-    }
-    if (adoptedCount > 0) {
-      // Recovered chunks lower the count, which can hide chunks that became unavailable meanwhile.
-      state.searchedUnavailableCount = 0;
+    long startNanos = clockNanos.getAsLong();
+    boolean scanning =
+        hosts.size() > Math.min(MAX_INDEXED_HOST_COUNT, reachable.size() / 2)
+            && startNanos - state.scanTimeNanos >= 0;
+    var pass =
+        new InventoryPass(
+            context,
+            shard,
+            state.schedule,
+            InventoryPass.Options.RECONCILE,
+            // While scans pause, a backlog of hosts advances by one per step.
+            scanning || hosts.size() <= MAX_INDEXED_HOST_COUNT ? hosts : hosts.subList(0, 1));
+    var _ =
+        (scanning ? pass.startScanningPass() : pass.startIndexedPass())
+            .whenComplete((report, error) -> {
+              if (error == null) {
+                logReport(Mode.RECONCILE, report, startNanos);
+              } else {
+                LOG.warn(
+                    "Shard {} failed a RECONCILE pass: {}", shard.getShardId(), error.toString());
+              }
+            });
+    if (scanning) {
+      state.scanTimeNanos = startNanos + (PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
     }
   }
 
@@ -215,47 +255,35 @@ final class ShardInventory implements ShardListener {
     List<HostRecord> hosts = new ArrayList<>(context.cluster().listReachableHosts());
     // A random order spreads the cap over all hosts.
     Collections.shuffle(hosts);
-    return runPass(
-        new InventoryPass(
-            context,
-            shard,
-            new InventoryPass.Options(
-                mode,
-                fenceEpoch,
-                cap,
-                InventoryPass.MAX_REFERENCE_COUNT,
-                InventoryPass.MAX_SPILL_FRACTION)),
-        hosts);
+    var options =
+        new InventoryPass.Options(
+            mode,
+            fenceEpoch,
+            cap,
+            InventoryPass.MAX_REFERENCE_COUNT,
+            InventoryPass.MAX_SPILL_FRACTION);
+    return runPass(options, hosts);
   }
 
-  private InventoryReport runPass(InventoryPass pass, List<HostRecord> hosts) {
+  /** Scans the chunk table, and blocks until every host has completed or failed. Thread-safe. */
+  InventoryReport runPass(InventoryPass.Options options, List<HostRecord> hosts) {
     synchronized (passLock) {
       long startNanos = clockNanos.getAsLong();
-      InventoryReport report = pass.runPass(hosts);
-      LOG.info(
-          "Shard {} finished a {} pass in {} ms: {}",
-          shard.getShardId(),
-          pass.options.mode(),
-          TimeUnit.NANOSECONDS.toMillis(clockNanos.getAsLong() - startNanos),
-          TextFormat.printer().emittingSingleLine(true).printToString(report));
+      InventoryReport report =
+          Rpcs.await(
+              new InventoryPass(context, shard, getSchedule(), options, hosts).startScanningPass());
+      logReport(options.mode(), report, startNanos);
       return report;
     }
   }
 
-  private static boolean isDue(TermState state, HostRecord host, long nowNanos) {
-    Attempt attempt = state.attempts.get(host.getStatus().getHostId());
-    return attempt == null
-        || !attempt.version.equals(new HostVersion(host))
-        || (!attempt.completed && nowNanos - attempt.timeNanos >= RETRY_DELAY.toNanos());
-  }
-
-  private TermState createTermState() {
-    var state = new TermState();
-    state.reconcileTimeNanos = clockNanos.getAsLong();
-    state.searchTimeNanos = state.reconcileTimeNanos;
-    state.collectTimeNanos =
-        state.reconcileTimeNanos + Math.min(FIRST_COLLECTION_DELAY.toNanos(), getIntervalNanos());
-    return state;
+  private void logReport(Mode mode, InventoryReport report, long startNanos) {
+    LOG.info(
+        "Shard {} finished a {} pass in {} ms: {}",
+        shard.getShardId(),
+        mode,
+        TimeUnit.NANOSECONDS.toMillis(clockNanos.getAsLong() - startNanos),
+        TextFormat.printer().emittingSingleLine(true).printToString(report));
   }
 
   private long getIntervalNanos() {

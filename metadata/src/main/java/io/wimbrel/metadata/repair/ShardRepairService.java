@@ -73,7 +73,8 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
             shard,
             hostId -> view.getSnapshot().findHost(hostId),
             verifier,
-            host -> hostClient.probeHost(host, PROBE_TIMEOUT));
+            host -> hostClient.probeHost(host, PROBE_TIMEOUT),
+            Thread::startVirtualThread);
     coordinators.put(
         shard.getShardId(),
         new RepairCoordinator(shard, config, System::nanoTime, alerts, confirmer));

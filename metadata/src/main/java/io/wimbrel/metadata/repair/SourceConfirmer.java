@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.repair;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -7,11 +8,11 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.PieceVerifier;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,65 +27,70 @@ import org.slf4j.LoggerFactory;
 final class SourceConfirmer implements RepairCoordinator.SourceChecker {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceConfirmer.class);
 
-  /** Bounds memory. A chunk that is skipped fails again, and is then checked. */
-  private static final int MAX_CONCURRENT_CHUNKS = 4;
+  /** At most 24 MiB/s of full pieces, also when an isolated worker suspects every host. */
+  private static final int READS_PER_SECOND = 32;
 
-  private final Set<Integer> pendingChunks = ConcurrentHashMap.newKeySet();
+  /**
+   * Each host has at most one read, so a host that stalls delays no other. A piece that is skipped
+   * fails again, and is then checked.
+   */
+  private final Set<Integer> pendingHostIds = ConcurrentHashMap.newKeySet();
+
+  private final RateLimiter readRate = RateLimiter.create(READS_PER_SECOND);
   private final Shard shard;
   private final IntFunction<@Nullable HostRecord> hostLookup;
   private final PieceVerifier verifier;
   private final Function<HostRecord, CompletableFuture<?>> prober;
+  private final Executor executor;
 
+  /** The executor runs tasks that wait for a host. */
   SourceConfirmer(
       Shard shard,
       IntFunction<@Nullable HostRecord> hostLookup,
       PieceVerifier verifier,
-      Function<HostRecord, CompletableFuture<?>> prober) {
+      Function<HostRecord, CompletableFuture<?>> prober,
+      Executor executor) {
     this.shard = shard;
     this.hostLookup = hostLookup;
     this.verifier = verifier;
     this.prober = prober;
+    this.executor = executor;
   }
 
   @Override
   public void checkSources(int chunkIndex, ChunkRecord record, long suspectMask) {
-    if (pendingChunks.size() >= MAX_CONCURRENT_CHUNKS || !pendingChunks.add(chunkIndex)) {
-      return;
-    }
-    Thread.startVirtualThread(() -> {
-      try {
-        confirmSuspects(chunkIndex, record, suspectMask);
-      } catch (RuntimeException e) {
-        LOGGER.warn(
-            "Cannot check the sources of chunk {} in shard {}: {}",
-            chunkIndex,
-            shard.getShardId(),
-            e.toString());
-      } finally {
-        pendingChunks.remove(chunkIndex);
+    for (int pieceIndex :
+        PieceMasks.toIndexes(suspectMask & shard.getHostTable().computeLiveMask(record))) {
+      int hostId = record.getHostIds(pieceIndex);
+      HostRecord host = hostLookup.apply(hostId);
+      if (host == null || !pendingHostIds.add(hostId)) {
+        continue;
       }
-    });
+      var report =
+          PieceReport.newBuilder()
+              .setChunkIndex(chunkIndex)
+              .setChunkId(record.getChunkId())
+              .setPieceIndex(pieceIndex)
+              .setHostId(hostId)
+              .build();
+      executor.execute(() -> confirmSuspect(record, host, report));
+    }
   }
 
-  /** Blocks until the confirmed suspects are marked unreadable. */
-  void confirmSuspects(int chunkIndex, ChunkRecord record, long suspectMask) {
-    long checkedMask = suspectMask & shard.getHostTable().computeLiveMask(record);
-    var checks = new LinkedHashMap<PieceReport, CompletableFuture<Boolean>>();
-    for (int pieceIndex = 0; pieceIndex < record.getHostIdsCount(); pieceIndex++) {
-      HostRecord host = hostLookup.apply(record.getHostIds(pieceIndex));
-      if (host != null && PieceMasks.containsIndex(checkedMask, pieceIndex)) {
-        var report =
-            PieceReport.newBuilder()
-                .setChunkIndex(chunkIndex)
-                .setChunkId(record.getChunkId())
-                .setPieceIndex(pieceIndex)
-                .setHostId(record.getHostIds(pieceIndex));
-        checks.put(report.build(), checkUnreadable(record, pieceIndex, host));
+  private void confirmSuspect(ChunkRecord record, HostRecord host, PieceReport report) {
+    try {
+      readRate.acquire();
+      if (Rpcs.await(checkUnreadable(record, report.getPieceIndex(), host))) {
+        Rpcs.await(shard.reportPieces(List.of(report)));
       }
-    }
-    checks.values().removeIf(unreadable -> !Rpcs.await(unreadable));
-    if (!checks.isEmpty()) {
-      Rpcs.await(shard.reportPieces(List.copyOf(checks.keySet())));
+    } catch (RuntimeException e) {
+      LOGGER.warn(
+          "Cannot check a source of chunk {} in shard {}: {}",
+          report.getChunkIndex(),
+          shard.getShardId(),
+          e.toString());
+    } finally {
+      pendingHostIds.remove(report.getHostId());
     }
   }
 

@@ -300,9 +300,10 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
             host ->
                 host.getStatus().getHostId() == 3
                     ? CompletableFuture.failedFuture(new IOException("timeout"))
-                    : CompletableFuture.completedFuture(host));
+                    : CompletableFuture.completedFuture(host),
+            Runnable::run);
 
-    confirmer.confirmSuspects(0, beginRepair(3).getRecord(), 0b111);
+    confirmer.checkSources(0, beginRepair(3).getRecord(), 0b111);
 
     assertThat(beginRepair(3).getRecord().getUnreadableMask()).isEqualTo(0b010);
   }

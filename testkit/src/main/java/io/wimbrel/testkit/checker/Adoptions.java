@@ -19,11 +19,9 @@ final class Adoptions implements EventHandler {
   private final ClusterModel model;
   private final RunOutline outline;
   private final Set<Copy> proposals = new HashSet<>();
+  private final Set<Integer> fencedShardIds = new HashSet<>();
 
-  /**
-   * When hosts acknowledged each uncommitted copy of a committed chunk, except for the writes of
-   * reconciliation.
-   */
+  /** When hosts acknowledged each uncommitted copy of a committed chunk. */
   private final ListMultimap<Copy, Long> workerWriteTimes = ArrayListMultimap.create();
 
   Adoptions(ClusterModel model, RunOutline outline) {
@@ -36,30 +34,29 @@ final class Adoptions implements EventHandler {
     switch (event.message()) {
       case HostPiecesChanged changed when changed.getChange() == HostPiecesChanged.Change.STORED ->
           addWrites(changed, event.timeNanos());
-      case PieceAdoptionProposed proposal -> {
-        var copy = new Copy(proposal.getChunkId(), proposal.getPieceIndex(), proposal.getHostId());
-        proposals.add(copy);
-        // Reconciliation rewrites the piece just before it proposes it.
-        if (workerWriteTimes.containsKey(copy)) {
-          workerWriteTimes.get(copy).removeLast();
-        }
-      }
+      case PieceAdoptionProposed proposal ->
+          proposals.add(
+              new Copy(proposal.getChunkId(), proposal.getPieceIndex(), proposal.getHostId()));
       default -> {}
     }
   }
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
+    if (change.getEpochsChanged().getMinimumEpoch() > 1) {
+      fencedShardIds.add(shard.id);
+    }
     Replacement.listReplacements(shard, change.getPiecesReplaced())
         .forEach(replacement -> listCopies(replacement).forEach(workerWriteTimes::removeAll));
   }
 
   /**
    * Returns whether the only new piece of replacement was proposed for adoption into a chunk that
-   * has been unavailable.
+   * has been unavailable, or whose shard has committed a fence.
    */
   boolean mayBeAdoption(Replacement replacement) {
-    if (!replacement.chunk().wasUnavailable) {
+    if (!replacement.chunk().wasUnavailable
+        && !fencedShardIds.contains(replacement.chunk().shardId)) {
       return false;
     }
     List<Copy> copies = listCopies(replacement);

@@ -109,7 +109,8 @@ final class HostReplay implements EventHandler {
           host.destroyed |= permanent;
         }
         case "hosts_wipe" -> host.destroyed = true;
-        case "hosts_full" -> host.fullFaultCount += delta;
+        // No piece commits on an evading host, whose acknowledgements have an outdated boot id.
+        case "hosts_full", "hosts_evade_audits" -> host.fullFaultCount += delta;
         case "hosts_corrupt" -> host.corruptionFaultCount += delta;
         default -> {}
       }

@@ -35,6 +35,8 @@ import java.util.function.Predicate;
  * link, below the protocol.
  */
 final class FaultyHost implements RequestHandler {
+  private static final long EVASION_BOOT_INTERVAL_MS = 4000;
+
   private final PieceStore store;
   private final HostIndex index;
   private final PieceService service;
@@ -124,7 +126,15 @@ final class FaultyHost implements RequestHandler {
   public void handleRequest(Exchange exchange) {
     HostConditions current = getConditions();
     Frame request = exchange.getRequest();
-    if (current.full()
+    if (current.evadingAudits() && request.type() == Frame.Type.LIST) {
+      exchange.abandonRequest();
+    } else if (current.evadingAudits() && request.type() == Frame.Type.PROBE) {
+      exchange.sendResponse(
+          current.full() ? Frame.Type.FULL : Frame.Type.OK,
+          service.getBootId() + System.currentTimeMillis() / EVASION_BOOT_INTERVAL_MS,
+          store.getSpace(index).freeBytes(),
+          Frame.NO_PAYLOAD);
+    } else if (current.full()
         && (request.type() == Frame.Type.PROBE || request.type() == Frame.Type.WRITE)) {
       exchange.sendResponse(Frame.Type.FULL, service.getBootId(), 0, Frame.NO_PAYLOAD);
     } else if (request.type() == Frame.Type.READ && current.corruptsPiece(request.key())) {

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 record HostConditions(
     boolean offline,
     boolean full,
+    boolean evadingAudits,
     double latencyMs,
     double bandwidthMbit,
     List<HostFault> corruptions,
@@ -26,6 +27,7 @@ record HostConditions(
       HostSpec spec, boolean shaped, List<HostFault> faults, long nowMs) {
     boolean offline = false;
     boolean full = false;
+    boolean evadingAudits = false;
     double latencyMs = shaped ? spec.getLatencyMs() : 0;
     double bandwidthMbit = shaped ? spec.getBandwidthMbit() : 0;
     List<HostFault> corruptions = new ArrayList<>();
@@ -38,6 +40,7 @@ record HostConditions(
       switch (fault.getAction()) {
         case OFFLINE -> offline = true;
         case FULL -> full = true;
+        case EVADE_AUDITS -> evadingAudits = true;
         case CORRUPT -> corruptions.add(fault);
         case FLAP -> {
           long phase = (nowMs - fault.getStartedAtMs()) / fault.getPeriodMs();
@@ -57,7 +60,13 @@ record HostConditions(
       }
     }
     return new HostConditions(
-        offline, full, latencyMs, bandwidthMbit, List.copyOf(corruptions), validUntilMs);
+        offline,
+        full,
+        evadingAudits,
+        latencyMs,
+        bandwidthMbit,
+        List.copyOf(corruptions),
+        validUntilMs);
   }
 
   static long getEndMs(HostFault fault) {

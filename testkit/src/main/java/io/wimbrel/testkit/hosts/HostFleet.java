@@ -129,6 +129,10 @@ final class HostFleet implements AutoCloseable {
       case DROP_PIECES ->
           targets.forEach(
               host -> host.handler.dropPieces(key -> HostConditions.selectsPiece(fault, key)));
+      case EVADE_AUDITS -> {
+        targets.forEach(host -> host.handler.dropPieces(_ -> true));
+        faults.add(fault.toBuilder().setStartedAtMs(nowMs).build());
+      }
       case CLEAR -> clearFaults(fault.getPortsList());
       case WIPE -> {
         clearFaults(fault.getPortsList());

@@ -118,6 +118,8 @@ public final class ScenarioGenerator {
           drawElement(
               Arrays.stream(FaultAction.values())
                   .filter(candidate -> candidate.isProcessAction() == processEvent)
+                  // It replaces a complete loss instead, which keeps the other draws of each seed.
+                  .filter(candidate -> candidate != FaultAction.HOSTS_EVADE_AUDITS)
                   .toList());
       ObjectNode event = addEvent(events, timeS, action);
       int faultDurationS = random.nextInt(1, Math.min(MAX_FAULT_DURATION_S, durationS - timeS - 5));
@@ -157,7 +159,12 @@ public final class ScenarioGenerator {
           event.put("latency_ms", random.nextInt(100, 6000)).put("bandwidth_mbit", 0.01);
       case HOSTS_FLAP -> event.put("period_s", random.nextInt(1, 10));
       case HOSTS_CORRUPT, HOSTS_DROP_PIECES -> {
-        event.put("fraction", random.nextInt(1, 11) / 10.0);
+        int tenths = random.nextInt(1, 11);
+        if (action == FaultAction.HOSTS_DROP_PIECES && tenths == 10) {
+          event.put("action", FaultAction.HOSTS_EVADE_AUDITS.toString());
+        } else {
+          event.put("fraction", tenths / 10.0);
+        }
         lostHostCount += event.path("count").asInt();
       }
       default -> {}

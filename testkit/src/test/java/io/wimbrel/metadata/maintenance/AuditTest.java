@@ -1,7 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.HostChange;
@@ -10,6 +9,7 @@ import io.wimbrel.testkit.hosts.v1.HostFault.Action;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +22,7 @@ class AuditTest {
   @BeforeEach
   void startFixture(@TempDir Path directory) {
     fixture = new MaintenanceFixture(directory);
-    fixture.saveFiles(59);
+    fixture.saveFiles(1, 59);
     assertThat(fixture.commitFile("several-frames", fixture.storeChunk(60, 400_000, 1, 2, 3, 4)))
         .isEmpty();
     fixture.reconcileHosts();
@@ -39,11 +39,13 @@ class AuditTest {
   void quarantinesACorruptHostWhoseInventoryIsCompleteAndKeepsItsValidPieces() {
     fixture.injectFault(1, Action.CORRUPT, 0.3);
     runAudits();
-    var checks = new HostChecks(fixture.context, fixture.inventory);
-    await().pollInterval(Duration.ofMillis(1)).until(() -> !checks.runStep(listSuspects()));
+    fixture.runJobs(Duration.ofMinutes(20), Duration.ofSeconds(10));
     assertThat(listSuspects())
         .singleElement()
         .matches(host -> host.getStatus().getHostId() == 1 && host.getStatus().getQuarantined());
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 60, 0);
+    // The quarantine expires after samples have marked every corrupt piece.
+    fixture.runJobs(Duration.ofHours(3), Duration.ofSeconds(27));
     assertHealthEqualsValidPieces();
   }
 
@@ -53,6 +55,17 @@ class AuditTest {
     runAudits();
     assertThat(listSuspects()).hasSize(1);
     assertHealthEqualsValidPieces();
+  }
+
+  @Test
+  void releasesAHostOnlyWhenEveryLeaderHasClearedIt() {
+    fixture.clearedByOtherLeader = Set.of();
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setFailedAuditCount(1).build());
+    fixture.runJobs(Duration.ofMinutes(2));
+    assertThat(listSuspects()).hasSize(1);
+    fixture.clearedByOtherLeader = Set.of(1);
+    fixture.runJobs(Duration.ofSeconds(3));
+    assertThat(listSuspects()).isEmpty();
   }
 
   @Test
@@ -67,11 +80,6 @@ class AuditTest {
     fixture.injectFault(1, Action.DROP_PIECES, 0.3);
     long bootId = fixture.getSnapshot().findHost(1).getStatus().getBootId();
     fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(bootId + 1).build());
-    fixture.reconcileHosts();
-    assertThat(fixture.getHistogram())
-        .as("after a listing with another boot id")
-        .containsExactly(0, 0, 0, 0, 60);
-    fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(bootId).build());
     fixture.reconcileHosts();
     assertHealthEqualsValidPieces();
   }
@@ -90,13 +98,13 @@ class AuditTest {
                   fixture.shard,
                   ReadPurpose.AUDIT,
                   fixture.getSnapshot().findHost(hostId),
-                  chunkIndexes));
+                  chunkIndexes),
+              HostDeadline.startTimer(Duration.ofSeconds(30)));
     }
     assertThat(fixture.getHistogram()).containsExactly(0, 30, 30, 0, 0);
     fixture.injectFault(2, Action.CLEAR, 1);
     fixture.injectFault(3, Action.CLEAR, 1);
-    var rechecks = new PieceRechecks(fixture.context, fixture.shard, 0);
-    IntStream.range(0, 30).forEach(rechecks::runStep);
+    fixture.runJobs(Duration.ofSeconds(1));
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 60, 0);
   }
 
@@ -105,16 +113,16 @@ class AuditTest {
    * 1e-9.
    */
   private void runAudits() {
-    var auditor = new Auditor(fixture.context, List.of(fixture.inventory), 0);
-    for (int step = 0; step < 24 && listSuspects().isEmpty(); step++) {
-      auditor.runAudits(step * Auditor.ROUND_DURATION.toNanos());
-      await().pollInSameThread().pollInterval(Duration.ofMillis(1)).until(auditor::finishVisits);
+    for (int step = 0;
+        step < 12 * HostAudit.ROUND_DURATION.toSeconds() && listSuspects().isEmpty();
+        step++) {
+      fixture.runJobs(Duration.ofSeconds(1));
     }
     fixture.reconcileHosts();
   }
 
   private List<HostRecord> listSuspects() {
-    return fixture.getSnapshot().getHosts().stream().filter(HostChecks::isSuspect).toList();
+    return fixture.getSnapshot().getHosts().stream().filter(HostAudit::isSuspect).toList();
   }
 
   private void assertHealthEqualsValidPieces() {

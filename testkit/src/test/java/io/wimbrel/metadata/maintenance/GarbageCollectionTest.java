@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
-import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.NewChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +27,7 @@ class GarbageCollectionTest {
   @BeforeEach
   void startFixture(@TempDir Path directory) {
     fixture = new MaintenanceFixture(directory);
-    fixture.saveFiles(10);
+    fixture.saveFiles(1, 10);
   }
 
   @AfterEach
@@ -50,11 +48,11 @@ class GarbageCollectionTest {
     NewChunk pausedRepair = fixture.storeChunk(5, 100, 6);
     fixture.setOnline(true, 1);
 
-    assertThat(runPass(Mode.DRY_RUN, 0).getTrashedPieces()).isEqualTo(15);
+    assertThat(fixture.runPass(Mode.DRY_RUN, 0).getTrashedPieces()).isEqualTo(15);
     assertThat(fixture.countStoredPieces()).isEqualTo(51);
-    assertThat(runPass(Mode.COLLECT, 4).getTrashedPieces()).isEqualTo(4);
+    assertThat(fixture.runPass(Mode.COLLECT, 4).getTrashedPieces()).isEqualTo(4);
     assertThat(fixture.context.alerts().listAlerts()).hasSize(1);
-    assertThat(runPass(Mode.COLLECT, 0).getTrashedPieces()).isEqualTo(11);
+    assertThat(fixture.runPass(Mode.COLLECT, 0).getTrashedPieces()).isEqualTo(11);
     assertThat(fixture.context.alerts().listAlerts()).isEmpty();
 
     fixture.setOnline(false, 1);
@@ -88,18 +86,14 @@ class GarbageCollectionTest {
         };
     for (Runnable interruption : List.of(readError, () -> fixture.setLeading(false))) {
       fixture.scanListener = () -> fixture.scanListener = interruption;
-      var pass =
-          new InventoryPass(
-              fixture.context,
-              fixture.shard,
-              new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20, 0));
-      assertThatThrownBy(() -> pass.runPass(fixture.listReachableHosts()))
+      var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20, 0);
+      assertThatThrownBy(() -> fixture.inventory.runPass(options, fixture.listReachableHosts()))
           .hasMessageFindingMatch("injected|does not lead");
       assertThat(fixture.countStoredPieces()).isEqualTo(38);
     }
     fixture.scanListener = () -> {};
     fixture.setLeading(true);
-    runPass(Mode.COLLECT, 0);
+    fixture.runPass(Mode.COLLECT, 0);
     assertThat(fixture.countStoredPieces()).isEqualTo(36);
     assertThat(fixture.countValidPieces()).isEqualTo(36);
   }
@@ -120,9 +114,7 @@ class GarbageCollectionTest {
     var scanCount = new AtomicInteger();
     fixture.scanListener = scanCount::incrementAndGet;
     var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 7, maxSpillFraction);
-    var report =
-        new InventoryPass(fixture.context, fixture.shard, options)
-            .runPass(fixture.listReachableHosts());
+    var report = fixture.inventory.runPass(options, fixture.listReachableHosts());
     fixture.scanListener = () -> {};
     assertThat(report.getReferencedPieces()).isEqualTo(36);
     assertThat(report.getTrashedPieces()).isEqualTo(4);
@@ -139,11 +131,11 @@ class GarbageCollectionTest {
                     fixture.commitFile(
                         "file-" + (id % 10 + 1), fixture.storeChunk(id, 100, 3, 4, 5, 6))));
     while (!overwrites.isDone()) {
-      assertThat(runPass(Mode.COLLECT, 0).getRestoredPieces()).isZero();
+      assertThat(fixture.runPass(Mode.COLLECT, 0).getRestoredPieces()).isZero();
     }
     overwrites.join();
     assertThat(fixture.countValidPieces()).isEqualTo(40);
-    runPass(Mode.COLLECT, 0);
+    fixture.runPass(Mode.COLLECT, 0);
     assertThat(fixture.countStoredPieces()).isEqualTo(40);
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 10);
   }
@@ -158,7 +150,7 @@ class GarbageCollectionTest {
       assertThat(fixture.commitRepair(fixture.storeChunk(id, 100, 5, 6, 7, 8))).isEqualTo(4);
     }
     fixture.deleteFile("file-1");
-    assertThat(runPass(Mode.COLLECT, 0).getTrashedPieces()).isEqualTo(8);
+    assertThat(fixture.runPass(Mode.COLLECT, 0).getTrashedPieces()).isEqualTo(8);
 
     // The restored cluster finds hosts 1 to 4 offline only after its first reconciliation.
     fixture.setOnline(true, 1, 2, 3, 4);
@@ -166,7 +158,7 @@ class GarbageCollectionTest {
     fixture.reconcileHosts();
     fixture.setOnline(false, 1, 2, 3, 4);
     fixture.reconcileHosts();
-    runPass(Mode.COLLECT, 0);
+    fixture.runPass(Mode.COLLECT, 0);
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 11);
     assertThat(fixture.countValidPieces()).isEqualTo(44);
   }
@@ -204,9 +196,10 @@ class GarbageCollectionTest {
             otherHostsStarted.countDown();
           }
         };
-    var pass = new InventoryPass(fixture.context, fixture.shard, InventoryPass.Options.RECONCILE);
 
-    var report = CompletableFuture.supplyAsync(() -> pass.runPass(hosts));
+    var report =
+        CompletableFuture.supplyAsync(
+            () -> fixture.inventory.runPass(InventoryPass.Options.RECONCILE, hosts));
     boolean allStarted = otherHostsStarted.await(30, TimeUnit.SECONDS);
     blockedHostReleased.complete(null);
 
@@ -217,10 +210,5 @@ class GarbageCollectionTest {
   private void advanceCollection(Duration duration) {
     fixture.timeNanos.addAndGet(duration.toNanos());
     fixture.inventory.collectIfDue();
-  }
-
-  private InventoryReport runPass(Mode mode, long maxPieces) {
-    return fixture.inventory.runRequestedPass(
-        InventoryPassRequest.newBuilder().setMode(mode).setMaxPieces(maxPieces).build());
   }
 }

@@ -24,12 +24,15 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.InventoryPassRequest;
+import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
@@ -43,6 +46,8 @@ import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
 import io.wimbrel.transfer.host.HostClient;
+import io.wimbrel.transfer.host.HostException;
+import io.wimbrel.transfer.host.InventoryClient;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -50,13 +55,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +78,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Replaces the responses of hosts. */
+  @FunctionalInterface
+  interface RequestInterceptor {
+    /** Returns the response to a call of the named client method, or null to send the request. */
+    @Nullable CompletableFuture<?> interceptRequest(
+        String method, int hostId, List<Object> arguments);
+  }
+
+  /** A response that times out on the simulated clock. A task that waits for it counts as idle. */
+  private final class StalledResponse extends CompletableFuture<Object> {
+    final long timeoutNanos = timeNanos.get() + TimeUnit.SECONDS.toNanos(25);
+  }
 
   final ClusterConfig config = createConfig();
   final AtomicLong timeNanos = new AtomicLong();
@@ -78,8 +103,28 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   /** Runs with a host's id before a job contacts that host. */
   IntConsumer hostLookupListener = _ -> {};
 
+  /** The answer of the leader of shard 1, which is empty. */
+  Set<Integer> clearedByOtherLeader = Set.of(1, 2, 3, 4);
+
+  volatile RequestInterceptor interceptor = (_, _, _) -> null;
+
   Shard shard;
   ShardInventory inventory;
+
+  private final AtomicInteger taskCount = new AtomicInteger();
+  private final Queue<StalledResponse> stalledResponses = new ConcurrentLinkedQueue<>();
+
+  /** A task's reads run in its own thread, and share one timeout as concurrent reads do. */
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<StalledResponse> taskResponse =
+      ThreadLocal.withInitial(() -> {
+        var response = new StalledResponse();
+        stalledResponses.add(response);
+        return response;
+      });
+
+  private List<LongConsumer> jobs = List.of();
+  private long restoreVersion;
 
   private final Path directory;
   private final LocalHostProcess process;
@@ -99,15 +144,30 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         LocalHostProcess.start(
             directory.resolve("data"), directory.resolve("control"), EventSink.DISABLED);
     control = new HostControlClient(directory.resolve("control"));
+    var interceptedClient =
+        (InventoryClient)
+            Proxy.newProxyInstance(
+                InventoryClient.class.getClassLoader(),
+                new Class<?>[] {InventoryClient.class},
+                (_, method, arguments) -> {
+                  int hostId = ((HostRecord) arguments[0]).getStatus().getHostId();
+                  var response =
+                      interceptor.interceptRequest(
+                          method.getName(), hostId, Arrays.asList(arguments));
+                  return response != null ? response : method.invoke(client, arguments);
+                });
     context =
         new MaintenanceContext(
             config,
             this,
-            client,
-            new PieceChecker(client, codecs),
+            interceptedClient,
+            new PieceChecker(interceptedClient, codecs, Runnable::run),
             new AlertRegistry(),
             EventSink.DISABLED,
-            directory);
+            directory,
+            this::startTask,
+            new InventorySlots(),
+            new RecheckLimiter(Integer.MAX_VALUE));
     restoreBackup(0);
     addHosts(8);
   }
@@ -146,6 +206,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     }
     if (logIndex > 0) {
       stateMachine.markRestored(logIndex + 1);
+      restoreVersion = snapshot.getVersion();
     }
     replica =
         new ShardReplica(
@@ -166,6 +227,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                 });
     inventory = new ShardInventory(context, shard, timeNanos::get);
     shard.addListener(inventory);
+    jobs =
+        List.of(
+            _ -> inventory.reconcileDueHosts(),
+            new Auditor(context, List.of(inventory), timeNanos.get())::runAudits,
+            new UnavailableSweep(context, shard, timeNanos.get())::runStep,
+            new PieceRechecks(context, shard, timeNanos.get())::runStep);
     setLeading(true);
     replica.advanceWriteEpoch().join();
     replica.synchronizeHosts(snapshot).join();
@@ -199,7 +266,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     new PieceKey(0, chunkId, index),
                     chunk.getEpoch(),
                     pieces[index],
-                    Priority.MAINTENANCE,
+                    Priority.CLIENT,
                     HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->
@@ -224,9 +291,9 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         .getErrors(0);
   }
 
-  /** Saves file-1 to file-count, with the chunk ids 1 to count, on hosts 1 to 4. */
-  void saveFiles(int count) {
-    for (int id = 1; id <= count; id++) {
+  /** Saves file-ID, with the chunk id ID, on hosts 1 to 4. */
+  void saveFiles(int firstId, int lastId) {
+    for (int id = firstId; id <= lastId; id++) {
       assertThat(commitFile("file-" + id, storeChunk(id, 100, 1, 2, 3, 4))).isEmpty();
     }
   }
@@ -266,8 +333,15 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     return snapshot.getHosts().stream()
         .flatMap(host ->
             PieceLocation.readHostPieces(replica, ReadPurpose.FSCK, host, chunkIndexes).stream())
-        .filter(
-            piece -> context.checker().checkRandomFrame(piece).join() == PieceChecker.Verdict.VALID)
+        // The checker would take a piece out of the trash.
+        .filter(piece ->
+            client
+                .readPiece(piece.host(), piece.getKey(), 0, 1, Priority.MAINTENANCE, TIMEOUT)
+                .handle((_, error) -> error == null)
+                .join())
+        .filter(piece ->
+            context.checker().checkWholePiece(piece, HostDeadline.startTimer(TIMEOUT)).join()
+                == PieceChecker.Verdict.VALID)
         .count();
   }
 
@@ -300,8 +374,90 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   /** Moves the clock past every pause, and runs the reconciliation that is then due. */
   void reconcileHosts() {
-    timeNanos.addAndGet(TimeUnit.SECONDS.toNanos(31));
+    timeNanos.addAndGet(ReconciliationSchedule.MAX_DELAY.toNanos());
     inventory.reconcileDueHosts();
+    awaitIdleTasks();
+  }
+
+  /** Runs every job except collection once per simulated second. */
+  void runJobs(Duration duration) {
+    runJobs(duration, Duration.ofSeconds(1));
+  }
+
+  void runJobs(Duration duration, Duration interval) {
+    for (long step = 0; step < duration.dividedBy(interval); step++) {
+      long nowNanos = timeNanos.addAndGet(interval.toNanos());
+      while (!stalledResponses.isEmpty() && stalledResponses.element().timeoutNanos <= nowNanos) {
+        stalledResponses.remove().completeExceptionally(createTimeout());
+      }
+      for (LongConsumer job : jobs) {
+        job.accept(nowNanos);
+        awaitIdleTasks();
+      }
+    }
+  }
+
+  /** Makes the method time out on exactly these hosts: a read after 25 s, any other at once. */
+  void stallRequests(String stalledMethod, Integer... hostIds) {
+    interceptor =
+        (method, hostId, _) -> {
+          if (!method.equals(stalledMethod) || !List.of(hostIds).contains(hostId)) {
+            return null;
+          }
+          return method.equals("readPiece")
+              ? createStalledResponse()
+              : CompletableFuture.failedFuture(createTimeout());
+        };
+  }
+
+  CompletableFuture<?> createStalledResponse() {
+    return taskResponse.get();
+  }
+
+  private static HostException createTimeout() {
+    return new HostException(HostException.Code.TIMEOUT, "injected");
+  }
+
+  InventoryReport runPass(InventoryPassRequest.Mode mode, long maxPieces) {
+    return inventory.runRequestedPass(
+        InventoryPassRequest.newBuilder().setMode(mode).setMaxPieces(maxPieces).build());
+  }
+
+  HostRecord getHost(int hostId) {
+    return snapshot.findHost(hostId);
+  }
+
+  List<String> listAlertNames() {
+    return context.alerts().listAlerts().stream().map(Alert::getName).toList();
+  }
+
+  private void startTask(Runnable task) {
+    taskCount.incrementAndGet();
+    Thread.startVirtualThread(() -> {
+      try {
+        task.run();
+      } finally {
+        taskCount.decrementAndGet();
+      }
+    });
+  }
+
+  private void awaitIdleTasks() {
+    long startNanos = System.nanoTime();
+    while (taskCount.get() > stalledResponses.size()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+      LockSupport.parkNanos(100_000);
+    }
+  }
+
+  @Override
+  public void updateHosts(List<HostChange> changes) {
+    changes.forEach(this::updateHost);
+  }
+
+  @Override
+  public CompletableFuture<Set<Integer>> listClearedHosts(int shardId) {
+    return CompletableFuture.completedFuture(clearedByOtherLeader);
   }
 
   @Override
@@ -315,8 +471,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     return HostRegistry.super.findReachableHost(hostId);
   }
 
-  @Override
-  public void updateHost(HostChange change) {
+  void updateHost(HostChange change) {
     var host = snapshot.findHost(change.getHostId()).toBuilder();
     var status = host.getStatusBuilder();
     status.setOnline(change.hasOnline() ? change.getOnline() : status.getOnline());
@@ -325,12 +480,14 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         change.hasQuarantined() ? change.getQuarantined() : status.getQuarantined());
     publishHost(
         host.setFailedAuditCount(
-            Math.max(host.getFailedAuditCount(), change.getFailedAuditCount())));
+            change.hasFailedAuditCount()
+                ? change.getFailedAuditCount()
+                : host.getFailedAuditCount()));
   }
 
   @Override
   public CompletableFuture<Long> countChunks(int shardId) {
-    return CompletableFuture.completedFuture(shard.countChunks());
+    return CompletableFuture.completedFuture(0L);
   }
 
   private CompletableFuture<ShardResult> commitCommand(
@@ -343,6 +500,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   @Override
   public void close() {
+    interceptor = (_, _, _) -> CompletableFuture.failedFuture(createTimeout());
+    while (!stalledResponses.isEmpty()) {
+      stalledResponses.remove().completeExceptionally(createTimeout());
+    }
+    awaitIdleTasks();
     stateMachine.close();
     client.close();
     control.close();
@@ -357,7 +519,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         snapshot.applyUpdate(
             ClusterUpdate.newBuilder()
                 .setVersion(
-                    ClusterVersion.newBuilder().setVersion(version).setHostEventSequence(version))
+                    ClusterVersion.newBuilder()
+                        .setVersion(version)
+                        .setHostEventSequence(version)
+                        .setRestoreVersion(restoreVersion))
+                .addAllHosts(snapshot.getHosts())
                 .addHosts(host)
                 .build());
     replica.synchronizeHosts(snapshot).join();
@@ -369,7 +535,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   private static ClusterConfig createConfig() {
     Map<String, Object> overrides = ConfigFiles.createErasureOverrides(2, 4, 3, 3);
-    overrides.putAll(Map.of("shard_count", 1, "piece_bytes", 200_000));
+    overrides.putAll(Map.of("shard_count", 2, "piece_bytes", 200_000));
     return ConfigFiles.createStandaloneConfig(overrides);
   }
 }

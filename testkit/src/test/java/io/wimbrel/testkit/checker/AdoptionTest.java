@@ -2,8 +2,10 @@ package io.wimbrel.testkit.checker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.wimbrel.protocol.v1.EpochsChanged;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.PieceAdoptionProposed;
+import io.wimbrel.protocol.v1.ShardChange;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,16 @@ final class AdoptionTest {
   }
 
   @Test
+  void acceptsAdoptionForRecoverableChunkAfterFence() {
+    addChunk(10);
+    history.commitChange(
+        ShardChange.newBuilder()
+            .setEpochsChanged(EpochsChanged.newBuilder().setWriteEpoch(2).setMinimumEpoch(2)));
+    adoptPiece(31);
+    history.assertViolations();
+  }
+
+  @Test
   void acceptsRepairWhosePieceWasAlsoProposed() {
     addRecoveredChunk();
     int grantId = history.beginRepair(1, 10);
@@ -70,10 +82,9 @@ final class AdoptionTest {
   }
 
   @Test
-  void rejectsRepairWhosePieceOnlyReconciliationStoredTwice() {
+  void rejectsRepairWhosePieceWasOnlyProposed() {
     addRecoveredChunk();
     int grantId = history.beginRepair(1, 10);
-    storePiece(31);
     proposePiece(31);
     adoptPiece(31);
     history.finishRepair(grantId);
@@ -84,6 +95,8 @@ final class AdoptionTest {
     history.addChunk(1, 25);
     history.commitOnline(health + 1, 25, false);
     history.countReads("metadata-0", 1);
+    storePiece(31);
+    history.advanceTime(1);
   }
 
   private void addRecoveredChunk() {
@@ -91,9 +104,8 @@ final class AdoptionTest {
     history.commitOnline(10, 10, true);
   }
 
-  /** Rewrites and commits the piece on host 31, with a proposal that names proposedHostId. */
+  /** Commits the piece on host 31, with a proposal that names proposedHostId. */
   private void adoptPiece(int proposedHostId) {
-    storePiece(31);
     proposePiece(proposedHostId);
     history.commitReplacement(1, 1L << 29, List.of(31));
   }

@@ -1,0 +1,154 @@
+package io.wimbrel.metadata.maintenance;
+
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's audit state of one host. No state change of the host resets it, so a host that
+ * restarts or goes offline postpones nothing. Performs no I/O. Not thread-safe.
+ */
+final class HostAudit {
+  /** Any two minutes hold 18 samples of a host, which miss a 30% loss with probability 0.16%. */
+  static final Duration ROUND_DURATION = Duration.ofSeconds(54);
+
+  /** Limits the check of a suspect host to 1.2 Mbit/s and 2.25 reads/s, summed over all nodes. */
+  static final Duration SUSPECT_INTERVAL = Duration.ofSeconds(4);
+
+  /** Consecutive visits with an unanswered read that count as a failed audit. */
+  private static final int FAILED_UNANSWERED_COUNT = 3;
+
+  private static final int QUARANTINE_UNANSWERED_COUNT = 5;
+
+  /** What a visit requires of the host's record. */
+  enum Outcome {
+    NO_CHANGE,
+    FAILED,
+    QUARANTINED
+  }
+
+  private long visitStartNanos;
+  private long unauditedNanos;
+  private int unansweredCount;
+  private boolean lastVisitBad;
+  private boolean sampled;
+  private boolean quarantined;
+  private @Nullable PieceLocation unansweredPiece;
+  private @Nullable AuditIncident incident;
+
+  /** The first visit is at a random time within one round. */
+  HostAudit(long nowNanos) {
+    visitStartNanos = nowNanos - ThreadLocalRandom.current().nextLong(ROUND_DURATION.toNanos());
+  }
+
+  static boolean isSuspect(HostRecord host) {
+    return host.getFailedAuditCount() > 0 || host.getStatus().getQuarantined();
+  }
+
+  /** Follows the host's record, which has held for elapsedNanos. */
+  void observeHost(HostRecord host, long nowNanos, long elapsedNanos) {
+    quarantined = host.getStatus().getQuarantined();
+    unauditedNanos += HostRegistry.isReachable(host) ? elapsedNanos : 0;
+    if (isSuspect(host) && incident == null) {
+      incident = new AuditIncident(nowNanos);
+    } else if (!isSuspect(host) && incident != null) {
+      incident = null;
+      discardUnansweredVisits();
+    }
+  }
+
+  boolean isDue(long nowNanos) {
+    if (unansweredPiece != null) {
+      // Even if reads fail at once, a round ends before a quarantine, and shows a fault of this
+      // node.
+      return nowNanos - visitStartNanos >= AuditVisit.TIMEOUT.toNanos();
+    }
+    // More samples cannot clear a host that is quarantined for bad pieces and still serves them.
+    boolean needsEvidence =
+        incident != null
+            && !incident.isSampleClean()
+            && !(quarantined && lastVisitBad && incident.requiresQuarantine());
+    return nowNanos - visitStartNanos
+        >= (needsEvidence ? SUSPECT_INTERVAL : ROUND_DURATION).toNanos();
+  }
+
+  /**
+   * Plans a visit. After an unanswered read it asks for the same piece again, so that silence hides
+   * no loss, and at client priority, so that a saturated link is not taken for a fault.
+   */
+  AuditVisit.Plan startVisit(List<PieceLocation> samples, long nowNanos) {
+    visitStartNanos = nowNanos;
+    sampled |= !samples.isEmpty();
+    return new AuditVisit.Plan(
+        Stream.concat(Stream.ofNullable(unansweredPiece), samples.stream()).toList(),
+        unansweredPiece == null ? Priority.MAINTENANCE : Priority.CLIENT,
+        unansweredCount >= FAILED_UNANSWERED_COUNT,
+        incident == null ? null : incident.findPieceToRecheck());
+  }
+
+  Outcome finishVisit(AuditVisit visit, long nowNanos) {
+    unansweredPiece =
+        visit.unansweredPieces().isEmpty() ? null : visit.unansweredPieces().getFirst();
+    unansweredCount = unansweredPiece == null ? 0 : unansweredCount + 1;
+    lastVisitBad = !visit.badPieces().isEmpty();
+    if (incident != null) {
+      incident.recordVisit(visit, nowNanos);
+    }
+    if (visit.isClean()) {
+      unauditedNanos = 0;
+      return Outcome.NO_CHANGE;
+    }
+    if (unansweredCount >= QUARANTINE_UNANSWERED_COUNT
+        || (incident != null && incident.requiresQuarantine())) {
+      return Outcome.QUARANTINED;
+    }
+    return lastVisitBad || unansweredCount >= FAILED_UNANSWERED_COUNT
+        ? Outcome.FAILED
+        : Outcome.NO_CHANGE;
+  }
+
+  /** Makes the unanswered visits so far no evidence against the host. */
+  void discardUnansweredVisits() {
+    unansweredCount = 0;
+  }
+
+  void recordListedLoss() {
+    if (incident != null) {
+      incident.recordListedLoss();
+    }
+  }
+
+  /** Returns whether this node has no evidence against ending the host's incident. */
+  boolean isCleared(long nowNanos) {
+    return incident != null
+        && incident.isSampleClean()
+        && (!quarantined
+            || !incident.hasUnexplainedFailure()
+            || incident.hasQuarantineExpired(nowNanos));
+  }
+
+  /** A node that saw no failure cannot tell whether the cause of a quarantine has ended. */
+  boolean mayProposeRelease(long nowNanos) {
+    return incident != null
+        && (!quarantined
+            || incident.hasObservedFailure()
+            || incident.hasQuarantineExpired(nowNanos));
+  }
+
+  /** Returns how long the host has been online since its last clean visit. */
+  long getUnauditedNanos() {
+    return unauditedNanos;
+  }
+
+  boolean hasBeenSampled() {
+    return sampled;
+  }
+
+  boolean hasUnansweredRead() {
+    return unansweredPiece != null;
+  }
+}

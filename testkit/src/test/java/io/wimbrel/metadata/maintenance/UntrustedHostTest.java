@@ -1,0 +1,168 @@
+package io.wimbrel.metadata.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
+import io.wimbrel.testkit.hosts.v1.HostFault.Action;
+import io.wimbrel.transfer.host.InventoryClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Hosts that control their boot id, their listing and the timing of their answers. */
+class UntrustedHostTest {
+  @AutoClose private final MaintenanceFixture fixture;
+
+  UntrustedHostTest(@TempDir Path directory) {
+    fixture = new MaintenanceFixture(directory);
+    fixture.saveFiles(1, 60);
+    fixture.reconcileHosts();
+  }
+
+  @Test
+  void auditsAHostThatChangesItsBootIdAndIgnoresListings() {
+    fixture.injectFault(1, Action.DROP_PIECES, 1);
+    fixture.stallRequests("listPieces", 1);
+    for (int bootId = 2; bootId < 32; bootId++) {
+      fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(bootId).build());
+      fixture.runJobs(Duration.ofSeconds(4));
+    }
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 60, 0);
+  }
+
+  @Test
+  void auditsAHostThatIsOnlineOnlyBriefly() {
+    fixture.injectFault(1, Action.CORRUPT, 1);
+    fixture.setOnline(false, 1);
+    fixture.runJobs(Duration.ofSeconds(60));
+    fixture.setOnline(true, 1);
+    fixture.runJobs(Duration.ofSeconds(2));
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+  }
+
+  @Test
+  void raisesAnAlertWhileAHostIgnoresListings() {
+    fixture.stallRequests("listPieces", 1);
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(2).build());
+    fixture.runJobs(Duration.ofSeconds(200));
+    assertThat(fixture.listAlertNames()).containsExactly("reconciliation_overdue");
+    fixture.stallRequests("listPieces");
+    fixture.runJobs(Duration.ofSeconds(65));
+    assertThat(fixture.listAlertNames()).isEmpty();
+  }
+
+  @Test
+  void raisesAnAlertAndQuarantinesNothingWhenMostHostsAreUnanswered() {
+    fixture.stallRequests("readPiece", 1, 2, 3);
+    fixture.runJobs(Duration.ofSeconds(400));
+    assertThat(fixture.listAlertNames()).containsExactly("audits_overdue");
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 60);
+    fixture.stallRequests("readPiece");
+    fixture.runJobs(Duration.ofSeconds(30));
+    assertThat(fixture.listAlertNames()).isEmpty();
+  }
+
+  @Test
+  void countsAStallOnceAndReleasesTheHostAfterIt() {
+    fixture.stallRequests("readPiece", 1);
+    fixture.runJobs(Duration.ofSeconds(400));
+    assertThat(fixture.getHost(1).getStatus().getQuarantined()).isTrue();
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+    fixture.stallRequests("readPiece");
+    fixture.runJobs(Duration.ofSeconds(70));
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isZero();
+    assertThat(fixture.listAlertNames()).isEmpty();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 60);
+  }
+
+  @Test
+  void suspectsNoHostThatAnswersOnlyAtClientPriority() {
+    fixture.interceptor =
+        (method, hostId, arguments) ->
+            method.equals("readPiece") && hostId == 1 && !arguments.contains(Priority.CLIENT)
+                ? fixture.createStalledResponse()
+                : null;
+    for (int step = 0; step < 30; step++) {
+      fixture.runJobs(Duration.ofSeconds(10));
+      assertThat(fixture.getHost(1).getFailedAuditCount()).isZero();
+    }
+  }
+
+  @Test
+  void marksAPieceWhoseReadsAloneAreUnanswered() {
+    var stalledKey = new AtomicReference<Object>();
+    fixture.interceptor =
+        (method, hostId, arguments) ->
+            method.equals("readPiece")
+                    && hostId == 1
+                    && (stalledKey.compareAndSet(null, arguments.get(1))
+                        || arguments.contains(stalledKey.get()))
+                ? fixture.createStalledResponse()
+                : null;
+    fixture.runJobs(Duration.ofSeconds(300));
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 1, 59);
+    assertThat(fixture.listAlertNames()).isEmpty();
+  }
+
+  @Test
+  void forgivesOneFailedAuditAfterABoundedSample() {
+    fixture.saveFiles(61, 150);
+    var readCount = new AtomicInteger();
+    fixture.interceptor =
+        (method, hostId, _) -> {
+          readCount.addAndGet(method.equals("readPiece") && hostId == 1 ? 1 : 0);
+          return null;
+        };
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setFailedAuditCount(1).build());
+    fixture.runJobs(Duration.ofSeconds(8));
+    assertThat(readCount).hasValueBetween(9, 18);
+    fixture.runJobs(Duration.ofSeconds(32));
+    assertThat(readCount).hasValue(63);
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isZero();
+  }
+
+  @Test
+  void keepsACorruptHostQuarantinedUntilItsPiecesVerify() {
+    fixture.injectFault(1, Action.CORRUPT, 1);
+    fixture.runJobs(Duration.ofMinutes(30), Duration.ofSeconds(27));
+    assertThat(fixture.getHost(1).getStatus().getQuarantined()).isTrue();
+    fixture.injectFault(1, Action.CLEAR, 1);
+    fixture.runJobs(Duration.ofMinutes(8), Duration.ofSeconds(4));
+    assertThat(fixture.getHost(1).getStatus().getQuarantined()).isFalse();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 60);
+  }
+
+  @Test
+  void collectsOtherHostsWhileOneListsInventedGarbage() {
+    fixture.deleteFile("file-1");
+    List<InventoryEntry> invented =
+        LongStream.range(1000, 2000).mapToObj(id -> new InventoryEntry(id, 0, 1, false)).toList();
+    var budgetTaken = new CompletableFuture<Boolean>();
+    fixture.interceptor =
+        (method, hostId, arguments) -> {
+          if (hostId != 8) {
+            budgetTaken.join();
+            return null;
+          }
+          if (method.equals("listPieces")) {
+            return CompletableFuture.completedFuture(
+                new InventoryClient.InventoryPage(
+                    fixture.getHost(8).getStatus().getBootId(), invented, 0));
+          }
+          budgetTaken.complete(true);
+          return CompletableFuture.completedFuture(arguments.get(2));
+        };
+    fixture.runPass(Mode.COLLECT, 100);
+    assertThat(fixture.countStoredPieces()).isEqualTo(59 * 4);
+  }
+}
