@@ -182,7 +182,7 @@ public final class MetadataNode implements Node {
 
   private void startClusterServices(ClusterReplica replica, ResourceStack groupServices) {
     detector.setLeadership(replica::isLeader);
-    var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
+    var balancer = groupServices.addResource(new PlacementBalancer(context, replica, alerts));
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
     groupServices.addResource(HostExpiry.start(context, replica));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));

@@ -1,5 +1,8 @@
 package io.wimbrel.raft;
 
+import java.util.function.Supplier;
+import io.wimbrel.protocol.v1.RaftFence;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.google.protobuf.Message;
 import io.grpc.Channel;
@@ -19,14 +22,16 @@ final class PeerStreams {
   private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
+  private volatile Supplier<RaftFence> fenceSource = RaftFence::getDefaultInstance;
   private volatile boolean enabled;
 
   PeerStreams(RaftGroup group) {
     this.group = group;
   }
 
-  /** Until this call every request fails. */
-  void enableStreams() {
+  /** Until this call every request fails. Afterwards, vote requests below the fence fail. */
+  void enableStreams(Supplier<RaftFence> newFenceSource) {
+    fenceSource = newFenceSource;
     enabled = true;
   }
 
@@ -52,7 +57,7 @@ final class PeerStreams {
   void sendRequest(String address, Message request, long timeoutMs, InvokeCallback callback) {
     RaftMessage.Type type = RaftMessages.getType(request);
     // The one request without a type is ReadIndex, which a deposed leader tries to forward.
-    if (!enabled || type == RaftMessage.Type.ERROR) {
+    if (!enabled || type == RaftMessage.Type.ERROR || isVoteBelowFence(request)) {
       group
           .executor()
           .execute(() -> callback.complete(null, group.createUnavailableError("not active")));
@@ -76,6 +81,11 @@ final class PeerStreams {
             (_, stream) -> stream == null || stream.isClosed() ? openStream(address) : stream)
         .sendRequest(
             RaftMessages.wrapMessage(request).setGroupIndex(group.index()), timeoutMs, response);
+  }
+
+  private boolean isVoteBelowFence(Message request) {
+    return request instanceof RequestVoteRequest vote
+        && !StartupRules.reachesFence(fenceSource.get(), ReplicaStatuses.createPosition(vote.getLastLogTerm(), vote.getLastLogIndex()));
   }
 
   private PeerStream openStream(String address) {

@@ -69,7 +69,7 @@ final class RaftNode<R> {
   }
 
   void activateNode() {
-    streams.enableStreams();
+    streams.enableStreams(() -> replicaFile.getRecord().getFence());
     driver.setLeadingAllowed(true);
   }
 
@@ -96,9 +96,20 @@ final class RaftNode<R> {
   }
 
   CompletableFuture<R> proposeCommand(byte[] command) {
+    requireVoter();
     StateMachineDriver<R>.Proposal proposal = driver.new Proposal();
     node.apply(new Task(ByteBuffer.wrap(command), proposal, driver.getLeadingTerm()));
-    return proposal.result;
+    return proposal.result.thenApply(result -> {
+      requireVoter();
+      return result;
+    });
+  }
+
+  /** A startup check does not ask a leader that is being removed, so it must confirm nothing. */
+  private void requireVoter() {
+    if (!getConfiguration().getConf().contains(node.getServerId())) {
+      throw group.createUnavailableError("it is being removed from the voters");
+    }
   }
 
   /** Appends an entry that the state machine never sees. */
@@ -120,6 +131,7 @@ final class RaftNode<R> {
           }
         });
     return result.thenRun(() -> {
+      requireVoter();
       // The library counts a failed batch as applied, and asks only the new voters during a change.
       if (term == 0 || driver.getLeadingTerm() != term || !getConfiguration().isStable()) {
         throw group.createUnavailableError("leadership or membership is changing");
@@ -128,7 +140,10 @@ final class RaftNode<R> {
   }
 
   List<String> listVoterIds() {
-    ConfigurationEntry configuration = getConfiguration();
+    return listVoterIds(getConfiguration());
+  }
+
+  private List<String> listVoterIds(ConfigurationEntry configuration) {
     return configuration.isEmpty()
         ? replicaFile.getRecord().getInitialVoterIdsList()
         : configuration.listPeers().stream().map(PeerId::toString).sorted().toList();
@@ -195,6 +210,7 @@ final class RaftNode<R> {
 
   void describeNode(ReplicaStatus.Builder status, boolean syncLog) {
     LogId lastId = logManager.getLastLogId(syncLog);
+    ConfigurationEntry configuration = getConfiguration();
     status
         .setPhase(isActive() ? Phase.ACTIVE : Phase.WAITING)
         .setLeader(isLeader())
@@ -203,7 +219,7 @@ final class RaftNode<R> {
         .setLeaderId(Objects.toString(node.getLeaderId(), ""))
         .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
         .setAppliedIndex(node.getLastAppliedLogIndex())
-        .addAllVoterIds(listVoterIds());
+        .addAllVoterIds(listVoterIds(configuration)).setJointConfiguration(!configuration.isStable());
   }
 
   /** Answers a peer's request. Every type except an append may block. */

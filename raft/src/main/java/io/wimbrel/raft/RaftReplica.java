@@ -1,5 +1,11 @@
 package io.wimbrel.raft;
 
+import java.util.function.Consumer;
+import com.google.protobuf.Message;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.grpc.Status;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaRecord;
@@ -25,6 +31,11 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
   private final ReplicaFile file;
   private final ReadIndexBatcher readBatcher;
   private final Semaphore pendingBytes = new Semaphore(RaftNodeOptions.MAX_PENDING_BYTES);
+  private final SuspendedVoters suspendedVoters = new SuspendedVoters();
+
+  /** Makes a suspension wait for the requests that were admitted before it. */
+  private final ReadWriteLock admissionLock = new ReentrantReadWriteLock();
+
   private volatile @Nullable RaftNode<R> node;
   private volatile boolean failed;
 
@@ -86,6 +97,42 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
       throw group.createUnavailableError("not active");
     }
     return current;
+  }
+
+  SuspendedVoters getSuspendedVoters() {
+    return suspendedVoters;
+  }
+
+  /** Returns once no request of voterId can change this replica's term or log. */
+  void suspendVoter(String voterId) {
+    admissionLock.writeLock().lock();
+    try {
+      suspendedVoters.suspendVoter(voterId);
+    } finally {
+      admissionLock.writeLock().unlock();
+    }
+  }
+
+  /** Answers a peer's request. Every type except an append may block. */
+  void handleRequest(Message request, Consumer<Message> responder) {
+    Runnable handler = () -> getActiveNode().handleRequest(request, responder);
+    switch (request) {
+      case AppendEntriesRequest append -> admitRequest(append.getServerId(), append.getTerm(), handler);
+      case RequestVoteRequest vote -> admitRequest(vote.getServerId(), vote.getTerm(), handler);
+      default -> handler.run();
+    }
+  }
+
+  private void admitRequest(String senderId, long term, Runnable handler) {
+    admissionLock.readLock().lock();
+    try {
+      if (!suspendedVoters.allowsRequest(senderId, term)) {
+        throw group.createUnavailableError(senderId + " is suspended in term " + term);
+      }
+      handler.run();
+    } finally {
+      admissionLock.readLock().unlock();
+    }
   }
 
   void setNode(@Nullable RaftNode<R> node) {

@@ -1,5 +1,6 @@
 package io.wimbrel.raft;
 
+import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -55,7 +56,12 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         request.getGroupIndex(),
         request.getReplicaId(),
         observer,
-        file -> file.raiseFence(request.getFence()));
+        replica -> replica.getFile().raiseFence(request.getFence()));
+  }
+
+  @Override
+  public void suspendVoter(SuspendVoterRequest request, StreamObserver<Empty> observer) {
+    updateReplica(request.getGroupIndex(), request.getReplicaId(), observer, replica -> replica.suspendVoter(request.getVoterId()));
   }
 
   @Override
@@ -64,8 +70,8 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         request.getGroupIndex(),
         request.getReplicaId(),
         observer,
-        file -> {
-          ReplicaStatus status = runtime.getReplica(request.getGroupIndex()).getStatus(false);
+        replica -> {
+          ReplicaStatus status = replica.getStatus(false);
           GroupRebuild rebuild = request.getRebuild();
           if (!ReplicaStatuses.isLogOpen(status) || !status.getLeaderId().isEmpty()) {
             throw Status.FAILED_PRECONDITION
@@ -74,7 +80,7 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
                         .formatted(status.getReplicaId(), status.getPhase(), status.getLeaderId()))
                 .asRuntimeException();
           }
-          file.updateRecord(record -> record.setPendingRebuild(rebuild));
+          replica.getFile().updateRecord(record -> record.setPendingRebuild(rebuild));
         });
   }
 
@@ -82,7 +88,7 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
       int groupIndex,
       String replicaId,
       StreamObserver<Empty> observer,
-      Consumer<ReplicaFile> update) {
+      Consumer<RaftReplica<?>> update) {
     Rpcs.respond(
         observer,
         () -> {
@@ -90,7 +96,7 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
           if (!replica.getFile().getRecord().getReplicaId().equals(replicaId)) {
             throw replica.getGroup().createUnavailableError("its id is not " + replicaId);
           }
-          update.accept(replica.getFile());
+          update.accept(replica);
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
   }
@@ -148,7 +154,6 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
       try {
         runtime
             .getReplica(request.getGroupIndex())
-            .getActiveNode()
             .handleRequest(
                 RaftMessages.parseRequest(request), response -> sendResponse(requestId, response));
       } catch (RuntimeException e) {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives one replica through its phases, on its own thread: EMPTY until it knows whether the group
- * exists, STARTING while it opens its log, WAITING until it has raised every voter's fence, and
+ * exists, STARTING while it opens its log, WAITING until it has passed its startup check, and
  * then ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again.
  */
 final class ReplicaSupervisor<R> {
@@ -48,6 +48,7 @@ final class ReplicaSupervisor<R> {
   private final ReplicatedStateMachine<R> stateMachine;
   private final AlertRegistry alerts;
   private final MembershipManager membership;
+  private final StartupCheck startupCheck;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread thread;
   private CompletableFuture<Void> snapshotResult = CompletableFuture.completedFuture(null);
@@ -63,6 +64,7 @@ final class ReplicaSupervisor<R> {
     context = group.context();
     file = replica.getFile();
     membership = new MembershipManager(group);
+    startupCheck = new StartupCheck(replica);
     thread = Thread.ofPlatform().name("raft-" + group.name()).daemon().start(this::runLoop);
   }
 
@@ -98,7 +100,7 @@ final class ReplicaSupervisor<R> {
           maintainNode(node);
           delay = computeActiveDelay(node);
         } else {
-          raiseFences(node);
+          runStartupCheck(node);
         }
       } catch (IOException | RuntimeException e) {
         if (replica.getNode() == null) {
@@ -175,45 +177,17 @@ final class ReplicaSupervisor<R> {
     return true;
   }
 
-  /** Activates node once every voter has answered and has synced the maxima of the answers. */
-  private void raiseFences(RaftNode<R> node) {
-    GroupSurvey survey = queryVoters(node);
-    if (StartupRules.isConfirmedNonVoter(file.getRecord().getReplicaId(), survey)) {
-      node.activateNode();
-      return;
-    }
-    List<Endpoint> missing =
-        StartupRules.listMissingNodes(
-            context.listenAddress(), survey, group.getPlacement(), listKnownNodes());
-    if (!missing.isEmpty()) {
-      reportWaiting("the voters at " + missing + ", which are unreachable or have lost their data");
-      return;
-    }
-    List<ReplicaStatus> peers = survey.listOpenReplicas();
-    if (StartupRules.isOutdatedSoleVoter(replica.getStatus(false), peers)) {
-      // It has already elected itself, so its log has diverged from the group's.
+  private void runStartupCheck(RaftNode<R> node) {
+    startupCheck.raiseFences(() -> requireUndivergedLog(queryVoters(node))).ifPresentOrElse(this::reportWaiting, node::activateNode);
+  }
+
+  /** Returns survey, or stops an outdated sole voter, which has already elected itself. */
+  private GroupSurvey requireUndivergedLog(GroupSurvey survey) {
+    if (StartupRules.isOutdatedSoleVoter(replica.getStatus(false), survey.listOpenReplicas())) {
       stopNode();
       throw new IllegalStateException(context.dataDirectory() + " is an outdated copy; empty it");
     }
-    RaftFence fence = StartupRules.computeFence(peers);
-    file.raiseFence(fence);
-    List<CompletableFuture<Empty>> calls = new ArrayList<>();
-    for (ReplicaStatus peer : peers) {
-      var request =
-          RaiseFenceRequest.newBuilder()
-              .setGroupIndex(group.index())
-              .setReplicaId(peer.getReplicaId())
-              .setFence(fence)
-              .build();
-      calls.add(
-          GroupSurvey.callNode(
-              context.transport(),
-              ReplicaStatuses.getAddress(peer.getReplicaId()),
-              RaftServiceGrpc.getRaiseFenceMethod(),
-              request));
-    }
-    calls.forEach(Rpcs::await);
-    node.activateNode();
+    return survey;
   }
 
   private boolean hasGroupMoved() {
@@ -253,6 +227,7 @@ final class ReplicaSupervisor<R> {
     if (snapshotResult.isDone() && node.needsSnapshot()) {
       snapshotResult = node.saveSnapshot();
     }
+    startupCheck.limitSuspensions();
     startEarlyElection(node);
     node.restartStalledReplicators();
     membership.maintainGroup(node);

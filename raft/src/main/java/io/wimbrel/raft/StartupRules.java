@@ -1,5 +1,6 @@
 package io.wimbrel.raft;
 
+import com.google.common.collect.Lists;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.LogPosition;
 import io.wimbrel.protocol.v1.RaftFence;
@@ -78,6 +79,40 @@ final class StartupRules {
   }
 
   /**
+   * Returns the voter without which the check may proceed. Every majority of four or more voters has
+   * a member that is neither this voter nor the starting replica.
+   */
+  static Optional<String> chooseVoterToSuspend(GroupSurvey survey, List<Endpoint> missingNodes) {
+    ReplicaStatus mostAdvanced = getMostAdvanced(survey);
+    if (mostAdvanced.getJointConfiguration() || mostAdvanced.getVoterIdsCount() < 4) {
+      return Optional.empty();
+    }
+    return mostAdvanced.getVoterIdsList().stream()
+        .filter(voterId -> missingNodes.equals(List.of(ReplicaStatuses.getAddress(voterId))))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether some log reaches the position of every fence. Otherwise the survey lacks a log
+   * that may name other voters.
+   */
+  static boolean hasLogAtFence(GroupSurvey survey) {
+    return reachesFence(computeFence(survey.listOpenReplicas()), getMostAdvanced(survey).getLastPosition());
+  }
+
+  /** Returns whether the same replicas answered both surveys, and named the same voters. */
+  static boolean hasSameMembers(GroupSurvey first, GroupSurvey second) {
+    return Lists.transform(first.listOpenReplicas(), ReplicaStatus::getReplicaId)
+            .equals(Lists.transform(second.listOpenReplicas(), ReplicaStatus::getReplicaId))
+        && getMostAdvanced(first).getVoterIdsList().equals(getMostAdvanced(second).getVoterIdsList())
+        && getMostAdvanced(first).getJointConfiguration() == getMostAdvanced(second).getJointConfiguration();
+  }
+
+  private static ReplicaStatus getMostAdvanced(GroupSurvey survey) {
+    return ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas()).orElse(ReplicaStatus.getDefaultInstance());
+  }
+
+  /**
    * Returns whether a leader with a majority does not count replicaId as a voter. Nothing that such
    * a replica may have forgotten matters, and it becomes a voter only by catching up with a leader.
    * It needs no startup check, so it can replace a voter that is down.
@@ -152,7 +187,14 @@ final class StartupRules {
   }
 
   static boolean allowsVote(RaftFence fence, long term, LogPosition candidatePosition) {
-    return term > fence.getTerm()
-        && ReplicaStatuses.POSITION_ORDER.compare(candidatePosition, fence.getPosition()) >= 0;
+    return term > fence.getTerm() && reachesFence(fence, candidatePosition);
+  }
+
+  /**
+   * A candidate must also reach its own fence. Otherwise its own vote and those of removed voters,
+   * which have no fence, could elect it under an old configuration.
+   */
+  static boolean reachesFence(RaftFence fence, LogPosition position) {
+    return ReplicaStatuses.POSITION_ORDER.compare(position, fence.getPosition()) >= 0;
   }
 }

@@ -320,6 +320,57 @@ class RaftRuntimeTest {
     assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
   }
 
+  @Test
+  void oldDiskAmongFiveStartsWithoutDeadVoterAndLosesNothing() throws IOException {
+    startGroup();
+    Path oldDisk = copyDisk(1);
+    growGroupToFive();
+    group.isolateNode(3);
+    group.isolateNode(4);
+    group.writeValue("only on nodes 0 to 2");
+    restoreDisk(1, oldDisk);
+    group.stopNodes(0);
+    group.isolateNode(2);
+    group.reconnectNode(3);
+    group.reconnectNode(4);
+    group.candidateNodes.clear();
+    group.startNodes(1);
+    assertActiveWithoutElection(1);
+
+    group.stopNodes(1, 2, 3, 4);
+    group.reconnectNode(2);
+    group.startNodes(1, 2, 3, 4);
+    group.placeGroup(0, 1, 2, 3, 4);
+    group.writeValue("without node 0");
+    group.startNodes(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 to 2", "without node 0");
+  }
+
+  @Test
+  void leaderThatMissesStartupCheckLeadsOnlyInLaterTerm() {
+    startGroup();
+    growGroupToFive();
+    group.stopNodes(1);
+    long suspendedTerm = group.getMember(0).getStatus().getTerm();
+    group.disconnectPair(0, 1);
+    group.startNodes(1);
+    waitUntilAsserted(() -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    group.disconnectPair();
+    group.placeGroup(0, 1, 2, 3, 4);
+    waitUntilAsserted(() -> {
+      assertThat(group.getMember(0).getStatus().getTerm()).isGreaterThan(suspendedTerm);
+      assertThat(group.listLeaders()).containsExactly(0);
+    });
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  private void growGroupToFive() {
+    group.configureNodes(3, 4, 0, 1, 2);
+    group.startNodes(3, 4);
+    group.placeGroup(0, 1, 2, 3, 4);
+    group.awaitVoters();
+  }
+
   private void startGroup() {
     group.startNodes(0, 1, 2);
     group.writeValue("first");
@@ -346,14 +397,20 @@ class RaftRuntimeTest {
 
   /** Starts the node at currentIndex so that it answers the startup check but no Raft message. */
   private void assertFencesPreventElection(int currentIndex, int rolledBackIndex) {
+    group.candidateNodes.clear();
     group.isolateNode(currentIndex);
     group.startNodes(currentIndex);
+    assertActiveWithoutElection(rolledBackIndex);
+  }
+
+  private void assertActiveWithoutElection(int rolledBackIndex) {
     waitUntilAsserted(() ->
         assertThat(group.getMember(rolledBackIndex).getStatus().getPhase())
             .isEqualTo(Phase.ACTIVE));
     Awaitility.await()
         .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
         .until(() -> group.listLeaders().isEmpty());
+    assertThat(group.candidateNodes).doesNotContain(rolledBackIndex);
   }
 
   private long writeLargeValue() {

@@ -1,5 +1,6 @@
 package io.wimbrel.raft;
 
+import io.grpc.Status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,11 +63,15 @@ final class TestGroup implements AutoCloseable {
     }
   }
 
+  /** The nodes from which a vote request has arrived. */
+  final Set<Integer> candidateNodes = ConcurrentHashMap.newKeySet();
+
   private final Path directory;
   private final RaftSettings settings;
   private final List<Endpoint> addresses = new ArrayList<>();
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Set<Integer> isolatedNodes = ConcurrentHashMap.newKeySet();
+  private volatile Set<Integer> disconnectedPair = Set.of();
   private List<Integer> configuredNodes = List.of(0, 1, 2);
   private long placementVersion;
 
@@ -79,7 +84,7 @@ final class TestGroup implements AutoCloseable {
         .ints(20_000, 32_000)
         .distinct()
         .filter(TestGroup::isPortFree)
-        .limit(4)
+        .limit(5)
         .forEach(port -> addresses.add(new Endpoint("127.0.0.1", port)));
   }
 
@@ -147,6 +152,11 @@ final class TestGroup implements AutoCloseable {
   /** Drops the node's Raft messages. Status and fence requests still pass. */
   void isolateNode(int index) {
     isolatedNodes.add(index);
+  }
+
+  /** Rejects new calls of any type between the two nodes, and no longer between earlier ones. */
+  void disconnectPair(Integer... nodeIndexes) {
+    disconnectedPair = Set.of(nodeIndexes);
   }
 
   void reconnectNode(int index) {
@@ -251,9 +261,16 @@ final class TestGroup implements AutoCloseable {
     public <Q, R> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
       int senderIndex = Integer.parseInt(headers.get(SENDER));
+      if (senderIndex != nodeIndex && disconnectedPair.equals(Set.of(senderIndex, nodeIndex))) {
+        call.close(Status.UNAVAILABLE, new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
       return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
         @Override
         public void onMessage(Q message) {
+          if (message instanceof RaftMessage request && request.getType() == RaftMessage.Type.REQUEST_VOTE) {
+            candidateNodes.add(senderIndex);
+          }
           if (message instanceof RaftMessage
               && (isolatedNodes.contains(senderIndex) || isolatedNodes.contains(nodeIndex))) {
             call.request(1);

@@ -29,7 +29,7 @@ final class MembershipRules {
           "metadata_nodes has one entry; list the new nodes in it and restart the existing node");
     }
     int remainingCount = nodes.size() - retiringNodes.size();
-    int minimumCount = Math.min(ReplicaPlacement.REPLICA_COUNT, configuredNodeCount);
+    int minimumCount = Math.min(ReplicaPlacement.MIN_REPLICA_COUNT, configuredNodeCount);
     if (!retiringNodes.isEmpty() && remainingCount < minimumCount) {
       throw new IllegalArgumentException(
           "at least %d metadata nodes must remain, but retiring %s would leave %d; add a node first"

@@ -1,5 +1,8 @@
 package io.wimbrel.metadata.placement;
 
+import java.util.Set;
+import com.google.common.collect.Sets;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
@@ -42,16 +45,18 @@ public final class PlacementBalancer implements AutoCloseable {
   private final NodeContext context;
   private final PlacementStore store;
   private final AtomicLongArray shardChunkCounts;
+  private final DeadNodeTracker deadNodeTracker;
   private final PeriodicTask task;
   private long nextSurveyNanos = System.nanoTime();
   private long surveyedVersion;
   private Map<Integer, Long> fetchedChunkCounts = Map.of();
   private long fetchNanos;
 
-  public PlacementBalancer(NodeContext context, PlacementStore store) {
+  public PlacementBalancer(NodeContext context, PlacementStore store, AlertRegistry alerts) {
     this.context = context;
     this.store = store;
     shardChunkCounts = new AtomicLongArray(context.config().shardCount());
+    deadNodeTracker = new DeadNodeTracker(Duration.ofSeconds(context.config().metadataReplacementDelayS()), alerts);
     task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
   }
 
@@ -83,6 +88,7 @@ public final class PlacementBalancer implements AutoCloseable {
 
   private void runStep() {
     if (!store.isLeader()) {
+      deadNodeTracker.clearObservations();
       return;
     }
     PlacementRecord record = store.getPlacement();
@@ -99,8 +105,10 @@ public final class PlacementBalancer implements AutoCloseable {
         && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
       return;
     }
+    Set<Endpoint> silentNodes = Sets.difference(Set.copyOf(current.nodes()), survey.getRespondents());
+    var goal = new PlacementGoal(context.config().metadataReplicas(), deadNodeTracker.recordSurvey(silentNodes, System.nanoTime()));
     refreshChunkCounts();
-    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts);
+    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts, goal);
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));

@@ -31,22 +31,29 @@ final class PlacementPlanner {
   private static final double MIN_DIFFERENCE_PER_WEIGHT = 1.25;
   private static final double MIN_DIFFERENCE_PER_MEAN_LOAD = 0.1;
 
+  private static final int ALL_REPLICAS = Integer.MAX_VALUE;
+
   private record Move(int groupIndex, Endpoint source, Endpoint target) {}
 
   private final ReplicaPlacement current;
   private final ClusterSurvey survey;
   private final Map<Integer, Long> shardChunkCounts;
+  private final int groupSize;
+
+  /** The members that are neither retiring nor dead. */
   private final List<Endpoint> activeNodes;
+
   private final List<List<Endpoint>> groups = new ArrayList<>();
   private final DiskBudget disks;
   private final Map<Endpoint, Integer> incomingCounts = new HashMap<>();
 
   private PlacementPlanner(
-      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts) {
+      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts, PlacementGoal goal) {
     this.current = current;
     this.survey = survey;
     this.shardChunkCounts = shardChunkCounts;
-    activeNodes = current.listActiveNodes();
+    groupSize = goal.computeGroupSize(current);
+    activeNodes = current.listActiveNodes().stream().filter(node -> !goal.deadNodes().contains(node)).toList();
     disks = new DiskBudget(survey, groups);
     for (ClusterSurvey.Group group : survey.groups()) {
       List<Endpoint> nodes = current.getGroupNodes(groups.size());
@@ -62,13 +69,13 @@ final class PlacementPlanner {
    * shardChunkCounts omits shards of unknown size, which suspends balancing.
    */
   static ReplicaPlacement planPlacement(
-      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts) {
-    var planner = new PlacementPlanner(current, survey, shardChunkCounts);
+      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts, PlacementGoal goal) {
+    var planner = new PlacementPlanner(current, survey, shardChunkCounts, goal);
     planner.placeRequiredReplicas();
     planner.replaceReplicasOnFullDisks();
     if (current.retiringNodes().isEmpty()
         && MetadataGroups.countGroups(shardChunkCounts.size()) == survey.groups().size()
-        && survey.getRespondents().containsAll(current.nodes())) {
+        && survey.getRespondents().containsAll(planner.activeNodes)) {
       planner.activeNodes.forEach(planner::restoreDiskReserve);
       planner.balanceReplicas();
       if (IntStream.range(0, planner.groups.size()).allMatch(planner::isComplete)) {
@@ -76,24 +83,38 @@ final class PlacementPlanner {
       }
     }
     return planner.isRetirementComplete()
-        ? new ReplicaPlacement(current.version(), planner.activeNodes, List.of(), planner.groups)
+        ? new ReplicaPlacement(current.version(), current.listActiveNodes(), List.of(), planner.groups)
         : new ReplicaPlacement(
             current.version(), current.nodes(), current.retiringNodes(), planner.groups);
   }
 
-  /** Replaces retiring nodes and fills groups with too few replicas, heaviest group first. */
+  /** Replaces retiring and dead nodes, and gives each group its size, heaviest group first. */
   private void placeRequiredReplicas() {
     for (int groupIndex : listGroupsByWeight()) {
-      List<Endpoint> nodes = groups.get(groupIndex);
-      for (Endpoint source : current.retiringNodes()) {
-        if (nodes.contains(source)) {
-          reserveTarget(groupIndex).ifPresent(target -> nodes.set(nodes.indexOf(source), target));
-        }
+      // Only a leader can change the voters, and the placed nodes are those that can elect one.
+      if (!survey.groups().get(groupIndex).hasLeader()) {
+        continue;
       }
-      for (int count = nodes.size(); count < ReplicaPlacement.REPLICA_COUNT; count++) {
+      List<Endpoint> nodes = groups.get(groupIndex);
+      while (nodes.size() > groupSize) {
+        nodes.remove(chooseSurplusNode(groupIndex));
+      }
+      nodes.replaceAll(node -> activeNodes.contains(node) ? node : reserveTarget(groupIndex).orElse(node));
+      for (int count = nodes.size(); count < groupSize; count++) {
         reserveTarget(groupIndex).ifPresent(nodes::add);
       }
     }
+  }
+
+  /** Prefers a node that cannot stay or does not vote, and then the most loaded one. */
+  private Endpoint chooseSurplusNode(int groupIndex) {
+    ClusterSurvey.Group group = survey.groups().get(groupIndex);
+    Map<Endpoint, Long> loads = computeLoads(ALL_REPLICAS);
+    return Collections.min(
+        groups.get(groupIndex),
+        Comparator.<Endpoint, Boolean>comparing(activeNodes::contains)
+            .thenComparing(node -> group.replicaNodes().contains(node) && group.voterNodes().contains(node))
+            .thenComparingLong(node -> -loads.getOrDefault(node, 0L)));
   }
 
   /** The target must keep its reserve, so that one full disk does not fill the next. */
@@ -143,7 +164,7 @@ final class PlacementPlanner {
   }
 
   private Optional<Endpoint> findLeastLoaded(List<Endpoint> nodes) {
-    Map<Endpoint, Long> loads = computeLoads(ReplicaPlacement.REPLICA_COUNT);
+    Map<Endpoint, Long> loads = computeLoads(ALL_REPLICAS);
     return nodes.stream().min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
   }
 
@@ -176,7 +197,7 @@ final class PlacementPlanner {
     while (true) {
       Move move =
           findBestMove(
-              ReplicaPlacement.REPLICA_COUNT,
+              ALL_REPLICAS,
               (target, groupIndex) ->
                   canJoinGroup(target, groupIndex)
                       && disks.fitsReplicaWithReserve(target, groupIndex));

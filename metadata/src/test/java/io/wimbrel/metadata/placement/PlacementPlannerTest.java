@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.placement;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +39,44 @@ class PlacementPlannerTest {
 
   private final Map<Endpoint, Long> diskBytes = new HashMap<>();
   private Set<Endpoint> failedNodes = Set.of();
+  private PlacementGoal goal = new PlacementGoal(3, Set.of());
   private int movedReplicaCount;
+
+  @ParameterizedTest
+  @CsvSource({"3, 4", "5, 6"})
+  void deadNodeLosesItsReplicasAndRegainsThemAfterItsReturn(int replicaCount, int nodeCount) {
+    Endpoint deadNode = NODES.getFirst();
+    goal = new PlacementGoal(replicaCount, Set.of());
+    ReplicaPlacement placement = planUntilStable(createPlacement(nodeCount), EQUAL_CHUNK_COUNTS);
+    goal = new PlacementGoal(replicaCount, Set.of(deadNode));
+    placement = planUntilStable(placement, EQUAL_CHUNK_COUNTS);
+    assertThat(placement.nodes()).contains(deadNode);
+    assertThat(placement.groups()).allSatisfy(nodes -> assertThat(nodes).hasSize(replicaCount).doesNotContain(deadNode));
+    goal = new PlacementGoal(replicaCount, Set.of());
+    assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS).groups())
+        .filteredOn(nodes -> nodes.contains(deadNode))
+        .hasSize(12 * replicaCount / nodeCount);
+  }
+
+  @Test
+  void deadNodeKeepsReplicasForWhichNoNodeHasRoom() {
+    NODES.forEach(node -> diskBytes.put(node, 10 * REPLICA_BYTES));
+    goal = new PlacementGoal(3, Set.of(NODES.getFirst()));
+    planUntilStable(createPlacement(4), EQUAL_CHUNK_COUNTS);
+    assertThat(movedReplicaCount).isEqualTo(3);
+  }
+
+  @Test
+  void groupsHaveFiveReplicasWhileClusterHasFiveMembers() {
+    goal = new PlacementGoal(5, Set.of());
+    ReplicaPlacement placement = planUntilStable(createPlacement(5), EQUAL_CHUNK_COUNTS);
+    assertThat(placement.groups()).allMatch(nodes -> nodes.size() == 5);
+    goal = new PlacementGoal(5, Set.of(NODES.getFirst()));
+    assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS)).isEqualTo(placement);
+    placement = planUntilStable(changeMembers(placement, List.of(), NODES.subList(0, 1)), EQUAL_CHUNK_COUNTS);
+    assertThat(placement.nodes()).isEqualTo(NODES.subList(1, 5));
+    assertThat(placement.groups()).allMatch(nodes -> nodes.size() == 3);
+  }
 
   @Test
   void addedNodeReceivesOnlyReplicasThatLeaveTwoReserves() {
@@ -159,13 +198,13 @@ class PlacementPlannerTest {
                 _ -> DiskUsage.newBuilder().setFreeBytes(LARGE_DISK_BYTES).build()),
             createSurvey(placement, 48).groups());
     assertThat(
-            PlacementPlanner.planPlacement(placement, survey, indexByShard(SKEWED_CHUNK_COUNTS))
+            PlacementPlanner.planPlacement(placement, survey, indexByShard(SKEWED_CHUNK_COUNTS), goal)
                 .groups())
         .isEqualTo(IntStream.range(0, 49).mapToObj(placement::getGroupNodes).toList());
 
     ReplicaPlacement retiring = changeMembers(placement, List.of(), NODES.subList(0, 1));
     ReplicaPlacement next =
-        PlacementPlanner.planPlacement(retiring, survey, indexByShard(SKEWED_CHUNK_COUNTS));
+        PlacementPlanner.planPlacement(retiring, survey, indexByShard(SKEWED_CHUNK_COUNTS), goal);
     assertThat(next.groups()).noneMatch(nodes -> nodes.contains(NODES.getFirst()));
     assertThat(next.retiringNodes()).containsExactly(NODES.getFirst());
   }
@@ -197,7 +236,7 @@ class PlacementPlannerTest {
     ReplicaPlacement placement = planUntilStable(createPlacement(16), SKEWED_CHUNK_COUNTS);
     Map<Integer, Long> chunkCounts = new HashMap<>(indexByShard(SKEWED_CHUNK_COUNTS));
     chunkCounts.remove(0);
-    assertThat(PlacementPlanner.planPlacement(placement, createSurvey(placement, 48), chunkCounts))
+    assertThat(PlacementPlanner.planPlacement(placement, createSurvey(placement, 48), chunkCounts, goal))
         .isEqualTo(placement);
   }
 
@@ -212,7 +251,7 @@ class PlacementPlannerTest {
     for (int step = 0; step < 100; step++) {
       ReplicaPlacement next =
           PlacementPlanner.planPlacement(
-              current, createSurvey(current, chunkCounts.size()), indexByShard(chunkCounts));
+              current, createSurvey(current, chunkCounts.size()), indexByShard(chunkCounts), goal);
       if (next.equals(current)) {
         return next;
       }
@@ -221,7 +260,7 @@ class PlacementPlannerTest {
         List<Endpoint> previousNodes = current.getGroupNodes(groupIndex);
         assertThat(next.getGroupNodes(groupIndex))
             .doesNotHaveDuplicates()
-            .hasSizeBetween(previousNodes.size(), 3);
+            .hasSizeBetween(Math.min(previousNodes.size(), goal.computeGroupSize(current)), goal.replicaCount());
         next.getGroupNodes(groupIndex).stream()
             .filter(node -> !previousNodes.contains(node))
             .forEach(targets::add);
@@ -260,7 +299,7 @@ class PlacementPlannerTest {
 
   private ClusterSurvey createSurvey(ReplicaPlacement placement, int shardCount) {
     return new ClusterSurvey(
-        Maps.toMap(placement.nodes(), node -> createDiskUsage(placement, shardCount, node)),
+        Maps.toMap(Sets.difference(Set.copyOf(placement.nodes()), goal.deadNodes()), node -> createDiskUsage(placement, shardCount, node)),
         IntStream.rangeClosed(0, shardCount)
             .mapToObj(placement::getGroupNodes)
             .map(nodes ->

@@ -13,6 +13,8 @@ import java.util.Set;
 public record ClusterConfig(
     int formatVersion,
     List<Endpoint> metadataNodes,
+    int metadataReplicas,
+    int metadataReplacementDelayS,
     String credentialsDirectory,
     int shardCount,
     int dataPieces,
@@ -41,6 +43,10 @@ public record ClusterConfig(
       throw new IllegalArgumentException(
           "metadata_nodes must list distinct addresses, but was " + metadataNodes);
     }
+    if (metadataReplicas != 3 && metadataReplicas != 5) {
+      throw new IllegalArgumentException("metadata_replicas must be 3 or 5, but was " + metadataReplicas);
+    }
+    checkRange("metadata_replacement_delay_s", metadataReplacementDelayS, 1, Integer.MAX_VALUE);
     checkRange("shard_count", shardCount, 1, 1024);
     checkRange("total_pieces", totalPieces, 2, ErasureScheme.MAX_TOTAL_PIECES);
     checkRange("data_pieces", dataPieces, 1, totalPieces - 1);

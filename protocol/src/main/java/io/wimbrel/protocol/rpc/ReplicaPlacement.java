@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  */
 public record ReplicaPlacement(
     long version, List<Endpoint> nodes, List<Endpoint> retiringNodes, List<List<Endpoint>> groups) {
-  public static final int REPLICA_COUNT = 3;
+  /** The size of a new group, and the lowest size in a cluster that has this many nodes. */
+  public static final int MIN_REPLICA_COUNT = 3;
 
   public ReplicaPlacement {
     nodes = List.copyOf(nodes);
@@ -50,7 +51,7 @@ public record ReplicaPlacement(
     if (groupIndex >= 0 && groupIndex < groups.size()) {
       return groups.get(groupIndex);
     }
-    return IntStream.range(0, Math.min(REPLICA_COUNT, nodes.size()))
+    return IntStream.range(0, Math.min(MIN_REPLICA_COUNT, nodes.size()))
         .mapToObj(offset -> nodes.get(Math.floorMod(groupIndex + offset, nodes.size())))
         .toList();
   }

@@ -1,0 +1,18 @@
+package io.wimbrel.metadata.placement;
+
+import io.wimbrel.protocol.config.Endpoint;
+import java.util.Set;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
+
+/**
+ * What a placement must achieve besides balance.
+ *
+ * @param replicaCount the size of each group, if the cluster has that many nodes
+ * @param deadNodes the members whose replicas are replaced
+ */
+record PlacementGoal(int replicaCount, Set<Endpoint> deadNodes) {
+  /** Dead nodes count, so that an outage never lowers the number of failures that a group survives. */
+  int computeGroupSize(ReplicaPlacement placement) {
+    return placement.listActiveNodes().size() >= replicaCount ? replicaCount : ReplicaPlacement.MIN_REPLICA_COUNT;
+  }
+}

@@ -1,0 +1,112 @@
+package io.wimbrel.raft;
+
+import java.util.concurrent.CompletableFuture;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.node.NodeContext;
+import java.util.List;
+import java.util.function.Function;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.RaiseFenceRequest;
+import io.wimbrel.protocol.config.Endpoint;
+import java.util.Optional;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.RaftFence;
+import java.util.function.Supplier;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.grpc.MethodDescriptor;
+import io.wimbrel.protocol.v1.SuspendVoterRequest;
+
+/**
+ * Protects a group from a replica whose disk may be an old copy. It runs on the replica's supervisor
+ * thread; {@link StartupRules} has the decisions.
+ */
+final class StartupCheck {
+  private final RaftReplica<?> replica;
+  private final RaftGroup group;
+  private final NodeContext context;
+  private CompletableFuture<Void> termRequests = CompletableFuture.completedFuture(null);
+
+  StartupCheck(RaftReplica<?> replica) {
+    this.replica = replica;
+    group = replica.getGroup();
+    context = group.context();
+  }
+
+  /**
+   * Raises the fence of every voter that answers, after suspending any that does not. Describes the
+   * answers that are still needed, and returns nothing once the replica may become active.
+   *
+   * @param surveySource asks the voters
+   */
+  Optional<String> raiseFences(Supplier<GroupSurvey> surveySource) {
+    GroupSurvey survey = surveySource.get();
+    if (StartupRules.isConfirmedNonVoter(replica.getFile().getRecord().getReplicaId(), survey)) {
+      return Optional.empty();
+    }
+    List<Endpoint> missingNodes =
+        StartupRules.listMissingNodes(
+            context.listenAddress(), survey, group.getPlacement(), context.metadata().getPlacementCache().listKnownNodes());
+    if (!missingNodes.isEmpty()) {
+      Optional<String> voterId = StartupRules.chooseVoterToSuspend(survey, missingNodes);
+      if (voterId.isEmpty()) {
+        return Optional.of("the voters at " + missingNodes + ", which are unreachable or have lost their data");
+      }
+      var request = SuspendVoterRequest.newBuilder().setGroupIndex(group.index()).setVoterId(voterId.get());
+      callReplicas(survey, RaftServiceGrpc.getSuspendVoterMethod(), id -> request.setReplicaId(id).build());
+      // The fence must include whatever the voter replicated before its suspension.
+      GroupSurvey firstSurvey = survey;
+      survey = surveySource.get();
+      if (!StartupRules.hasSameMembers(firstSurvey, survey)) {
+        return Optional.of("the same voters to answer twice");
+      }
+    }
+    if (!StartupRules.hasLogAtFence(survey)) {
+      return Optional.of("a replica whose log reaches the fence");
+    }
+    RaftFence fence = StartupRules.computeFence(survey.listOpenReplicas());
+    replica.getFile().raiseFence(fence);
+    var request = RaiseFenceRequest.newBuilder().setGroupIndex(group.index()).setFence(fence);
+    callReplicas(survey, RaftServiceGrpc.getRaiseFenceMethod(), id -> request.setReplicaId(id).build());
+    return Optional.empty();
+  }
+
+  /** Asks suspended voters for their terms, so that they can lead again. Does not block. */
+  void limitSuspensions() {
+    if (termRequests.isDone()) {
+      termRequests =
+          CompletableFuture.allOf(
+              replica.getSuspendedVoters().listUnlimited().entrySet().stream()
+                  .map(entry -> fetchTerm(entry.getKey()).thenAccept(term -> term.ifPresent(entry.getValue()::limitToTerm)))
+                  .toArray(CompletableFuture<?>[]::new));
+    }
+  }
+
+  private CompletableFuture<Optional<Long>> fetchTerm(String voterId) {
+    return GroupSurvey.callNode(
+            context.transport(),
+            ReplicaStatuses.getAddress(voterId),
+            RaftServiceGrpc.getGetRaftStatusMethod(),
+            RaftStatusRequest.newBuilder().setGroupIndex(group.index()).build())
+        .thenApply(status -> {
+          // A replica that no longer exists has term 0, and sends no further request.
+          ReplicaStatus voter =
+              status.getReplicasList().stream()
+                  .filter(candidate -> candidate.getReplicaId().equals(voterId))
+                  .findFirst()
+                  .orElse(null);
+          return voter == null
+              ? Optional.of(0L)
+              : Optional.of(voter).filter(ReplicaStatuses::isLogOpen).map(ReplicaStatus::getTerm);
+        });
+  }
+
+  /** Calls every open replica of survey, and throws unless all succeed. */
+  private <Q> void callReplicas(GroupSurvey survey, MethodDescriptor<Q, Empty> method, Function<String, Q> requestByReplicaId) {
+    survey.listOpenReplicas().stream()
+        .map(ReplicaStatus::getReplicaId)
+        .map(id -> GroupSurvey.callNode(context.transport(), ReplicaStatuses.getAddress(id), method, requestByReplicaId.apply(id)))
+        .toList()
+        .forEach(Rpcs::await);
+  }
+}
