@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.grpc.CallOptions;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
@@ -74,7 +75,7 @@ final class MetadataCommand {
       }
       var levels =
           FeatureLevelSurvey.queryNodes(
-              context.transport(), context.metadata().getPlacement().nodes());
+              context.transport(), context.metadata().getPlacement().nodes(), CallOptions.DEFAULT);
       output.printResult(
           new StatusResult(
               latest.replicas(),
@@ -170,6 +171,11 @@ final class MetadataCommand {
               required = true,
               description = "The data directory of one metadata node.")
           Path dataDirectory,
+      @Option(
+              names = "--allow-revoked-keys",
+              description =
+                  "Restore although the directory 'keys' is lost. Keys that were revoked after the backup become valid again.")
+          boolean allowRevokedKeys,
       @Parameters(
               paramLabel = "BACKUP",
               arity = "0..1",
@@ -188,7 +194,8 @@ final class MetadataCommand {
     }
     byte[] masterKey =
         Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
-    Instant startTime = MetadataRestore.restoreBackup(file, dataDirectory, config, masterKey);
+    Instant startTime =
+        MetadataRestore.restoreBackup(file, dataDirectory, config, masterKey, allowRevokedKeys);
     if (startTime.plusSeconds(config.trashRetentionS()).isBefore(Instant.now())) {
       output.printProgress(
           "Warning: the backup is older than trash_retention_s, so files deleted since then may be unreadable.");

@@ -1,11 +1,13 @@
 package io.wimbrel.metadata;
 
 import io.grpc.BindableService;
+import io.grpc.CallOptions;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
+import io.wimbrel.metadata.backup.KeyBackup;
 import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
@@ -77,12 +79,14 @@ public final class MetadataNode implements Node {
   private final ShardRepairService repairService;
   private final Maintenance maintenance;
   private final FailureDetector detector;
+  private final KeyBackup keyBackup;
   private final FeatureLevelGuard featureLevelGuard;
 
   private MetadataNode(NodeContext context, ResourceStack resources) {
     this.context = context;
     this.resources = resources;
     validateLayout(context);
+    keyBackup = new KeyBackup(context, alerts);
     membership = new MembershipFile(context);
     view =
         resources.addResource(
@@ -118,6 +122,7 @@ public final class MetadataNode implements Node {
     raft.getServices().forEach(this::addService);
     shards.createServices().forEach(this::addService);
     addService(featureLevelGuard);
+    addService(keyBackup);
     addService(repairService);
     addService(new RelayService(context.transport(), context.metadata().getPlacementCache()));
     addService(maintenance.createService());
@@ -152,7 +157,9 @@ public final class MetadataNode implements Node {
       var stateMachine =
           group
               .storage()
-              .addResource(new ClusterStateMachine(directory, context.config().shardCount()));
+              .addResource(
+                  new ClusterStateMachine(
+                      directory, context.config().shardCount(), keyBackup::applyRevocations));
       startClusterServices(
           new ClusterReplica(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine)),
           group.services());
@@ -184,25 +191,32 @@ public final class MetadataNode implements Node {
     detector.setLeadership(replica::isLeader);
     var balancer = groupServices.addResource(new PlacementBalancer(context, replica, alerts));
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
+    groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findSubscribers));
     groupServices.addResource(HostExpiry.start(context, replica));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    // The channels of a new cluster may still be connecting at its first request.
     var featureLevels =
         new FeatureLevelUpdater(
             replica,
-            () -> FeatureLevelSurvey.queryNodes(context.transport(), listMembers(replica)),
+            () ->
+                FeatureLevelSurvey.queryNodes(
+                    context.transport(),
+                    listMembers(replica),
+                    CallOptions.DEFAULT.withWaitForReady()),
             System::nanoTime);
     groupServices.addResource(
         PeriodicTask.start(
             "feature-level", FeatureLevelUpdater.CHECK_INTERVAL, featureLevels::updateLevel));
-    Runnable firstRegistrationCheck =
-        () -> {
-          backups.requireNoBackups();
-          featureLevels.updateLevel();
-        };
+
     var service =
         addService(
             new ClusterRpcService(
-                replica, balancer, detector::reportSuspects, firstRegistrationCheck));
+                replica,
+                balancer,
+                detector::reportSuspects,
+                featureLevels,
+                backups::requireNoBackups,
+                keyBackup::recordRevocation));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
   }
 

@@ -1,19 +1,19 @@
 package io.wimbrel.raft;
 
-import java.util.function.Supplier;
-import io.wimbrel.protocol.v1.RaftFence;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import io.grpc.Channel;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.RaftMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** Sends one replica's Raft requests, over one ordered stream per peer. Thread-safe. */
 final class PeerStreams {
@@ -85,7 +85,9 @@ final class PeerStreams {
 
   private boolean isVoteBelowFence(Message request) {
     return request instanceof RequestVoteRequest vote
-        && !StartupRules.reachesFence(fenceSource.get(), ReplicaStatuses.createPosition(vote.getLastLogTerm(), vote.getLastLogIndex()));
+        && !StartupRules.reachesFence(
+            fenceSource.get(),
+            ReplicaStatuses.createPosition(vote.getLastLogTerm(), vote.getLastLogIndex()));
   }
 
   private PeerStream openStream(String address) {

@@ -219,7 +219,8 @@ final class RaftNode<R> {
         .setLeaderId(Objects.toString(node.getLeaderId(), ""))
         .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
         .setAppliedIndex(node.getLastAppliedLogIndex())
-        .addAllVoterIds(listVoterIds(configuration)).setJointConfiguration(!configuration.isStable());
+        .addAllVoterIds(listVoterIds(configuration))
+        .setJointConfiguration(!configuration.isStable());
   }
 
   /** Answers a peer's request. Every type except an append may block. */

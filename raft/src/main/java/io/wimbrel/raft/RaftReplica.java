@@ -1,11 +1,8 @@
 package io.wimbrel.raft;
 
-import java.util.function.Consumer;
-import com.google.protobuf.Message;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaRecord;
@@ -16,6 +13,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,8 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
   void handleRequest(Message request, Consumer<Message> responder) {
     Runnable handler = () -> getActiveNode().handleRequest(request, responder);
     switch (request) {
-      case AppendEntriesRequest append -> admitRequest(append.getServerId(), append.getTerm(), handler);
+      case AppendEntriesRequest append ->
+          admitRequest(append.getServerId(), append.getTerm(), handler);
       case RequestVoteRequest vote -> admitRequest(vote.getServerId(), vote.getTerm(), handler);
       default -> handler.run();
     }

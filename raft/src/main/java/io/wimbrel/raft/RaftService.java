@@ -1,6 +1,5 @@
 package io.wimbrel.raft;
 
-import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -20,6 +19,7 @@ import io.wimbrel.protocol.v1.RaiseFenceRequest;
 import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.SnapshotBlock;
+import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -61,7 +61,11 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
 
   @Override
   public void suspendVoter(SuspendVoterRequest request, StreamObserver<Empty> observer) {
-    updateReplica(request.getGroupIndex(), request.getReplicaId(), observer, replica -> replica.suspendVoter(request.getVoterId()));
+    updateReplica(
+        request.getGroupIndex(),
+        request.getReplicaId(),
+        observer,
+        replica -> replica.suspendVoter(request.getVoterId()));
   }
 
   @Override

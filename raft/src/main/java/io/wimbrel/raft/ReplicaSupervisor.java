@@ -6,11 +6,6 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.Empty;
-import io.wimbrel.protocol.v1.RaftFence;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.v1.RaiseFenceRequest;
 import io.wimbrel.protocol.v1.ReplicaRecord;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
@@ -18,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives one replica through its phases, on its own thread: EMPTY until it knows whether the group
- * exists, STARTING while it opens its log, WAITING until it has passed its startup check, and
- * then ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again.
+ * exists, STARTING while it opens its log, WAITING until it has passed its startup check, and then
+ * ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again.
  */
 final class ReplicaSupervisor<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
@@ -178,7 +172,9 @@ final class ReplicaSupervisor<R> {
   }
 
   private void runStartupCheck(RaftNode<R> node) {
-    startupCheck.raiseFences(() -> requireUndivergedLog(queryVoters(node))).ifPresentOrElse(this::reportWaiting, node::activateNode);
+    startupCheck
+        .raiseFences(() -> requireUndivergedLog(queryVoters(node)))
+        .ifPresentOrElse(this::reportWaiting, node::activateNode);
   }
 
   /** Returns survey, or stops an outdated sole voter, which has already elected itself. */

@@ -1,25 +1,25 @@
 package io.wimbrel.raft;
 
-import java.util.concurrent.CompletableFuture;
-import io.wimbrel.protocol.v1.Empty;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.node.NodeContext;
-import java.util.List;
-import java.util.function.Function;
-import io.wimbrel.protocol.v1.ReplicaStatus;
-import io.wimbrel.protocol.v1.RaiseFenceRequest;
-import io.wimbrel.protocol.config.Endpoint;
-import java.util.Optional;
-import io.wimbrel.protocol.v1.RaftServiceGrpc;
-import io.wimbrel.protocol.v1.RaftFence;
-import java.util.function.Supplier;
-import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.grpc.MethodDescriptor;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.wimbrel.protocol.v1.RaiseFenceRequest;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.SuspendVoterRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Protects a group from a replica whose disk may be an old copy. It runs on the replica's supervisor
- * thread; {@link StartupRules} has the decisions.
+ * Protects a group from a replica whose disk may be an old copy. It runs on the replica's
+ * supervisor thread; {@link StartupRules} has the decisions.
  */
 final class StartupCheck {
   private final RaftReplica<?> replica;
@@ -46,14 +46,20 @@ final class StartupCheck {
     }
     List<Endpoint> missingNodes =
         StartupRules.listMissingNodes(
-            context.listenAddress(), survey, group.getPlacement(), context.metadata().getPlacementCache().listKnownNodes());
+            context.listenAddress(),
+            survey,
+            group.getPlacement(),
+            context.metadata().getPlacementCache().listKnownNodes());
     if (!missingNodes.isEmpty()) {
       Optional<String> voterId = StartupRules.chooseVoterToSuspend(survey, missingNodes);
       if (voterId.isEmpty()) {
-        return Optional.of("the voters at " + missingNodes + ", which are unreachable or have lost their data");
+        return Optional.of(
+            "the voters at " + missingNodes + ", which are unreachable or have lost their data");
       }
-      var request = SuspendVoterRequest.newBuilder().setGroupIndex(group.index()).setVoterId(voterId.get());
-      callReplicas(survey, RaftServiceGrpc.getSuspendVoterMethod(), id -> request.setReplicaId(id).build());
+      var request =
+          SuspendVoterRequest.newBuilder().setGroupIndex(group.index()).setVoterId(voterId.get());
+      callReplicas(
+          survey, RaftServiceGrpc.getSuspendVoterMethod(), id -> request.setReplicaId(id).build());
       // The fence must include whatever the voter replicated before its suspension.
       GroupSurvey firstSurvey = survey;
       survey = surveySource.get();
@@ -67,7 +73,8 @@ final class StartupCheck {
     RaftFence fence = StartupRules.computeFence(survey.listOpenReplicas());
     replica.getFile().raiseFence(fence);
     var request = RaiseFenceRequest.newBuilder().setGroupIndex(group.index()).setFence(fence);
-    callReplicas(survey, RaftServiceGrpc.getRaiseFenceMethod(), id -> request.setReplicaId(id).build());
+    callReplicas(
+        survey, RaftServiceGrpc.getRaiseFenceMethod(), id -> request.setReplicaId(id).build());
     return Optional.empty();
   }
 
@@ -77,7 +84,9 @@ final class StartupCheck {
       termRequests =
           CompletableFuture.allOf(
               replica.getSuspendedVoters().listUnlimited().entrySet().stream()
-                  .map(entry -> fetchTerm(entry.getKey()).thenAccept(term -> term.ifPresent(entry.getValue()::limitToTerm)))
+                  .map(entry ->
+                      fetchTerm(entry.getKey())
+                          .thenAccept(term -> term.ifPresent(entry.getValue()::limitToTerm)))
                   .toArray(CompletableFuture<?>[]::new));
     }
   }
@@ -102,10 +111,18 @@ final class StartupCheck {
   }
 
   /** Calls every open replica of survey, and throws unless all succeed. */
-  private <Q> void callReplicas(GroupSurvey survey, MethodDescriptor<Q, Empty> method, Function<String, Q> requestByReplicaId) {
+  private <Q> void callReplicas(
+      GroupSurvey survey,
+      MethodDescriptor<Q, Empty> method,
+      Function<String, Q> requestByReplicaId) {
     survey.listOpenReplicas().stream()
         .map(ReplicaStatus::getReplicaId)
-        .map(id -> GroupSurvey.callNode(context.transport(), ReplicaStatuses.getAddress(id), method, requestByReplicaId.apply(id)))
+        .map(id ->
+            GroupSurvey.callNode(
+                context.transport(),
+                ReplicaStatuses.getAddress(id),
+                method,
+                requestByReplicaId.apply(id)))
         .toList()
         .forEach(Rpcs::await);
   }

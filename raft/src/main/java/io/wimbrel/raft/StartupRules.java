@@ -79,8 +79,8 @@ final class StartupRules {
   }
 
   /**
-   * Returns the voter without which the check may proceed. Every majority of four or more voters has
-   * a member that is neither this voter nor the starting replica.
+   * Returns the voter without which the check may proceed. Every majority of four or more voters
+   * has a member that is neither this voter nor the starting replica.
    */
   static Optional<String> chooseVoterToSuspend(GroupSurvey survey, List<Endpoint> missingNodes) {
     ReplicaStatus mostAdvanced = getMostAdvanced(survey);
@@ -97,19 +97,24 @@ final class StartupRules {
    * that may name other voters.
    */
   static boolean hasLogAtFence(GroupSurvey survey) {
-    return reachesFence(computeFence(survey.listOpenReplicas()), getMostAdvanced(survey).getLastPosition());
+    return reachesFence(
+        computeFence(survey.listOpenReplicas()), getMostAdvanced(survey).getLastPosition());
   }
 
   /** Returns whether the same replicas answered both surveys, and named the same voters. */
   static boolean hasSameMembers(GroupSurvey first, GroupSurvey second) {
     return Lists.transform(first.listOpenReplicas(), ReplicaStatus::getReplicaId)
             .equals(Lists.transform(second.listOpenReplicas(), ReplicaStatus::getReplicaId))
-        && getMostAdvanced(first).getVoterIdsList().equals(getMostAdvanced(second).getVoterIdsList())
-        && getMostAdvanced(first).getJointConfiguration() == getMostAdvanced(second).getJointConfiguration();
+        && getMostAdvanced(first)
+            .getVoterIdsList()
+            .equals(getMostAdvanced(second).getVoterIdsList())
+        && getMostAdvanced(first).getJointConfiguration()
+            == getMostAdvanced(second).getJointConfiguration();
   }
 
   private static ReplicaStatus getMostAdvanced(GroupSurvey survey) {
-    return ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas()).orElse(ReplicaStatus.getDefaultInstance());
+    return ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas())
+        .orElse(ReplicaStatus.getDefaultInstance());
   }
 
   /**

@@ -36,6 +36,8 @@ final class SuspendedVoters {
 
   /** Returns the suspensions whose voter has not reported its term, by voter id. */
   Map<String, Suspension> listUnlimited() {
-    return Map.copyOf(Maps.filterValues(Map.copyOf(suspensions), suspension -> suspension.lastRejectedTerm == Long.MAX_VALUE));
+    return Map.copyOf(
+        Maps.filterValues(
+            Map.copyOf(suspensions), suspension -> suspension.lastRejectedTerm == Long.MAX_VALUE));
   }
 }

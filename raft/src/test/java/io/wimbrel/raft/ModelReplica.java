@@ -1,15 +1,15 @@
 package io.wimbrel.raft;
 
-import java.util.stream.Stream;
-import java.util.List;
-import io.wimbrel.protocol.v1.ReplicaStatus;
-import java.util.HashMap;
-import io.wimbrel.protocol.v1.RaftFence;
-import io.wimbrel.protocol.v1.LogPosition;
-import java.util.Map;
 import com.google.common.collect.Lists;
-import java.util.Collections;
+import io.wimbrel.protocol.v1.LogPosition;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Abstract Raft with joint consensus, behind the production fence and suspension rules. */
 final class ModelReplica {
@@ -69,7 +69,9 @@ final class ModelReplica {
   }
 
   boolean canRequestVotes() {
-    return active && log.getLast().listMembers().contains(index) && StartupRules.reachesFence(fence, getPosition(log));
+    return active
+        && log.getLast().listMembers().contains(index)
+        && StartupRules.reachesFence(fence, getPosition(log));
   }
 
   Request startElection(int minimumTerm) {
@@ -80,7 +82,8 @@ final class ModelReplica {
   }
 
   Request appendEntry(int value, List<Integer> voters, List<Integer> oldVoters) {
-    log = Stream.concat(log.stream(), Stream.of(new Entry(term, value, voters, oldVoters))).toList();
+    log =
+        Stream.concat(log.stream(), Stream.of(new Entry(term, value, voters, oldVoters))).toList();
     acknowledgedCounts.put(index, log.size());
     return new Request(this, false, term, log);
   }
@@ -91,14 +94,19 @@ final class ModelReplica {
         request.vote()
             ? StartupRules.allowsVote(fence, request.term(), getPosition(request.log()))
             : request.term() >= fence.getTerm();
-    if (!active || !allowed || request.term() < term || !suspendedVoters.allowsRequest(formatId(request.sender().index), request.term())) {
+    if (!active
+        || !allowed
+        || request.term() < term
+        || !suspendedVoters.allowsRequest(formatId(request.sender().index), request.term())) {
       return false;
     }
     if (request.term() > term) {
       enterTerm(request.term());
     }
     if (request.vote()) {
-      if (votedFor == NO_VOTE && ReplicaStatuses.POSITION_ORDER.compare(getPosition(request.log()), getPosition(log)) >= 0) {
+      if (votedFor == NO_VOTE
+          && ReplicaStatuses.POSITION_ORDER.compare(getPosition(request.log()), getPosition(log))
+              >= 0) {
         votedFor = request.sender().index;
       }
       return votedFor == request.sender().index;
@@ -119,7 +127,8 @@ final class ModelReplica {
     int entryCount = request.vote() ? 0 : request.log().size();
     acknowledgedCounts.merge(peerIndex, entryCount, Math::max);
     Entry configuration = request.log().getLast();
-    if (!hasMajority(configuration.voters(), entryCount) || !hasMajority(configuration.oldVoters(), entryCount)) {
+    if (!hasMajority(configuration.voters(), entryCount)
+        || !hasMajority(configuration.oldVoters(), entryCount)) {
       return false;
     }
     committedCount = Math.max(committedCount, entryCount);
@@ -144,7 +153,11 @@ final class ModelReplica {
   }
 
   private boolean hasMajority(List<Integer> voters, int entryCount) {
-    return 2 * voters.stream().filter(voter -> acknowledgedCounts.getOrDefault(voter, -1) >= entryCount).count() > voters.size();
+    return 2
+            * voters.stream()
+                .filter(voter -> acknowledgedCounts.getOrDefault(voter, -1) >= entryCount)
+                .count()
+        > voters.size();
   }
 
   private void enterTerm(int newTerm) {

@@ -1,17 +1,17 @@
 package io.wimbrel.raft;
 
-import java.util.stream.IntStream;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.RaftFence;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Random;
-import io.wimbrel.protocol.v1.ReplicaStatus;
-import io.wimbrel.protocol.config.Endpoint;
-import java.util.Optional;
-import io.wimbrel.protocol.v1.RaftFence;
-import java.util.function.Consumer;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One random run of a group under lost, delayed and repeated requests, restarts, voter replacements
@@ -57,7 +57,9 @@ final class OldDiskModel {
     List<Integer> voters = IntStream.range(0, voterCount).boxed().toList();
     committedLog = List.of(new ModelReplica.Entry(0, 0, voters, voters));
     for (int index = 0; index < voterCount + SPARE_NODE_COUNT; index++) {
-      oldDisks.add(new ModelReplica.Disk(0, ModelReplica.NO_VOTE, committedLog, RaftFence.getDefaultInstance()));
+      oldDisks.add(
+          new ModelReplica.Disk(
+              0, ModelReplica.NO_VOTE, committedLog, RaftFence.getDefaultInstance()));
       replicas.add(new ModelReplica(index, oldDisks.getLast()));
       replicas.getLast().active = true;
     }
@@ -113,15 +115,20 @@ final class OldDiskModel {
   private void appendEntry(ModelReplica leader) {
     ModelReplica.Entry last = leader.getLog().getLast();
     List<Integer> voters = new ArrayList<>(last.voters());
-    boolean committed = leader.committedCount == leader.getLog().size() && last.term() == leader.getStatus().getTerm();
+    boolean committed =
+        leader.committedCount == leader.getLog().size()
+            && last.term() == leader.getStatus().getTerm();
     // A leader that is being removed accepts no command, and only completes the change.
-    if (!voters.contains(leader.index) && !(committed && last.isJoint()) && last.term() == leader.getStatus().getTerm()) {
+    if (!voters.contains(leader.index)
+        && !(committed && last.isJoint())
+        && last.term() == leader.getStatus().getTerm()) {
       return;
     }
     if (committed && !last.isJoint() && nextSpareIndex < replicas.size() && random.nextBoolean()) {
       voters.set(random.nextInt(voters.size()), nextSpareIndex++);
     }
-    sendRequest(leader.appendEntry(++lastValue, voters, committed ? last.voters() : last.oldVoters()));
+    sendRequest(
+        leader.appendEntry(++lastValue, voters, committed ? last.voters() : last.oldVoters()));
   }
 
   private void sendRequest(ModelReplica.Request request) {
@@ -135,7 +142,10 @@ final class OldDiskModel {
   private void deliverRequest(ModelReplica.Request request) {
     ModelReplica sender = request.sender();
     for (int index : request.log().getLast().listMembers()) {
-      boolean accepted = index != sender.index && random.nextBoolean() && replicas.get(index).handleRequest(request);
+      boolean accepted =
+          index != sender.index
+              && random.nextBoolean()
+              && replicas.get(index).handleRequest(request);
       if (accepted) {
         lastSenderIndex = sender.index;
         lastAcceptorIndex = index;
@@ -160,9 +170,16 @@ final class OldDiskModel {
 
   /** Follows {@link StartupCheck}, with Raft steps between its calls. */
   private boolean runStartupCheck(ModelReplica replica) {
-    List<ModelReplica> reachable = replicas.stream().limit(nextSpareIndex).filter(peer -> peer.index == replica.index || random.nextInt(8) > (peer.index == lastSenderIndex ? 4 : 0)).toList();
+    List<ModelReplica> reachable =
+        replicas.stream()
+            .limit(nextSpareIndex)
+            .filter(peer ->
+                peer.index == replica.index
+                    || random.nextInt(8) > (peer.index == lastSenderIndex ? 4 : 0))
+            .toList();
     GroupSurvey survey = queryReplicas(reachable);
-    List<Endpoint> missingNodes = StartupRules.listMissingNodes(getAddress(replica), survey, List.of(), List.of());
+    List<Endpoint> missingNodes =
+        StartupRules.listMissingNodes(getAddress(replica), survey, List.of(), List.of());
     if (!missingNodes.isEmpty()) {
       Optional<String> voterId =
           check == Check.ANY_GROUP_SIZE && missingNodes.size() == 1
@@ -205,8 +222,15 @@ final class OldDiskModel {
   }
 
   private void limitSuspensions(ModelReplica replica) {
-    replica.suspendedVoters.listUnlimited().forEach((voterId, suspension) ->
-        suspension.limitToTerm(replicas.get(ReplicaStatuses.getAddress(voterId).port() - 1).getStatus().getTerm()));
+    replica
+        .suspendedVoters
+        .listUnlimited()
+        .forEach((voterId, suspension) ->
+            suspension.limitToTerm(
+                replicas
+                    .get(ReplicaStatuses.getAddress(voterId).port() - 1)
+                    .getStatus()
+                    .getTerm()));
   }
 
   private <T> T chooseElement(List<T> elements) {

@@ -1,20 +1,22 @@
 package io.wimbrel.raft;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The property raft.model.runs selects more runs. */
 class OldDiskModelTest {
   private static final Logger LOGGER = LoggerFactory.getLogger(OldDiskModelTest.class);
   private static final int RUN_COUNT = Integer.getInteger("raft.model.runs", 3_000);
 
-  private record Totals(int lossCount, int commitCount, int replacementCount, int startCountWithoutVoter) {}
+  private record Totals(
+      int lossCount, int commitCount, int replacementCount, int startCountWithoutVoter) {}
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
@@ -29,7 +31,11 @@ class OldDiskModelTest {
   @ParameterizedTest
   @CsvSource({"NONE, 3", "NONE, 5", "NO_SUSPENSION, 5", "NO_SECOND_SURVEY, 5", "ANY_GROUP_SIZE, 3"})
   void losesCommittedEntryWithWeakerCheck(OldDiskModel.Check check, int voterCount) {
-    assertThat(IntStream.range(0, 100_000).filter(seed -> new OldDiskModel(check, voterCount, seed).runSteps().dataLost).findFirst()).isPresent();
+    assertThat(
+            IntStream.range(0, 100_000)
+                .filter(seed -> new OldDiskModel(check, voterCount, seed).runSteps().dataLost)
+                .findFirst())
+        .isPresent();
   }
 
   private static Totals runModel(OldDiskModel.Check check, int voterCount) {
@@ -41,7 +47,11 @@ class OldDiskModelTest {
           new Totals(
               totals.lossCount() + (run.dataLost ? 1 : 0),
               totals.commitCount() + log.size() - 1,
-              totals.replacementCount() + (int) log.getLast().oldVoters().stream().filter(index -> index >= voterCount).count(),
+              totals.replacementCount()
+                  + (int)
+                      log.getLast().oldVoters().stream()
+                          .filter(index -> index >= voterCount)
+                          .count(),
               totals.startCountWithoutVoter() + run.startCountWithoutVoter);
     }
     LOGGER.warn("{} runs of {} with {} voters: {}", RUN_COUNT, check, voterCount, totals);

@@ -343,7 +343,8 @@ class RaftRuntimeTest {
     group.placeGroup(0, 1, 2, 3, 4);
     group.writeValue("without node 0");
     group.startNodes(0);
-    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 to 2", "without node 0");
+    assertThat(group.awaitConvergence())
+        .containsExactly("first", "only on nodes 0 to 2", "without node 0");
   }
 
   @Test
@@ -354,7 +355,8 @@ class RaftRuntimeTest {
     long suspendedTerm = group.getMember(0).getStatus().getTerm();
     group.disconnectPair(0, 1);
     group.startNodes(1);
-    waitUntilAsserted(() -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
     group.disconnectPair();
     group.placeGroup(0, 1, 2, 3, 4);
     waitUntilAsserted(() -> {

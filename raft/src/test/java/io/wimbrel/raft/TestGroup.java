@@ -1,6 +1,5 @@
 package io.wimbrel.raft;
 
-import io.grpc.Status;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.MetadataUtils;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -268,7 +268,8 @@ final class TestGroup implements AutoCloseable {
       return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
         @Override
         public void onMessage(Q message) {
-          if (message instanceof RaftMessage request && request.getType() == RaftMessage.Type.REQUEST_VOTE) {
+          if (message instanceof RaftMessage request
+              && request.getType() == RaftMessage.Type.REQUEST_VOTE) {
             candidateNodes.add(senderIndex);
           }
           if (message instanceof RaftMessage

@@ -7,6 +7,7 @@ import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
@@ -35,6 +36,9 @@ public final class MetadataBackup {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /** Bounds the file's size, because the blocks of an interrupted transfer stay in it. */
+  private static final int MAX_GROUP_RESTARTS = 5;
+
   private MetadataBackup() {}
 
   /** Returns a new backup that includes every write acknowledged before the call. */
@@ -59,16 +63,21 @@ public final class MetadataBackup {
   static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
+    int featureLevel = fetchFeatureLevel(context);
     Path partialFile = directory.getPartialFile();
     Files.deleteIfExists(partialFile);
     try (var channel =
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       var writer =
           new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
-      writer.writeRecord(createManifest(context.config(), startTime, fetchFeatureLevel(context)));
+      writer.writeRecord(createManifest(context.config(), startTime, featureLevel));
       // The cluster group comes last, so that it has every host and subscriber that a shard names.
       for (int groupIndex = context.config().shardCount(); groupIndex >= 0; groupIndex--) {
-        copyGroup(context, groupIndex, writer);
+        copyGroup(
+            context,
+            groupIndex,
+            writer,
+            featureLevel >= FeatureLevels.LEVEL_2 ? MAX_GROUP_RESTARTS : 0);
       }
       writer.writeEnd();
       channel.force(true);
@@ -93,15 +102,17 @@ public final class MetadataBackup {
         .getFeatureLevel();
   }
 
-  /** Retries until the first block arrives; a later failure fails the backup. */
-  private static void copyGroup(NodeContext context, int groupIndex, BackupWriter writer)
+  /** Restarts an interrupted transfer on the next leader, whose snapshot has other files. */
+  private static void copyGroup(
+      NodeContext context, int groupIndex, BackupWriter writer, int maxRestarts)
       throws IOException, InterruptedException {
     var request = ExportSnapshotRequest.newBuilder().setGroupIndex(groupIndex).build();
     long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
     String problem = "it has no leader";
-    boolean started = false;
-    while (!started && System.nanoTime() - deadlineNanos < 0) {
+    int restartCount = 0;
+    while (restartCount <= maxRestarts && System.nanoTime() - deadlineNanos < 0) {
       Optional<Endpoint> leader = RaftRuntime.findLeader(context, groupIndex);
+      boolean started = false;
       if (leader.isPresent()) {
         var call =
             RaftServiceGrpc.newBlockingV2Stub(
@@ -123,6 +134,12 @@ public final class MetadataBackup {
         } finally {
           call.cancel("the transfer has ended", null);
         }
+      }
+      if (started) {
+        writer.writeRecord(
+            BackupBlock.newBuilder().setGroupIndex(groupIndex).setRestartGroup(true).build());
+        restartCount++;
+        deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
       }
       Thread.sleep(RETRY_DELAY);
     }

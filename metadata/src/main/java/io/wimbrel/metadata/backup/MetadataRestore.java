@@ -5,6 +5,7 @@ import io.wimbrel.metadata.backup.v1.BackupManifest;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 
 /** Unpacks a backup into the empty data directory of a stopped metadata node. */
 public final class MetadataRestore {
@@ -20,9 +22,15 @@ public final class MetadataRestore {
   /**
    * Returns the backup's start time. The node sees the files only once the whole backup has been
    * authenticated. Throws IllegalArgumentException for a backup or directory that cannot be used.
+   *
+   * @param allowRevokedKeys whether to proceed if the record of later revocations is missing
    */
   public static Instant restoreBackup(
-      Path backupFile, Path dataDirectory, ClusterConfig config, byte[] masterKey)
+      Path backupFile,
+      Path dataDirectory,
+      ClusterConfig config,
+      byte[] masterKey,
+      boolean allowRevokedKeys)
       throws IOException {
     Path raftDirectory = RaftRuntime.getRaftDirectory(dataDirectory);
     if (Files.exists(raftDirectory)) {
@@ -48,6 +56,12 @@ public final class MetadataRestore {
                       .formatted(key, manifest.getRequiredConfigOrThrow(key), value));
             }
           });
+      copyKeys(
+          List.of(
+              backupFile.toAbsolutePath().resolveSibling(""), Path.of(config.backupDirectory())),
+          staging,
+          masterKey,
+          !allowRevokedKeys && manifest.getFeatureLevel() >= FeatureLevels.LEVEL_2);
       for (byte[] record = reader.readRecord(); record.length > 0; record = reader.readRecord()) {
         appendBlock(staging, BackupBlock.parseFrom(record));
       }
@@ -63,15 +77,44 @@ public final class MetadataRestore {
     }
   }
 
+  /** Returns the keys that accompany the restored cluster group until it is created. */
+  static KeyDirectory getSeedKeys(Path dataDirectory, byte[] masterKey) {
+    return new KeyDirectory(
+        RaftRuntime.getSeedDirectory(dataDirectory, MetadataGroups.CLUSTER_GROUP_INDEX), masterKey);
+  }
+
+  private static void copyKeys(
+      List<Path> backupDirectories, Path staging, byte[] masterKey, boolean required)
+      throws IOException {
+    List<KeyDirectory> sources =
+        backupDirectories.stream()
+            .distinct()
+            .map(directory -> new KeyDirectory(directory, masterKey))
+            .filter(keys -> !Files.notExists(keys.getPath()))
+            .toList();
+    if (required && sources.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the directory 'keys' is in none of %s, so keys that were revoked after the backup would be valid again; copy it from the cluster's backup_directory, or pass --allow-revoked-keys"
+              .formatted(backupDirectories));
+    }
+    for (KeyDirectory source : sources) {
+      source.copyFiles(getSeedKeys(staging, masterKey));
+    }
+  }
+
   private static void appendBlock(Path staging, BackupBlock block) throws IOException {
+    Path seed = RaftRuntime.getSeedDirectory(staging, block.getGroupIndex());
+    if (block.getRestartGroup()) {
+      DurableFiles.deleteTree(seed);
+      return;
+    }
     if (!block.getFileName().matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException(
           "it has the invalid file name '" + block.getFileName() + "'");
     }
-    Path directory = RaftRuntime.getSeedDirectory(staging, block.getGroupIndex());
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createDirectories(seed);
     Files.write(
-        directory.resolve(block.getFileName()),
+        seed.resolve(block.getFileName()),
         block.getData().toByteArray(),
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);

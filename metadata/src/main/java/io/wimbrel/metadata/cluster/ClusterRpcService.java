@@ -40,7 +40,9 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   private final ClusterStateMachine stateMachine;
   private final ReplicatedLog<StatusOr<Message>> log;
   private final Consumer<List<Integer>> suspectHandler;
+  private final FeatureLevelUpdater featureLevels;
   private final Runnable firstRegistrationCheck;
+  private final Consumer<Subscriber> revocationRecorder;
   private LeaseArbiter arbiter = new LeaseArbiter(System.nanoTime());
   private long arbiterRaftTerm;
 
@@ -48,8 +50,12 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
       ClusterReplica replica,
       PlacementBalancer balancer,
       Consumer<List<Integer>> suspectHandler,
-      Runnable firstRegistrationCheck) {
+      FeatureLevelUpdater featureLevels,
+      Runnable firstRegistrationCheck,
+      Consumer<Subscriber> revocationRecorder) {
+    this.revocationRecorder = revocationRecorder;
     this.firstRegistrationCheck = firstRegistrationCheck;
+    this.featureLevels = featureLevels;
     this.replica = replica;
     this.balancer = balancer;
     stateMachine = replica.stateMachine();
@@ -76,6 +82,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
         () -> {
           if (!stateMachine.hasHosts()) {
             firstRegistrationCheck.run();
+            featureLevels.updateLevel();
           }
           request.getHostsList().forEach(host -> Endpoint.parse(host.getAddress()));
           return replica.proposeCommand(
@@ -111,32 +118,29 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   public void createSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
     respondAsLeader(
         observer,
-        () ->
-            replica.proposeCommand(
-                ClusterCommand.newBuilder()
-                    .setCreateSubscriber(
-                        CreateSubscriber.newBuilder()
-                            .setSubscriber(request)
-                            .addAllShardChunkCounts(balancer.getShardChunkCounts())),
-                Subscriber.class));
+        () -> {
+          if (!stateMachine.hasHosts()) {
+            featureLevels.updateLevel();
+          }
+          var command =
+              CreateSubscriber.newBuilder()
+                  .setSubscriber(request)
+                  .addAllShardChunkCounts(balancer.getShardChunkCounts());
+          return replica.proposeCommand(
+              ClusterCommand.newBuilder().setCreateSubscriber(command), Subscriber.class);
+        });
   }
 
   @Override
   public void rotateSubscriberKey(Subscriber request, StreamObserver<Subscriber> observer) {
     respondAsLeader(
-        observer,
-        () ->
-            replica.proposeCommand(
-                ClusterCommand.newBuilder().setRotateSubscriberKey(request), Subscriber.class));
+        observer, () -> revokeKey(ClusterCommand.newBuilder().setRotateSubscriberKey(request)));
   }
 
   @Override
   public void deleteSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
     respondAsLeader(
-        observer,
-        () ->
-            replica.proposeCommand(
-                ClusterCommand.newBuilder().setDeleteSubscriber(request), Subscriber.class));
+        observer, () -> revokeKey(ClusterCommand.newBuilder().setDeleteSubscriber(request)));
   }
 
   @Override
@@ -180,6 +184,13 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
                 ClusterCommand.newBuilder().setReplaceLease(next), SchedulerLease.class);
     return confirmed.thenApply(lease ->
         response.setLease(lease).setGranted(accepted && lease.getHolderId() == holderId).build());
+  }
+
+  /** Blocks until command is committed, and recorded where a restore finds it. */
+  private CompletableFuture<Subscriber> revokeKey(ClusterCommand.Builder command) {
+    CompletableFuture<Subscriber> result = replica.proposeCommand(command, Subscriber.class);
+    revocationRecorder.accept(Rpcs.await(result));
+    return result;
   }
 
   private <T> void respondAsLeader(

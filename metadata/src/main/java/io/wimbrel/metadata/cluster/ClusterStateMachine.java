@@ -14,16 +14,19 @@ import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /**
  * Applies the cluster group's log. Versions, host event sequences and scheduler terms are log
@@ -37,6 +40,7 @@ public final class ClusterStateMachine
 
   private final MetadataStore store;
   private final int shardCount;
+  private final UnaryOperator<List<Subscriber>> revocationSource;
   private final Set<CompletableFuture<Boolean>> pollers = ConcurrentHashMap.newKeySet();
   private ClusterTables tables;
   private volatile Leadership leadership = new Leadership(0, 0);
@@ -44,7 +48,10 @@ public final class ClusterStateMachine
   /** The latest Raft term in which this replica led, and when that began. */
   record Leadership(long term, long startNanos) {}
 
-  public ClusterStateMachine(Path directory, int shardCount) {
+  /** revocationSource applies the revocations that a restore or recovery may have lost. */
+  public ClusterStateMachine(
+      Path directory, int shardCount, UnaryOperator<List<Subscriber>> revocationSource) {
+    this.revocationSource = revocationSource;
     this.shardCount = shardCount;
     store = MetadataStore.open(directory, FORMAT_VERSION);
     tables = new ClusterTables(store);
@@ -167,6 +174,12 @@ public final class ClusterStateMachine
     return tables.hasHosts();
   }
 
+  /** Returns all subscribers, deleted ones included, or nothing if the cluster is empty. */
+  public synchronized Optional<List<Subscriber>> findSubscribers() {
+    return Optional.of(tables.listSubscribers())
+        .filter(subscribers -> !subscribers.isEmpty() || tables.hasHosts());
+  }
+
   Leadership getLeadership() {
     return leadership;
   }
@@ -200,7 +213,7 @@ public final class ClusterStateMachine
 
   @Override
   public synchronized void markRestored(long logIndex) {
-    tables.markRestored(logIndex);
+    tables.markRestored(revocationSource.apply(tables.listSubscribers()), logIndex);
   }
 
   @Override

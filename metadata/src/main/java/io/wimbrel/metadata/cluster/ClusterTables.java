@@ -147,6 +147,11 @@ final class ClusterTables {
     return subscribersByName.get(name);
   }
 
+  /** Returns all subscribers by ascending id, deleted ones included. */
+  List<Subscriber> listSubscribers() {
+    return List.copyOf(subscribers.values());
+  }
+
   HostExpiryPass getHostExpiryPass() {
     return hostExpiryPass;
   }
@@ -194,7 +199,7 @@ final class ClusterTables {
    * Skips the ids that lost commands may have issued, ends the lease, and republishes every record,
    * so that it overrides lost changes that shards and pollers have seen.
    */
-  void markRestored(long logIndex) {
+  void markRestored(List<Subscriber> restoredSubscribers, long logIndex) {
     idFloors =
         IdFloors.newBuilder()
             .setHostId(Math.addExact(getNextHostId(), RESTORE_ID_GAP))
@@ -206,8 +211,7 @@ final class ClusterTables {
           host.toBuilder().setStatus(host.getStatus().toBuilder().setEventSequence(logIndex)),
           logIndex);
     }
-    List.copyOf(subscribers.values())
-        .forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
+    restoredSubscribers.forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
     putLease(
         SchedulerLease.newBuilder()
             .setTerm(logIndex)

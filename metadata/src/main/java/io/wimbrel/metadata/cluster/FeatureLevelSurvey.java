@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.cluster;
 
+import io.grpc.CallOptions;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.Role;
@@ -26,14 +27,16 @@ public record FeatureLevelSurvey(
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
 
   /** Asks the nodes in parallel. */
-  public static FeatureLevelSurvey queryNodes(RpcTransport transport, List<Endpoint> nodes) {
+  public static FeatureLevelSurvey queryNodes(
+      RpcTransport transport, List<Endpoint> nodes, CallOptions options) {
     Map<Endpoint, FeatureSupport> answers =
         NodeResponses.callNodes(
                 transport,
                 nodes,
                 FeatureLevelServiceGrpc.getGetFeatureSupportMethod(),
                 Empty.getDefaultInstance(),
-                RPC_TIMEOUT)
+                RPC_TIMEOUT,
+                options)
             .responses();
     Map<String, Integer> supportedLevels = new TreeMap<>();
     answers.forEach((node, answer) -> {

@@ -40,23 +40,28 @@ public final class FeatureLevelUpdater {
    * Raises the level once every survey of CONFIRMATION_PERIOD has allowed it. A cluster without
    * hosts has no data and serves no process yet, so one survey suffices.
    */
-  public synchronized void updateLevel() {
+  public void updateLevel() {
     int committedLevel = replica.stateMachine().getFeatureLevel();
     int commonLevel =
         replica.isLeader() && committedLevel < FeatureLevels.getSupportedLevel()
             ? Math.min(surveySource.get().computeCommonLevel(), FeatureLevels.getSupportedLevel())
             : committedLevel;
-    long nowNanos = nanoClock.getAsLong();
-    if (commonLevel != candidateLevel) {
-      candidateLevel = commonLevel;
-      candidateSinceNanos = nowNanos;
-    }
-    boolean confirmed = nowNanos - candidateSinceNanos >= CONFIRMATION_PERIOD.toNanos();
+    boolean confirmed = recordCommonLevel(commonLevel);
     if (commonLevel > committedLevel && (confirmed || !replica.stateMachine().hasHosts())) {
       Rpcs.await(
           replica.proposeCommand(
               ClusterCommand.newBuilder().setRaiseFeatureLevel(commonLevel), ClusterVersion.class));
       LOGGER.info("Raised the feature level from {} to {}", committedLevel, commonLevel);
     }
+  }
+
+  /** Returns whether every survey of CONFIRMATION_PERIOD had commonLevel. */
+  private synchronized boolean recordCommonLevel(int commonLevel) {
+    long nowNanos = nanoClock.getAsLong();
+    if (commonLevel != candidateLevel) {
+      candidateLevel = commonLevel;
+      candidateSinceNanos = nowNanos;
+    }
+    return nowNanos - candidateSinceNanos >= CONFIRMATION_PERIOD.toNanos();
   }
 }

@@ -1,14 +1,16 @@
 package io.wimbrel.metadata.placement;
 
+import com.google.common.collect.Maps;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.AlertRegistry;
-import java.util.Map;
 import java.time.Duration;
 import java.util.HashMap;
-import com.google.common.collect.Maps;
+import java.util.Map;
 import java.util.Set;
 
-/** Finds the members that have missed every survey for a delay. It reads no clock. Not thread-safe. */
+/**
+ * Finds the members that have missed every survey for a delay. It reads no clock. Not thread-safe.
+ */
 final class DeadNodeTracker {
   private static final String DEAD_ALERT = "metadata_node_dead";
 
@@ -26,7 +28,9 @@ final class DeadNodeTracker {
     firstMissNanos.keySet().retainAll(silentNodes);
     silentNodes.forEach(node -> firstMissNanos.putIfAbsent(node, nowNanos));
     Set<Endpoint> deadNodes =
-        Set.copyOf(Maps.filterValues(firstMissNanos, missNanos -> nowNanos - missNanos >= delay.toNanos()).keySet());
+        Set.copyOf(
+            Maps.filterValues(firstMissNanos, missNanos -> nowNanos - missNanos >= delay.toNanos())
+                .keySet());
     if (deadNodes.isEmpty()) {
       alerts.clearAlert(DEAD_ALERT, "members");
     } else {

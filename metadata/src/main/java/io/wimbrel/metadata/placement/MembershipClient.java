@@ -1,7 +1,5 @@
 package io.wimbrel.metadata.placement;
 
-import java.util.Set;
-import io.wimbrel.raft.ClusterSurvey;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.PlacementCache;
@@ -9,9 +7,11 @@ import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.MembershipChange;
+import io.wimbrel.raft.ClusterSurvey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Adds and retires metadata nodes through the cluster group. Calls block. */
@@ -68,6 +68,11 @@ public final class MembershipClient {
   private boolean isBalanced(ReplicaPlacement placement, ClusterSurvey survey) {
     Map<Integer, Long> chunkCounts = ShardSizes.fetchChunkCounts(context);
     return chunkCounts.size() == context.config().shardCount()
-        && PlacementPlanner.planPlacement(placement, survey, chunkCounts, new PlacementGoal(context.config().metadataReplicas(), Set.of())).equals(placement);
+        && PlacementPlanner.planPlacement(
+                placement,
+                survey,
+                chunkCounts,
+                new PlacementGoal(context.config().metadataReplicas(), Set.of()))
+            .equals(placement);
   }
 }

@@ -1,10 +1,9 @@
 package io.wimbrel.metadata.placement;
 
-import java.util.Set;
 import com.google.common.collect.Sets;
-import io.wimbrel.protocol.node.AlertRegistry;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -16,6 +15,7 @@ import io.wimbrel.raft.ClusterSurvey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -56,7 +56,9 @@ public final class PlacementBalancer implements AutoCloseable {
     this.context = context;
     this.store = store;
     shardChunkCounts = new AtomicLongArray(context.config().shardCount());
-    deadNodeTracker = new DeadNodeTracker(Duration.ofSeconds(context.config().metadataReplacementDelayS()), alerts);
+    deadNodeTracker =
+        new DeadNodeTracker(
+            Duration.ofSeconds(context.config().metadataReplacementDelayS()), alerts);
     task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
   }
 
@@ -105,10 +107,15 @@ public final class PlacementBalancer implements AutoCloseable {
         && !survey.groups().stream().allMatch(ClusterSurvey.Group::hasLeader)) {
       return;
     }
-    Set<Endpoint> silentNodes = Sets.difference(Set.copyOf(current.nodes()), survey.getRespondents());
-    var goal = new PlacementGoal(context.config().metadataReplicas(), deadNodeTracker.recordSurvey(silentNodes, System.nanoTime()));
+    Set<Endpoint> silentNodes =
+        Sets.difference(Set.copyOf(current.nodes()), survey.getRespondents());
+    var goal =
+        new PlacementGoal(
+            context.config().metadataReplicas(),
+            deadNodeTracker.recordSurvey(silentNodes, System.nanoTime()));
     refreshChunkCounts();
-    ReplicaPlacement next = PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts, goal);
+    ReplicaPlacement next =
+        PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts, goal);
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));

@@ -1,8 +1,8 @@
 package io.wimbrel.metadata.placement;
 
 import io.wimbrel.protocol.config.Endpoint;
-import java.util.Set;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
+import java.util.Set;
 
 /**
  * What a placement must achieve besides balance.
@@ -11,8 +11,12 @@ import io.wimbrel.protocol.rpc.ReplicaPlacement;
  * @param deadNodes the members whose replicas are replaced
  */
 record PlacementGoal(int replicaCount, Set<Endpoint> deadNodes) {
-  /** Dead nodes count, so that an outage never lowers the number of failures that a group survives. */
+  /**
+   * Dead nodes count, so that an outage never lowers the number of failures that a group survives.
+   */
   int computeGroupSize(ReplicaPlacement placement) {
-    return placement.listActiveNodes().size() >= replicaCount ? replicaCount : ReplicaPlacement.MIN_REPLICA_COUNT;
+    return placement.listActiveNodes().size() >= replicaCount
+        ? replicaCount
+        : ReplicaPlacement.MIN_REPLICA_COUNT;
   }
 }

@@ -48,12 +48,18 @@ final class PlacementPlanner {
   private final Map<Endpoint, Integer> incomingCounts = new HashMap<>();
 
   private PlacementPlanner(
-      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts, PlacementGoal goal) {
+      ReplicaPlacement current,
+      ClusterSurvey survey,
+      Map<Integer, Long> shardChunkCounts,
+      PlacementGoal goal) {
     this.current = current;
     this.survey = survey;
     this.shardChunkCounts = shardChunkCounts;
     groupSize = goal.computeGroupSize(current);
-    activeNodes = current.listActiveNodes().stream().filter(node -> !goal.deadNodes().contains(node)).toList();
+    activeNodes =
+        current.listActiveNodes().stream()
+            .filter(node -> !goal.deadNodes().contains(node))
+            .toList();
     disks = new DiskBudget(survey, groups);
     for (ClusterSurvey.Group group : survey.groups()) {
       List<Endpoint> nodes = current.getGroupNodes(groups.size());
@@ -69,7 +75,10 @@ final class PlacementPlanner {
    * shardChunkCounts omits shards of unknown size, which suspends balancing.
    */
   static ReplicaPlacement planPlacement(
-      ReplicaPlacement current, ClusterSurvey survey, Map<Integer, Long> shardChunkCounts, PlacementGoal goal) {
+      ReplicaPlacement current,
+      ClusterSurvey survey,
+      Map<Integer, Long> shardChunkCounts,
+      PlacementGoal goal) {
     var planner = new PlacementPlanner(current, survey, shardChunkCounts, goal);
     planner.placeRequiredReplicas();
     planner.replaceReplicasOnFullDisks();
@@ -83,7 +92,8 @@ final class PlacementPlanner {
       }
     }
     return planner.isRetirementComplete()
-        ? new ReplicaPlacement(current.version(), current.listActiveNodes(), List.of(), planner.groups)
+        ? new ReplicaPlacement(
+            current.version(), current.listActiveNodes(), List.of(), planner.groups)
         : new ReplicaPlacement(
             current.version(), current.nodes(), current.retiringNodes(), planner.groups);
   }
@@ -99,7 +109,8 @@ final class PlacementPlanner {
       while (nodes.size() > groupSize) {
         nodes.remove(chooseSurplusNode(groupIndex));
       }
-      nodes.replaceAll(node -> activeNodes.contains(node) ? node : reserveTarget(groupIndex).orElse(node));
+      nodes.replaceAll(
+          node -> activeNodes.contains(node) ? node : reserveTarget(groupIndex).orElse(node));
       for (int count = nodes.size(); count < groupSize; count++) {
         reserveTarget(groupIndex).ifPresent(nodes::add);
       }
@@ -113,7 +124,8 @@ final class PlacementPlanner {
     return Collections.min(
         groups.get(groupIndex),
         Comparator.<Endpoint, Boolean>comparing(activeNodes::contains)
-            .thenComparing(node -> group.replicaNodes().contains(node) && group.voterNodes().contains(node))
+            .thenComparing(
+                node -> group.replicaNodes().contains(node) && group.voterNodes().contains(node))
             .thenComparingLong(node -> -loads.getOrDefault(node, 0L)));
   }
 

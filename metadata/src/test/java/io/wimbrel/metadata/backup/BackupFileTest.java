@@ -114,7 +114,7 @@ class BackupFileTest {
   private Instant restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey)
       throws IOException {
     return MetadataRestore.restoreBackup(
-        Files.write(directory.resolve("input"), backup), directory, config, masterKey);
+        Files.write(directory.resolve("input"), backup), directory, config, masterKey, true);
   }
 
   private static byte[] createBackup(String fileName) throws IOException {

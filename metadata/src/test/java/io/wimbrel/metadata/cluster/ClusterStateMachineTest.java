@@ -39,7 +39,8 @@ class ClusterStateMachineTest {
 
   @BeforeEach
   void openStateMachine() {
-    stateMachine = new ClusterStateMachine(directory.resolve("first"), 3);
+    stateMachine =
+        new ClusterStateMachine(directory.resolve("first"), 3, subscribers -> subscribers);
   }
 
   @AfterEach
@@ -124,7 +125,8 @@ class ClusterStateMachineTest {
     applyCommand(
         ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(1)));
     stateMachine.saveSnapshot(directory.resolve("snapshot"));
-    try (var replica = new ClusterStateMachine(directory.resolve("second"), 3)) {
+    try (var replica =
+        new ClusterStateMachine(directory.resolve("second"), 3, subscribers -> subscribers)) {
       replica.loadSnapshot(directory.resolve("snapshot"));
       assertThat(replica.getAppliedIndex()).isEqualTo(4);
       assertThat(pollUpdate(replica, 0)).isEqualTo(pollUpdate(stateMachine, 0));

@@ -31,7 +31,7 @@ class FeatureLevelUpdaterTest {
 
   @BeforeEach
   void openReplica() {
-    stateMachine = new ClusterStateMachine(directory, 1);
+    stateMachine = new ClusterStateMachine(directory, 1, subscribers -> subscribers);
     replica = new ClusterReplica(stateMachine, new UnreplicatedLog<>(stateMachine));
     updater = new FeatureLevelUpdater(replica, () -> survey, () -> timeNanos);
   }

@@ -1,12 +1,13 @@
 package io.wimbrel.metadata.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.v1.Alert;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 
 class DeadNodeTrackerTest {
   @Test
@@ -18,7 +19,9 @@ class DeadNodeTrackerTest {
     assertThat(tracker.recordSurvey(Set.of(), 5)).isEmpty();
     assertThat(tracker.recordSurvey(nodes, 10)).isEmpty();
     assertThat(tracker.recordSurvey(nodes, 20)).isEqualTo(nodes);
-    assertThat(alerts.listAlerts()).extracting(Alert::getName).containsExactly("metadata_node_dead");
+    assertThat(alerts.listAlerts())
+        .extracting(Alert::getName)
+        .containsExactly("metadata_node_dead");
     tracker.clearObservations();
     assertThat(alerts.listAlerts()).isEmpty();
     assertThat(tracker.recordSurvey(nodes, 30)).isEmpty();

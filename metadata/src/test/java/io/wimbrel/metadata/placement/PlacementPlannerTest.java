@@ -1,7 +1,5 @@
 package io.wimbrel.metadata.placement;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementPlannerTest {
   private static final List<Endpoint> NODES =
@@ -51,7 +51,8 @@ class PlacementPlannerTest {
     goal = new PlacementGoal(replicaCount, Set.of(deadNode));
     placement = planUntilStable(placement, EQUAL_CHUNK_COUNTS);
     assertThat(placement.nodes()).contains(deadNode);
-    assertThat(placement.groups()).allSatisfy(nodes -> assertThat(nodes).hasSize(replicaCount).doesNotContain(deadNode));
+    assertThat(placement.groups())
+        .allSatisfy(nodes -> assertThat(nodes).hasSize(replicaCount).doesNotContain(deadNode));
     goal = new PlacementGoal(replicaCount, Set.of());
     assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS).groups())
         .filteredOn(nodes -> nodes.contains(deadNode))
@@ -73,7 +74,9 @@ class PlacementPlannerTest {
     assertThat(placement.groups()).allMatch(nodes -> nodes.size() == 5);
     goal = new PlacementGoal(5, Set.of(NODES.getFirst()));
     assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS)).isEqualTo(placement);
-    placement = planUntilStable(changeMembers(placement, List.of(), NODES.subList(0, 1)), EQUAL_CHUNK_COUNTS);
+    placement =
+        planUntilStable(
+            changeMembers(placement, List.of(), NODES.subList(0, 1)), EQUAL_CHUNK_COUNTS);
     assertThat(placement.nodes()).isEqualTo(NODES.subList(1, 5));
     assertThat(placement.groups()).allMatch(nodes -> nodes.size() == 3);
   }
@@ -198,7 +201,8 @@ class PlacementPlannerTest {
                 _ -> DiskUsage.newBuilder().setFreeBytes(LARGE_DISK_BYTES).build()),
             createSurvey(placement, 48).groups());
     assertThat(
-            PlacementPlanner.planPlacement(placement, survey, indexByShard(SKEWED_CHUNK_COUNTS), goal)
+            PlacementPlanner.planPlacement(
+                    placement, survey, indexByShard(SKEWED_CHUNK_COUNTS), goal)
                 .groups())
         .isEqualTo(IntStream.range(0, 49).mapToObj(placement::getGroupNodes).toList());
 
@@ -236,7 +240,9 @@ class PlacementPlannerTest {
     ReplicaPlacement placement = planUntilStable(createPlacement(16), SKEWED_CHUNK_COUNTS);
     Map<Integer, Long> chunkCounts = new HashMap<>(indexByShard(SKEWED_CHUNK_COUNTS));
     chunkCounts.remove(0);
-    assertThat(PlacementPlanner.planPlacement(placement, createSurvey(placement, 48), chunkCounts, goal))
+    assertThat(
+            PlacementPlanner.planPlacement(
+                placement, createSurvey(placement, 48), chunkCounts, goal))
         .isEqualTo(placement);
   }
 
@@ -260,7 +266,9 @@ class PlacementPlannerTest {
         List<Endpoint> previousNodes = current.getGroupNodes(groupIndex);
         assertThat(next.getGroupNodes(groupIndex))
             .doesNotHaveDuplicates()
-            .hasSizeBetween(Math.min(previousNodes.size(), goal.computeGroupSize(current)), goal.replicaCount());
+            .hasSizeBetween(
+                Math.min(previousNodes.size(), goal.computeGroupSize(current)),
+                goal.replicaCount());
         next.getGroupNodes(groupIndex).stream()
             .filter(node -> !previousNodes.contains(node))
             .forEach(targets::add);
@@ -299,7 +307,9 @@ class PlacementPlannerTest {
 
   private ClusterSurvey createSurvey(ReplicaPlacement placement, int shardCount) {
     return new ClusterSurvey(
-        Maps.toMap(Sets.difference(Set.copyOf(placement.nodes()), goal.deadNodes()), node -> createDiskUsage(placement, shardCount, node)),
+        Maps.toMap(
+            Sets.difference(Set.copyOf(placement.nodes()), goal.deadNodes()),
+            node -> createDiskUsage(placement, shardCount, node)),
         IntStream.rangeClosed(0, shardCount)
             .mapToObj(placement::getGroupNodes)
             .map(nodes ->

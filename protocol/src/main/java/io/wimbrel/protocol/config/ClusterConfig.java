@@ -44,7 +44,8 @@ public record ClusterConfig(
           "metadata_nodes must list distinct addresses, but was " + metadataNodes);
     }
     if (metadataReplicas != 3 && metadataReplicas != 5) {
-      throw new IllegalArgumentException("metadata_replicas must be 3 or 5, but was " + metadataReplicas);
+      throw new IllegalArgumentException(
+          "metadata_replicas must be 3 or 5, but was " + metadataReplicas);
     }
     checkRange("metadata_replacement_delay_s", metadataReplacementDelayS, 1, Integer.MAX_VALUE);
     checkRange("shard_count", shardCount, 1, 1024);

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -27,11 +28,22 @@ public record NodeResponses<R>(Map<Endpoint, R> responses, Set<Endpoint> timedOu
       MethodDescriptor<Q, R> method,
       Q request,
       Duration timeout) {
+    return callNodes(transport, nodes, method, request, timeout, CallOptions.DEFAULT);
+  }
+
+  public static <Q, R> NodeResponses<R> callNodes(
+      RpcTransport transport,
+      Collection<Endpoint> nodes,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout,
+      CallOptions options) {
     Map<Endpoint, CompletableFuture<R>> calls = new LinkedHashMap<>();
     for (Endpoint node : nodes) {
       calls.put(
           node,
-          Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, timeout));
+          Rpcs.callUnary(
+              transport.getChannel(node, Role.METADATA), method, request, timeout, options));
     }
     var result = new NodeResponses<R>(new LinkedHashMap<>(), new HashSet<>());
     calls.forEach((node, call) -> {

@@ -1,0 +1,110 @@
+package io.wimbrel.metadata.backup;
+
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getCreateSubscriberMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getDeleteSubscriberMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.fixtures.LocalNodes;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyRevocationTest {
+  @TempDir Path directory;
+  @AutoClose private LocalNodes nodes;
+  private Path backupFile;
+  private Subscriber first;
+  private Subscriber second;
+
+  @BeforeEach
+  void createBackup() throws IOException {
+    nodes = new LocalNodes(directory, 1, Map.of());
+    nodes.startNode(0);
+    first = nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("first"));
+    second = nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("second"));
+    backupFile =
+        MetadataBackup.createBackup(
+            nodes.getClient(), new BackupDirectory(directory.resolve("archive")));
+  }
+
+  @Test
+  void keepsRotationAndDeletionAcrossRepeatedRestores() throws IOException {
+    nodes.callCluster(getDeleteSubscriberMethod(), second);
+    for (int round = 0; round < 2; round++) {
+      Subscriber rotated = rotateKey("first");
+      ClusterSnapshot restored = restoreBackup(false);
+      assertThat(restored.findSubscriberByAccessKey(first.getAccessKeyId())).isNull();
+      assertThat(restored.findSubscriberByAccessKey(second.getAccessKeyId())).isNull();
+      assertKeyValid(restored, rotated);
+      assertThat(restored.findSubscriber("second").getSecretAccessKey())
+          .isNotEmpty()
+          .isNotEqualTo(second.getSecretAccessKey());
+    }
+  }
+
+  @Test
+  void damagedKeyFilesRevokeOnlyKeysThatChanged() throws IOException {
+    rotateKey("first");
+    nodes.stopNode(0);
+    for (Path file : DurableFiles.listDirectory(directory.resolve("backups/keys"))) {
+      Files.writeString(file, "damaged");
+    }
+    ClusterSnapshot restored = restoreBackup(false);
+    assertThat(restored.findSubscriberByAccessKey(first.getAccessKeyId())).isNull();
+    assertKeyValid(restored, second);
+  }
+
+  @Test
+  void reportsKeyDirectoryThatIsUnwritableOrMissing() throws IOException {
+    nodes.stopNode(0);
+    Path keyDirectory = Files.createDirectories(directory.resolve("backups")).resolve("keys");
+    DurableFiles.deleteTree(keyDirectory);
+    Files.createFile(keyDirectory);
+    nodes.startNode(0);
+    assertThatThrownBy(() -> rotateKey("first")).hasMessageContaining("a restore would revert");
+
+    nodes.stopNode(0);
+    Files.delete(keyDirectory);
+    assertThatThrownBy(() -> restoreBackup(false)).hasMessageContaining("--allow-revoked-keys");
+    assertKeyValid(restoreBackup(true), second);
+  }
+
+  private Subscriber rotateKey(String name) {
+    return nodes.callCluster(getRotateSubscriberKeyMethod(), Secrets.generateSubscriber(name));
+  }
+
+  private ClusterSnapshot restoreBackup(boolean allowRevokedKeys) throws IOException {
+    nodes.stopNode(0);
+    DurableFiles.deleteTree(nodes.getDataDirectory(0));
+    NodeContext client = nodes.getClient();
+    MetadataRestore.restoreBackup(
+        backupFile,
+        nodes.getDataDirectory(0),
+        client.config(),
+        client.credentials().getMasterKey(),
+        allowRevokedKeys);
+    nodes.startNode(0);
+    return ClusterSnapshot.EMPTY.applyUpdate(
+        nodes.callCluster(getPollClusterMethod(), PollClusterRequest.getDefaultInstance()));
+  }
+
+  private static void assertKeyValid(ClusterSnapshot snapshot, Subscriber expected) {
+    assertThat(snapshot.findSubscriberByAccessKey(expected.getAccessKeyId()))
+        .extracting(Subscriber::getSubscriberId, Subscriber::getSecretAccessKey)
+        .containsExactly(expected.getSubscriberId(), expected.getSecretAccessKey());
+  }
+}

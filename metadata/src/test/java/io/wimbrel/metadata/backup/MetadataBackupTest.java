@@ -1,0 +1,98 @@
+package io.wimbrel.metadata.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.fixtures.LocalNodes;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.ExportSnapshotRequest;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.RaftStatus;
+import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.wimbrel.protocol.v1.ReplicaStatus;
+import io.wimbrel.protocol.v1.SnapshotBlock;
+import io.wimbrel.raft.RaftRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MetadataBackupTest {
+  private final List<Integer> exportedGroups = new CopyOnWriteArrayList<>();
+
+  /** Leads every group, and fails in the middle of its second export. */
+  private final class FailingLeader extends RaftServiceGrpc.RaftServiceImplBase {
+    private final String replicaId;
+
+    FailingLeader(Endpoint address) {
+      replicaId = address + ":1";
+    }
+
+    @Override
+    public void getRaftStatus(RaftStatusRequest request, StreamObserver<RaftStatus> observer) {
+      var replica =
+          ReplicaStatus.newBuilder()
+              .setGroupIndex(request.getGroupIndex())
+              .setReplicaId(replicaId)
+              .setLeaderId(replicaId)
+              .setLeader(true);
+      observer.onNext(RaftStatus.newBuilder().addReplicas(replica).build());
+      observer.onCompleted();
+    }
+
+    @Override
+    public void exportSnapshot(
+        ExportSnapshotRequest request, StreamObserver<SnapshotBlock> observer) {
+      exportedGroups.add(request.getGroupIndex());
+      observer.onNext(
+          SnapshotBlock.newBuilder().setFileName("export-" + exportedGroups.size()).build());
+      if (exportedGroups.size() == 2) {
+        observer.onError(Status.UNAVAILABLE.asRuntimeException());
+      } else {
+        observer.onCompleted();
+      }
+    }
+  }
+
+  private static final class ClusterService extends ClusterServiceGrpc.ClusterServiceImplBase {
+    @Override
+    public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+      observer.onNext(
+          ClusterUpdate.newBuilder()
+              .setVersion(ClusterVersion.newBuilder().setFeatureLevel(FeatureLevels.LEVEL_2))
+              .build());
+      observer.onCompleted();
+    }
+  }
+
+  @Test
+  void repeatsOnlyInterruptedGroup(@TempDir Path directory) throws IOException {
+    try (var nodes = new LocalNodes(directory, 1, Map.of())) {
+      NodeContext client = nodes.getClient();
+      Endpoint address = client.config().metadataNodes().getFirst();
+      client
+          .transport()
+          .startServer(address, List.of(new FailingLeader(address), new ClusterService()));
+
+      Path backupFile = MetadataBackup.createBackup(client, new BackupDirectory(directory));
+      MetadataRestore.restoreBackup(
+          backupFile, directory, client.config(), client.credentials().getMasterKey(), true);
+
+      assertThat(exportedGroups).containsExactly(1, 0, 0);
+      assertThat(RaftRuntime.getSeedDirectory(directory, 1).toFile().list())
+          .containsExactly("export-1");
+      assertThat(RaftRuntime.getSeedDirectory(directory, 0).toFile().list())
+          .containsExactly("export-3");
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.wimbrel.metadata.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.metadata.fixtures.LocalNodes;
+import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.raft.ClusterSurvey;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeadNodeIT {
+  /** Four nodes replace the dead node's replicas; five nodes have five replicas per group. */
+  @ParameterizedTest
+  @CsvSource({"4, 3, 3", "5, 5, 4"})
+  void restartsWholeClusterWithoutDeadNode(
+      int nodeCount, int groupSize, int survivingVoterCount, @TempDir Path directory) {
+    try (var nodes =
+        new LocalNodes(directory, nodeCount, Map.of("metadata_replacement_delay_s", 1))) {
+      IntStream.range(0, nodeCount).forEach(nodes::startNode);
+      Subscriber expected =
+          nodes.callCluster(
+              ClusterServiceGrpc.getCreateSubscriberMethod(), Secrets.generateSubscriber("bucket"));
+      awaitVoters(nodes.getClient(), groupSize, groupSize);
+
+      nodes.stopNode(1);
+      awaitVoters(nodes.getClient(), groupSize, survivingVoterCount);
+      List<Integer> survivors =
+          IntStream.range(0, nodeCount).filter(index -> index != 1).boxed().toList();
+      survivors.forEach(nodes::stopNode);
+      survivors.forEach(nodes::startNode);
+      awaitVoters(nodes.getClient(), groupSize, survivingVoterCount);
+      assertThat(
+              nodes
+                  .callCluster(
+                      ClusterServiceGrpc.getPollClusterMethod(),
+                      PollClusterRequest.getDefaultInstance())
+                  .getSubscribersList())
+          .containsExactly(expected);
+
+      nodes.startNode(1);
+      awaitVoters(nodes.getClient(), groupSize, groupSize);
+    }
+  }
+
+  /**
+   * Waits until every group has a leader, groupSize voters, and runningCount replicas, all voters.
+   */
+  private static void awaitVoters(NodeContext client, int groupSize, int runningCount) {
+    await()
+        .dontCatchUncaughtExceptions()
+        .atMost(Duration.ofMinutes(2))
+        .untilAsserted(() ->
+            assertThat(
+                    ClusterSurvey.queryMembers(
+                            client, client.metadata().getPlacementCache().refreshPlacement())
+                        .groups())
+                .allSatisfy(group -> {
+                  assertThat(group.voterNodes()).hasSize(groupSize);
+                  assertThat(group.replicaNodes())
+                      .hasSize(runningCount)
+                      .isSubsetOf(group.voterNodes());
+                }));
+  }
+}
