@@ -236,7 +236,7 @@ public final class PieceStore implements AutoCloseable {
         System.nanoTime() + (afterBatch ? BACKGROUND_DELAY_NANOS : HOUSEKEEPING_NANOS);
     while (!closed
         && !writes.hasRequest(afterBatch ? CLIENT_RANK : MAINTENANCE_RANK)
-        && !maintenance.hasRunnableStateChange()
+        && stateChanges.isEmpty()
         && deadlineNanos - System.nanoTime() > 0) {
       LockSupport.parkNanos(deadlineNanos - System.nanoTime());
     }

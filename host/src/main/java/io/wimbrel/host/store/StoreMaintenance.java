@@ -10,15 +10,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the writer thread's work other than writes, one short step at a time. A token bucket limits
- * the steps to 3.5% of the time, so that they stay under 5% with bursts and audits.
+ * the steps to 3.5% of the time, so that they stay under 5% with bursts and audits. State changes
+ * do not wait for credit, because a shard waits for them; compaction pauses until they are paid
+ * for.
  */
 final class StoreMaintenance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreMaintenance.class);
   private static final double TIME_SHARE = 0.035;
-  private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Compaction leaves this credit to state changes, for which a shard waits. */
-  private static final long RESERVED_CREDIT_NANOS = MAX_CREDIT_NANOS / 2;
+  private static final long MAX_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final PieceLog log;
   private final IndexJournal journal;
@@ -29,9 +29,6 @@ final class StoreMaintenance implements AutoCloseable {
   private final InstantSource clock;
   private long creditNanos = MAX_CREDIT_NANOS;
   private Instant creditTime;
-
-  /** One batch of state changes per tick runs without credit, so that no request times out. */
-  private boolean stateChangeDue;
 
   /** The file system is nearly full, so compaction runs without credit. */
   private boolean compactionUrgent;
@@ -55,7 +52,6 @@ final class StoreMaintenance implements AutoCloseable {
 
   /** Call it once per second. */
   void handleTick(long fileSystemFreeBytes) {
-    stateChangeDue = true;
     compactionUrgent =
         fileSystemFreeBytes
             < Math.min(
@@ -64,12 +60,17 @@ final class StoreMaintenance implements AutoCloseable {
     logCompactor.selectSegment(compactionUrgent);
   }
 
-  boolean hasRunnableStateChange() {
-    return !stateChanges.isEmpty() && (creditNanos > 0 || stateChangeDue);
-  }
-
   /** Returns false when nothing can be done now. */
   boolean runStep() {
+    // This sync is a cost of the writes, so it is not charged.
+    if (journal.hasUnsyncedBlocks() && stateChanges.isEmpty()) {
+      try {
+        journal.syncChanges();
+      } catch (IOException e) {
+        LOG.error("Cannot write the index file; the next start scans more of the log", e);
+      }
+      return true;
+    }
     addCredit(TIME_SHARE);
     boolean charged = runBudgetedStep();
     addCredit(charged ? TIME_SHARE - 1 : TIME_SHARE);
@@ -82,20 +83,11 @@ final class StoreMaintenance implements AutoCloseable {
   }
 
   private boolean runBudgetedStep() {
-    if (hasRunnableStateChange()) {
-      stateChangeDue = false;
+    if (!stateChanges.isEmpty()) {
       stateChanges.applyBatch();
       return true;
     }
-    if (journal.hasUnsyncedBlocks()) {
-      try {
-        journal.syncChanges();
-      } catch (IOException e) {
-        LOG.error("Cannot write the index file; the next start scans more of the log", e);
-      }
-      return true;
-    }
-    return creditNanos > RESERVED_CREDIT_NANOS
+    return creditNanos > 0
         && (indexCompactor.runStep()
             || logCompactor.runStep(compactionUrgent)
             || recovery.checkNextSegment());
@@ -110,7 +102,7 @@ final class StoreMaintenance implements AutoCloseable {
     creditNanos =
         Math.clamp(
             (long) (creditNanos + creditPerNanosecond * elapsedNanos),
-            -MAX_CREDIT_NANOS,
+            -MAX_DEBT_NANOS,
             MAX_CREDIT_NANOS);
   }
 }
