@@ -30,8 +30,15 @@ run_wimbrel() {
       fi
       ;;
   esac
-  if [[ ${3:-} == server && ${4:-} == gateway ]]; then
-    options+=("@${1%.options}-gateway.options")
+  local role=
+  [[ ${3:-} != server ]] || role=${4:-}
+  if [[ " ${*:3} " =~ ^\ scenario\ node(\ .*)?\ (metadata|scheduler|worker|gateway|host)-[0-9]+\  ]]; then
+    role=${BASH_REMATCH[2]}
+  fi
+  if [[ -n $role ]]; then
+    # The role's options depend on the heap limit, which only a JVM with the same options knows.
+    mapfile -t -O "${#options[@]}" options < <(CLASSPATH=$2 "$JAVA_HOME/bin/java" "${options[@]}" \
+      -XX:-AlwaysPreTouch io.wimbrel.protocol.node.JvmSettings "$role" 2>/dev/null | grep '^-X')
   fi
   CLASSPATH=$2 exec "$JAVA_HOME/bin/java" "${options[@]}" io.wimbrel.cli.Main "${@:3}"
 }

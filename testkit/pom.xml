@@ -27,7 +27,7 @@
       <resource><directory>src/main/resources</directory></resource>
       <resource>
         <directory>../config</directory>
-        <includes><include>jvm*.options</include></includes>
+        <includes><include>jvm.options</include></includes>
       </resource>
     </resources>
     <plugins>

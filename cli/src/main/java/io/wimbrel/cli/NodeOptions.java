@@ -5,6 +5,7 @@ import io.wimbrel.admin.RoleLauncher;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.JvmSettings;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
@@ -86,7 +87,7 @@ final class NodeOptions {
           default -> 0;
         };
     long requiredMib = bufferMib * 3 / 2 + BASE_HEAP_MIB;
-    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    long heapMib = JvmSettings.getMaxHeapMib();
     if (bufferMib > 0 && heapMib < requiredMib) {
       throw new IllegalArgumentException(
           "%s_memory_mib %d needs a heap of %d MiB, but it is %d MiB; lower the key or set JDK_JAVA_OPTIONS=-Xmx%dm"

@@ -119,6 +119,7 @@ final class ScenarioCommand {
       description = "Merge and check the event logs of a distributed scenario.")
   int mergeLogs(
       @Mixin OutputOption output,
+      @Mixin LinkRateOptions links,
       @Parameters(index = "0", paramLabel = "DIR", description = "The output directory of the run.")
           Path directory,
       @Parameters(
@@ -130,15 +131,16 @@ final class ScenarioCommand {
     return printReport(
         output,
         new ScenarioOutput(directory)
-            .mergeDistributedLogs(eventDirectories, output::printProgress));
+            .mergeDistributedLogs(eventDirectories, links.toLinkRates(), output::printProgress));
   }
 
   @Command(name = "check", description = "Check a recorded history again.")
   int checkHistory(
       @Mixin OutputOption output,
+      @Mixin LinkRateOptions links,
       @Parameters(paramLabel = "DIR", description = "The output directory of a run.")
           Path directory) {
-    return printReport(output, ScenarioReport.checkDirectory(directory));
+    return printReport(output, ScenarioReport.checkDirectory(directory, links.toLinkRates()));
   }
 
   @Command(name = "generate", description = "Print a random fault scenario.")

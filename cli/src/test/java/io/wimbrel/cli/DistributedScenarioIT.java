@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.testkit.checker.LinkRates;
 import io.wimbrel.testkit.cluster.JavaCommands;
 import io.wimbrel.testkit.cluster.PortRange;
 import io.wimbrel.testkit.distributed.ScenarioNode;
@@ -119,7 +120,7 @@ class DistributedScenarioIT {
     assertSuccess(
         "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString());
 
-    JsonNode report = ScenarioReport.checkDirectory(outputDirectory);
+    JsonNode report = ScenarioReport.checkDirectory(outputDirectory, LinkRates.NONE);
     assertThat(report.path("passed").asBoolean()).isTrue();
     assertThat(report.path("guarantees"))
         .hasSize(6)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.testkit.checker.LinkRates;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.JavaCommands;
 import io.wimbrel.testkit.cluster.LocalCluster;
@@ -52,8 +53,10 @@ class ScenarioIT {
         .allMatch(counts -> counts.path("checked").asLong() > 0);
     assertThat(report.path("faults")).hasSameSizeAs(scenario.events());
     assertThat(report.at("/read_back/read_files")).isEqualTo(report.at("/read_back/total_files"));
+    assertThat(report.at("/traffic/moved_bytes").asLong())
+        .isGreaterThan(report.path("repair_bytes").asLong());
     assertThat(report.at("/cpu_s/worker").asDouble()).isPositive();
-    assertThat(ScenarioReport.checkDirectory(directory)).isEqualTo(report);
+    assertThat(ScenarioReport.checkDirectory(directory, LinkRates.NONE)).isEqualTo(report);
     assertThat(directory.resolve("cluster/nodes")).doesNotExist();
     assertThat(directory.resolve("cluster/logs/metadata-0.log")).exists();
   }

@@ -11,6 +11,11 @@ public record CheckResult(
     Map<String, Counts> conditions,
     List<String> violations,
     List<@Nullable Double> timeToSafetyS,
+    List<OutageLimit> outages,
+    double chunkSecondsAtRisk,
+    int runningHostsMarkedOffline,
+    Restores restores,
+    Traffic traffic,
     @Nullable Double detectionS,
     @Nullable Double drainS,
     double maxInversionS,
@@ -21,6 +26,7 @@ public record CheckResult(
     double metadataReadsPerRepair,
     Map<String, Long> metadataReads,
     long repairedChunks,
+    long repairCommits,
     long lostChunks,
     long unrecoverableChunks,
     long repairBytes,
@@ -35,6 +41,24 @@ public record CheckResult(
 
   /** How often a rule was evaluated, and how often it was violated. */
   public record Counts(long checked, long violations) {}
+
+  /** An outage, and the shortest time to safety that the links permit; null if they set none. */
+  public record OutageLimit(double atS, long chunksAtRisk, @Nullable Double limitS) {}
+
+  /** Percentiles of the duration of count requests, failed ones included. */
+  public record Latency(long count, double p50S, double p95S, double p99S) {}
+
+  /** The clients' reads. An aborted download failed after its first byte. */
+  public record Restores(
+      @Nullable Latency beforeOutage,
+      @Nullable Latency duringRepair,
+      @Nullable Latency whileAtRisk,
+      long abortedDownloads,
+      long abortedDownloadsWithoutFault) {}
+
+  /** Bytes on the hosts' sockets, and beside them what the nodes' own metrics counted. */
+  public record Traffic(
+      long movedBytes, long wastedBytes, long countedBytes, long countedUnusedBytes) {}
 
   /** The longest interval without a repair commit after a process fault; null without a backlog. */
   public record CommitGap(

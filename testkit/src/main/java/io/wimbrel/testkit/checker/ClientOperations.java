@@ -13,7 +13,7 @@ final class ClientOperations implements EventHandler {
   /** Receives the operations in time order. */
   interface Listener {
     /** The loader saved key before any request. */
-    void handleLoadedFile(ObjectKey key, String contentHash, long time);
+    default void handleLoadedFile(ObjectKey key, String contentHash, long time) {}
 
     void handleInvocation(ClientOperation operation);
 

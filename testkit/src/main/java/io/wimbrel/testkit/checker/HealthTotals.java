@@ -33,11 +33,16 @@ final class HealthTotals {
     countsByActualHealth[chunk.actualHealth] += delta;
     // Killing a host process must not count as reaching safety by making chunks unrecoverable.
     if (chunk.onlinePieceCount >= parameters.getDataPieces()) {
-      unsafeCount += chunk.actualHealth < parameters.getMinUploadPieces() ? delta : 0;
+      unsafeCount += isAtRisk(chunk) ? delta : 0;
       degradedCount += chunk.actualHealth <= parameters.getRepairThreshold() ? delta : 0;
     }
     backlogCount += chunk.needsRepair ? delta : 0;
     waitingCountsByHealth[chunk.recordedHealth] += chunk.isWaiting() ? delta : 0;
+  }
+
+  boolean isAtRisk(ChunkModel chunk) {
+    return chunk.onlinePieceCount >= parameters.getDataPieces()
+        && chunk.actualHealth < parameters.getMinUploadPieces();
   }
 
   long countWaitingChunks() {

@@ -22,6 +22,11 @@ public final class HistoryChecker {
   private final StallCheck stalls;
   private final LossCheck losses;
   private final OutageTimes outages;
+  private final TrafficTotals traffic;
+  private final RepairCounter repairs;
+  private final OutageLimits limits;
+  private final RestoreTimes restores;
+  private final FalseDetections falseDetections;
   private final CommitGaps commitGaps;
   private final StaleHealthTimes staleHealth;
   private final SteadyStateCosts steadyState;
@@ -29,7 +34,7 @@ public final class HistoryChecker {
   private final List<EventHandler> handlers;
   private long nextSampleTime;
 
-  private HistoryChecker(RunOutline outline) {
+  private HistoryChecker(RunOutline outline, LinkRates rates) {
     this.outline = outline;
     nextSampleTime = outline.loadingEnd;
     findings = new Findings(outline.loadingEnd);
@@ -39,7 +44,12 @@ public final class HistoryChecker {
     grants = new GrantCheck(model, adoptions, findings);
     priority = new PriorityCheck(model, grants, outline, findings);
     queue = new QueueCheck(findings);
-    readCounts = new ReadCountCheck(adoptions, findings);
+    traffic = new TrafficTotals(model, outline);
+    repairs = new RepairCounter(model, adoptions, traffic);
+    readCounts = new ReadCountCheck(repairs, findings);
+    limits = new OutageLimits(model, outline, traffic, rates);
+    restores = new RestoreTimes(model, outline);
+    falseDetections = new FalseDetections(model, outline);
     stalls = new StallCheck(model, outline, findings);
     losses = new LossCheck(model, findings);
     outages = new OutageTimes(model, outline);
@@ -53,16 +63,18 @@ public final class HistoryChecker {
     List<ClientOperations.Listener> clientChecks =
         outline.parameters.getExternalCluster()
             ? List.of(clientOrder)
-            : List.of(clientOrder, linearizability);
+            : List.of(clientOrder, linearizability, traffic, restores);
     handlers =
         List.of(
             integrity,
             new ReplacementCheck(model, outline, findings),
+            falseDetections,
             // These four update the model. The handlers after them see the state after the event.
             new MetadataReplay(model, findings),
             new HostReplay(model, outline, findings),
             versions,
             grants,
+            repairs,
             adoptions,
             new UploadCheck(model, versions, findings),
             new ClientOperations(clientChecks, findings),
@@ -73,6 +85,8 @@ public final class HistoryChecker {
             stalls,
             losses,
             outages,
+            traffic,
+            limits,
             commitGaps,
             staleHealth,
             steadyState,
@@ -84,8 +98,8 @@ public final class HistoryChecker {
    *
    * @throws IllegalArgumentException if the file is missing, malformed or truncated
    */
-  public static CheckResult checkHistory(Path historyFile) {
-    var checker = new HistoryChecker(RunOutline.readOutline(historyFile));
+  public static CheckResult checkHistory(Path historyFile, LinkRates rates) {
+    var checker = new HistoryChecker(RunOutline.readOutline(historyFile), rates);
     HistoryReader.readHistory(historyFile, checker::handleEvent);
     checker.handlers.forEach(EventHandler::finishHistory);
     return checker.createResult();
@@ -124,6 +138,11 @@ public final class HistoryChecker {
         findings.getCounts(rule -> !rule.isGuarantee()),
         findings.getSamples(),
         outages.listSafetySeconds(),
+        limits.listLimits(),
+        outages.getChunkSecondsAtRisk(),
+        falseDetections.getHostCount(),
+        restores.getRestores(),
+        traffic.getTraffic(),
         outages.getDetectionSeconds(),
         outages.getDrainSeconds(),
         priority.getMaxInversionSeconds(),
@@ -133,7 +152,8 @@ public final class HistoryChecker {
         queue.getMaxQueuedCount(),
         readCounts.getReadsPerRepair(),
         readCounts.getReadsByPurpose(),
-        readCounts.getRepairCount(),
+        repairs.getRepairCount(),
+        repairs.getCommitCount(),
         model.lostChunks.size(),
         losses.countUnrecoverableChunks(),
         readCounts.getReplacedPieceCount() * outline.parameters.getPieceBytes(),

@@ -34,6 +34,9 @@ final class OutageTimes implements EventHandler {
   private final RunOutline outline;
   private final List<Outage> outages = new ArrayList<>();
   private long initialDrainTime = Times.NEVER;
+  private double chunkNanosAtRisk;
+  private long lastTime;
+  private long lastUnsafeCount;
 
   OutageTimes(ClusterModel model, RunOutline outline) {
     this.model = model;
@@ -51,6 +54,10 @@ final class OutageTimes implements EventHandler {
       seconds.add(Times.measureSeconds(outage.start, outage.safetyTime));
     }
     return seconds;
+  }
+
+  double getChunkSecondsAtRisk() {
+    return Math.round(chunkNanosAtRisk / 1e8) / 10.0;
   }
 
   /** An outage that was never detected counts with its whole duration. */
@@ -87,6 +94,9 @@ final class OutageTimes implements EventHandler {
     if (!outline.isRunning(time)) {
       return;
     }
+    chunkNanosAtRisk += (double) lastUnsafeCount * (time - lastTime);
+    lastTime = time;
+    lastUnsafeCount = model.totals.unsafeCount;
     boolean drained = model.totals.degradedCount == 0 && model.totals.backlogCount == 0;
     initialDrainTime = Math.min(initialDrainTime, drained ? time : Times.NEVER);
     for (Outage outage : outages) {

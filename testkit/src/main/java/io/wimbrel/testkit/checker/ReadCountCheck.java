@@ -17,19 +17,15 @@ final class ReadCountCheck implements EventHandler {
   private record Counter(String process, int incarnation, int shardId, String purpose) {}
 
   private final Findings findings;
-  private final Adoptions adoptions;
+  private final RepairCounter repairs;
   private final Map<Counter, Long> lastValues = new HashMap<>();
   private final Map<String, Long> readsByPurpose = new TreeMap<>();
-  private long repairCount;
+
   private long replacedPieceCount;
 
-  ReadCountCheck(Adoptions adoptions, Findings findings) {
-    this.adoptions = adoptions;
+  ReadCountCheck(RepairCounter repairs, Findings findings) {
+    this.repairs = repairs;
     this.findings = findings;
-  }
-
-  long getRepairCount() {
-    return repairCount;
   }
 
   long getReplacedPieceCount() {
@@ -41,7 +37,7 @@ final class ReadCountCheck implements EventHandler {
   }
 
   double getReadsPerRepair() {
-    return Math.ceil(1e3 * getRepairReadCount() / Math.max(1, repairCount)) / 1e3;
+    return Math.ceil(1e3 * getRepairReadCount() / Math.max(1, repairs.getRepairCount())) / 1e3;
   }
 
   @Override
@@ -63,13 +59,14 @@ final class ReadCountCheck implements EventHandler {
   public void handleChange(ShardModel shard, ShardChange change, long time) {
     for (Replacement replacement :
         Replacement.listReplacements(shard, change.getPiecesReplaced())) {
-      repairCount += replacement.isCollection() || adoptions.mayBeAdoption(replacement) ? 0 : 1;
+
       replacedPieceCount += replacement.countNewPieces();
     }
   }
 
   @Override
   public void finishHistory() {
+    long repairCount = repairs.getRepairCount();
     findings.countChecks(Rule.BOUNDED_READS, repairCount);
     if (getReadsPerRepair() > MAX_READS_PER_REPAIR) {
       findings.addViolation(

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class ClusterHosts implements AutoCloseable {
   private final int firstPort;
   private final IntUnaryOperator portAllocator;
   private final Map<NodeSpec, HostControlClient> controls = new LinkedHashMap<>();
+  private final Map<Integer, Double> bandwidthMbitByPort = new HashMap<>();
 
   /** For each new host, portAllocator receives the lowest acceptable port and returns its port. */
   public ClusterHosts(
@@ -131,6 +133,7 @@ public final class ClusterHosts implements AutoCloseable {
     var specsByProcess = new LinkedHashMap<NodeSpec, List<HostSpec>>();
     for (HostSpec spec : specs) {
       port = portAllocator.applyAsInt(port);
+      bandwidthMbitByPort.put(port, spec.getBandwidthMbit());
       NodeSpec process =
           Collections.min(hostCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
       hostCounts.merge(process, 1, Integer::sum);
@@ -229,14 +232,13 @@ public final class ClusterHosts implements AutoCloseable {
       var added = ScenarioHostsAdded.newBuilder().setProcessName(process.name());
       for (HostRecord host : registered.subList(hosts.size(), hosts.size() + records.size())) {
         int hostId = host.getStatus().getHostId();
-        added.addHostIds(hostId).addProviders(host.getProvider()).addAddresses(host.getAddress());
-        hosts.add(
-            new LocalHost(
-                hostId,
-                Endpoint.parse(host.getAddress()).port(),
-                host.getProvider(),
-                process,
-                false));
+        int port = Endpoint.parse(host.getAddress()).port();
+        added
+            .addHostIds(hostId)
+            .addProviders(host.getProvider())
+            .addAddresses(host.getAddress())
+            .addBandwidthsMbit(bandwidthMbitByPort.getOrDefault(port, 0.0));
+        hosts.add(new LocalHost(hostId, port, host.getProvider(), process, false));
       }
       events.recordEvent(added::build);
     });

@@ -131,7 +131,13 @@ public final class ClusterProcesses implements ProcessControl {
   private NodeProcess launchNode(NodeSpec node, ClusterConfig config) {
     // Native libraries are extracted here, because a killed JVM does not delete them.
     Path temporaryDirectory = layout.getControlDirectory(node.name()).resolve("tmp");
-    var options = new ArrayList<>(JavaCommands.getNodeOptions(node, config, topology.shortLived()));
+    var options =
+        new ArrayList<>(
+            JavaCommands.getNodeOptions(
+                node,
+                config,
+                topology.shortLived(),
+                System.getenv().getOrDefault(JavaCommands.OPTIONS_VARIABLE, "")));
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
     options.add("-XX:ErrorFile=" + layout.getLogFile(node.name() + "-crash-%p"));
     ProcessBuilder builder =

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.node.JvmSettings;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.util.Resources;
 import java.lang.management.ManagementFactory;
@@ -9,11 +10,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Builds the commands that start JVMs with this JVM's runtime and class path. */
 public final class JavaCommands {
   /** Extra options for every node, separated by spaces. {name} stands for the node name. */
-  private static final String OPTIONS_VARIABLE = "WIMBREL_NODE_JAVA_OPTIONS";
+  static final String OPTIONS_VARIABLE = "WIMBREL_NODE_JAVA_OPTIONS";
+
+  private static final Pattern MAX_HEAP_OPTION =
+      Pattern.compile("(?i)(?:-Xmx|-XX:MaxHeapSize=)(\\d{1,15})([kmgt]?)");
 
   private JavaCommands() {}
 
@@ -49,10 +56,11 @@ public final class JavaCommands {
   }
 
   /**
-   * Returns heap and collector options for a node that shares its machine with a dozen other JVMs.
-   * The defaults would size every JVM's heap and thread pools for the whole machine.
+   * Returns the options of a node that shares its machine with a dozen other JVMs, and so gets a
+   * smaller heap than a server. They end with userOptions, which are separated by spaces.
    */
-  static List<String> getNodeOptions(NodeSpec node, ClusterConfig config, boolean shortLived) {
+  static List<String> getNodeOptions(
+      NodeSpec node, ClusterConfig config, boolean shortLived, String userOptions) {
     long maxHeapMib =
         switch (node.role()) {
           case SCHEDULER -> 128;
@@ -61,42 +69,25 @@ public final class JavaCommands {
           case ADMIN -> 1536;
           case METADATA, HOST -> 3072;
         };
-    // A growing young generation causes page faults just when load rises; see journal/start-up.md.
-    long youngMib =
-        switch (node.role()) {
-          case SCHEDULER -> 48;
-          case WORKER -> 384;
-          case GATEWAY, ADMIN, METADATA, HOST -> 256;
-        };
-    int collectorThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    var options =
-        new ArrayList<>(
-            List.of(
-                "-Xmx" + maxHeapMib + "m",
-                "-Xms" + 2 * youngMib + "m",
-                "-Xmn" + youngMib + "m",
-                "-XX:MetaspaceSize=128m",
-                "-XX:+UseParallelGC",
-                "-XX:ParallelGCThreads=" + collectorThreadCount,
-                "-XX:-UsePerfData"));
-    if (node.role() != Role.WORKER) {
-      // Client requests wait for these pauses; see journal/restore-latency.md.
-      options.addAll(List.of("-XX:InitialTenuringThreshold=1", "-XX:MaxTenuringThreshold=1"));
-      // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
-      options.add("-XX:CICompilerCount=2");
+    List<String> extraOptions =
+        Arrays.stream(userOptions.replace("{name}", node.name()).split(" ", -1))
+            .filter(option -> !option.isEmpty())
+            .toList();
+    for (String option : extraOptions) {
+      Matcher size = MAX_HEAP_OPTION.matcher(option);
+      if (size.matches()) {
+        int unitIndex =
+            List.of("", "k", "m", "g", "t").indexOf(size.group(2).toLowerCase(Locale.ROOT));
+        maxHeapMib = (Long.parseLong(size.group(1)) << (10 * unitIndex)) >> 20;
+      }
     }
-    if (node.role() == Role.GATEWAY) {
-      options.addAll(readOptions("/jvm-gateway.options"));
-    }
+    var options = new ArrayList<>(List.of("-Xmx" + maxHeapMib + "m", "-XX:-UsePerfData"));
+    options.addAll(JvmSettings.listOptions(node.role(), maxHeapMib, extraOptions));
     // Piece transfers keep the optimizing compiler: AES-GCM and the Vector API depend on it.
     if (shortLived && node.role() != Role.WORKER && node.role() != Role.GATEWAY) {
       options.add("-XX:TieredStopAtLevel=1");
     }
-    String extraOptions =
-        System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("{name}", node.name());
-    Arrays.stream(extraOptions.split(" ", -1))
-        .filter(option -> !option.isEmpty())
-        .forEach(options::add);
+    options.addAll(extraOptions);
     return options;
   }
 }

@@ -60,6 +60,9 @@ public final class NodeMain {
                     events,
                     interceptors));
         resources.addResource(launcher.apply(context));
+        if (topology.recording()) {
+          resources.addResource(PieceCounterSampler.start(context));
+        }
         if (topology.servesAdminApi(spec)) {
           resources.addResource(
               AdminServer.start(context, new Endpoint(NodeSpec.LOOPBACK, topology.adminPort())));

@@ -14,6 +14,7 @@ import io.wimbrel.protocol.v1.ClockSampled;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.testkit.cluster.NetworkTable;
 import io.wimbrel.testkit.cluster.NodeNetwork;
+import io.wimbrel.testkit.cluster.PieceCounterSampler;
 import io.wimbrel.testkit.cluster.ProcessUsage;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
@@ -151,7 +152,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
             LocalHostProcess.start(directory.resolve("disk"), directory.resolve("control"), events)
                 .createControlService());
       } else {
-        RoleLauncher.startNode(
+        NodeContext context =
             NodeContext.open(
                 options.getRole(),
                 options.name(),
@@ -159,7 +160,9 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
                 options.address(),
                 directory,
                 events,
-                new NodeNetwork(networkTable)));
+                new NodeNetwork(networkTable));
+        RoleLauncher.startNode(context);
+        PieceCounterSampler.start(context);
       }
       transport.startServer(getControlEndpoint(options.address()), services);
       ready = true;

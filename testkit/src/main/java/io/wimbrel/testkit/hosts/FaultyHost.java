@@ -42,13 +42,20 @@ final class FaultyHost implements RequestHandler {
   private final PieceService service;
   private final EventSink events;
   private final HandlerInstaller link;
+  private final TrafficMeter meter;
   private final HostSpec spec;
   private Shaping shaping = Shaping.getDefaultInstance();
   private List<HostFault> faults = List.of();
   private volatile HostConditions conditions;
 
   FaultyHost(
-      PieceServer server, PieceStore store, HostIndex index, HostSpec spec, EventSink events) {
+      PieceServer server,
+      PieceStore store,
+      HostIndex index,
+      HostSpec spec,
+      TrafficMeter meter,
+      EventSink events) {
+    this.meter = meter;
 
     this.store = store;
     this.index = index;
@@ -91,6 +98,7 @@ final class FaultyHost implements RequestHandler {
   @Override
   public void configureConnection(ChannelPipeline pipeline) {
     link.addConnection(pipeline);
+    meter.addConnection(pipeline.channel());
   }
 
   private synchronized HostConditions updateConditions() {

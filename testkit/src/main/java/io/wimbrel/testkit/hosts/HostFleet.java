@@ -48,6 +48,7 @@ final class HostFleet implements AutoCloseable {
   private final EventSink events;
   private final HostDirectory directory;
   private final PieceServer server;
+  private final TrafficMeter meter;
 
   /** In the order of the host list. */
   private final Map<Integer, RunningHost> hostsByPort = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ final class HostFleet implements AutoCloseable {
   HostFleet(Path dataDirectory, Path stateFile, EventSink events) {
     this.stateFile = stateFile;
     this.events = events;
+    meter = new TrafficMeter(events);
     directory = new HostDirectory(dataDirectory, events);
     server = new PieceServer(EVENT_LOOP_COUNT);
   }
@@ -66,6 +68,7 @@ final class HostFleet implements AutoCloseable {
   synchronized void restoreState() throws IOException {
     HostProcessState state = readState(stateFile);
     shaping = state.getShaping();
+    meter.setRecording(shaping.getEnabled());
     faults.addAll(state.getFaultsList());
     addHosts(state.getHostsList());
   }
@@ -114,6 +117,7 @@ final class HostFleet implements AutoCloseable {
 
   synchronized void setShaping(Shaping newShaping) {
     shaping = newShaping;
+    meter.setRecording(shaping.getEnabled());
     hostsByPort.forEach((port, host) -> applyFaults(port, host.handler));
     saveState();
   }
@@ -150,6 +154,7 @@ final class HostFleet implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    meter.close();
     server.close();
     directory.close();
   }
@@ -195,6 +200,7 @@ final class HostFleet implements AutoCloseable {
             store,
             store.openHost(HostIdentities.getDiskId(identity), capacityBytes),
             spec,
+            meter,
             events);
     applyFaults(spec.getPort(), handler);
     String hostName =

@@ -54,7 +54,12 @@ final class RecordingClient implements AutoCloseable {
         "",
         (bucket, result) -> {
           var hash = new ContentHash();
-          if (bucket.readObject(key, hash::addBytes)) {
+          if (bucket.readObject(
+              key,
+              bytes -> {
+                hash.addBytes(bytes);
+                result.setReceivedBytes(result.getReceivedBytes() + bytes.length);
+              })) {
             result.setContentHash(hash.finishHash());
           } else {
             result.setOutcome(ClientCompleted.Outcome.NOT_FOUND);

@@ -5,6 +5,7 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.security.SecretFiles;
 import io.wimbrel.protocol.v1.ScenarioFinished;
 import io.wimbrel.protocol.v1.ScenarioStarted;
+import io.wimbrel.testkit.checker.LinkRates;
 import io.wimbrel.testkit.cluster.ClusterLayout;
 import io.wimbrel.testkit.history.EventRecorder;
 import io.wimbrel.testkit.history.LogMerger;
@@ -43,7 +44,8 @@ public record ScenarioOutput(Path directory) {
   }
 
   /** Merges the nodes' logs below logDirectories with the runner's, and returns the report. */
-  public ObjectNode mergeDistributedLogs(List<Path> logDirectories, Consumer<String> log) {
+  public ObjectNode mergeDistributedLogs(
+      List<Path> logDirectories, LinkRates rates, Consumer<String> log) {
     Path figuresFile = directory.resolve(ScenarioReport.FIGURES_FILE);
     ObjectNode figures = Json.readFile(figuresFile, ObjectNode.class);
     var directories = new ArrayList<>(logDirectories);
@@ -56,7 +58,7 @@ public record ScenarioOutput(Path directory) {
         .put("p99", summary.clockErrorNanos().getValueAtPercentile(99) / 1e6)
         .put("max", summary.clockErrorNanos().getMaxValue() / 1e6);
     Json.MAPPER.writeValue(figuresFile, figures);
-    return checkHistory(summary, log);
+    return checkHistory(summary, rates, log);
   }
 
   /** Replaces the logs of this machine's processes with their history, and returns the report. */
@@ -65,12 +67,13 @@ public record ScenarioOutput(Path directory) {
     LogMerger.Summary summary =
         LogMerger.mergeLocalLogs(eventDirectory, directory.resolve(ScenarioReport.HISTORY_FILE));
     FileTrees.deleteTree(eventDirectory);
-    return checkHistory(summary, log);
+    return checkHistory(summary, LinkRates.NONE, log);
   }
 
-  private ObjectNode checkHistory(LogMerger.Summary summary, Consumer<String> log) {
+  private ObjectNode checkHistory(
+      LogMerger.Summary summary, LinkRates rates, Consumer<String> log) {
     log.accept("Checking " + summary.eventCount() + " recorded events");
-    return ScenarioReport.writeReport(directory);
+    return ScenarioReport.writeReport(directory, rates);
   }
 
   /** A failed run must leave no stale report. */

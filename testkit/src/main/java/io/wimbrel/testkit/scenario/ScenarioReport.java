@@ -2,6 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.testkit.checker.HistoryChecker;
+import io.wimbrel.testkit.checker.LinkRates;
 import io.wimbrel.testkit.util.ChartPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,12 +23,12 @@ public final class ScenarioReport {
   private ScenarioReport() {}
 
   /** Checks the history in directory again, and returns the report. It changes no file. */
-  public static ObjectNode checkDirectory(Path directory) {
-    return createReport(directory).without("series");
+  public static ObjectNode checkDirectory(Path directory, LinkRates rates) {
+    return createReport(directory, rates).without("series");
   }
 
-  static ObjectNode writeReport(Path directory) {
-    ObjectNode report = createReport(directory);
+  static ObjectNode writeReport(Path directory, LinkRates rates) {
+    ObjectNode report = createReport(directory, rates);
     String html = ChartPage.renderPage("/scenario-report.html", report);
     report.remove("series");
     try {
@@ -39,9 +40,10 @@ public final class ScenarioReport {
     return report;
   }
 
-  private static ObjectNode createReport(Path directory) {
+  private static ObjectNode createReport(Path directory, LinkRates rates) {
     ObjectNode report =
-        Json.MAPPER.valueToTree(HistoryChecker.checkHistory(directory.resolve(HISTORY_FILE)));
+        Json.MAPPER.valueToTree(
+            HistoryChecker.checkHistory(directory.resolve(HISTORY_FILE), rates));
     if (Files.exists(directory.resolve(FIGURES_FILE))) {
       ObjectNode figures = Json.readFile(directory.resolve(FIGURES_FILE), ObjectNode.class);
       if (figures.has("external_cluster")) {

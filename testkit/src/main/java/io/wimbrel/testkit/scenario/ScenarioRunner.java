@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.scenario;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
+import static java.util.Objects.requireNonNullElse;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
@@ -196,6 +197,7 @@ public final class ScenarioRunner {
         .setRepairThreshold(config.repairThreshold())
         .setShardCount(config.shardCount())
         .setMaxPiecesPerProvider(config.maxPiecesPerProvider())
+        .setWorkerBandwidthMbit(requireNonNullElse(scenario.cluster().workerBandwidthMbit(), 0.0))
         .setExternalCluster(external)
         .build();
   }

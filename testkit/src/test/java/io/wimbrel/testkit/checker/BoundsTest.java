@@ -3,6 +3,7 @@ package io.wimbrel.testkit.checker;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.wimbrel.protocol.v1.ChunksDequeuedEvent;
+import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.RefillAbandonedEvent;
 import io.wimbrel.protocol.v1.RefillRequestedEvent;
 import java.nio.file.Path;
@@ -62,6 +63,51 @@ final class BoundsTest {
   void rejectsReadsWithoutRepairs() {
     history.countReads("metadata-0", 5);
     history.assertViolations(Rule.BOUNDED_READS);
+  }
+
+  @Test
+  void countsTheCommitsOfOneGrantAsOneRepair() {
+    history.addChunk(1, 15);
+    history.beginRepair(1, 15);
+    history.replacePieces(1, 15, 26);
+    history.replacePieces(1, 27, 29);
+    history.countReads("metadata-0", 5);
+    assertEquals(2, history.assertViolations(Rule.BOUNDED_READS).repairCommits());
+  }
+
+  @Test
+  void countsAPartialGrantAndItsCompletionAsOneRepair() {
+    commitFirstStage();
+    assertEquals(1, countRepairsAfterSecondStage());
+  }
+
+  @Test
+  void countsANewRepairOnceTheChunkIsAtRiskAgain() {
+    commitFirstStage();
+    history.commitOnline(1, 3, false);
+    assertEquals(2, countRepairsAfterSecondStage());
+  }
+
+  @Test
+  void countsANewRepairAfterTheChunkWasBlocked() {
+    Runnable recovery = history.startHostFault("hosts_full", 1, TestHistory.HOST_COUNT);
+    commitFirstStage();
+    recovery.run();
+    assertEquals(2, countRepairsAfterSecondStage());
+  }
+
+  private void commitFirstStage() {
+    history.addChunk(1, 15);
+    int grantId = history.beginRepair(1, 15);
+    history.replacePieces(1, 15, 21);
+    history.finishRepair(grantId);
+    history.endGrant(grantId, GrantOutcome.GRANT_OUTCOME_PARTIAL);
+  }
+
+  private long countRepairsAfterSecondStage() {
+    history.beginRepair(1, 22);
+    history.replacePieces(1, 22, 29);
+    return history.assertViolations().repairedChunks();
   }
 
   private void reserveCapacity(int count) {

@@ -340,7 +340,7 @@ final class TestHistory {
       events.forEach(writer::writeEvent);
       writer.writeTrailer();
     }
-    return HistoryChecker.checkHistory(file);
+    return HistoryChecker.checkHistory(file, LinkRates.NONE);
   }
 
   /** Ends the history, and asserts that it violates exactly expectedRules. */

@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostTrafficSampled;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
@@ -159,6 +160,25 @@ class HostFaultTest {
     var reads = IntStream.range(0, 20).mapToObj(id -> fixture.readPiece(fastHost, id)).toList();
     reads.forEach(read -> assertThat(read.join()).isEqualTo(piece));
     assertThat(System.nanoTime() - startNanos).isGreaterThan(20L * piece.length * 80);
+  }
+
+  @Test
+  void recordsTheBytesOnItsSocketsWhileShapingIsEnabled() {
+    HostRecord unlimitedHost = fixture.addHost(HostSpec.newBuilder());
+    fixture.writePiece(unlimitedHost, 1, 1, createPiece(1, 500_000)).join();
+    fixture.control.setShaping(true);
+    fixture.readPiece(unlimitedHost, 1).join();
+    fixture.writePiece(unlimitedHost, 2, 1, createPiece(2, 200_000)).join();
+    fixture.control.setShaping(false);
+    List<HostTrafficSampled> samples =
+        List.copyOf(fixture.events).stream()
+            .filter(HostTrafficSampled.class::isInstance)
+            .map(HostTrafficSampled.class::cast)
+            .toList();
+    assertThat(samples.stream().mapToLong(HostTrafficSampled::getSentBytes).sum())
+        .isBetween(500_000L, 550_000L);
+    assertThat(samples.stream().mapToLong(HostTrafficSampled::getReceivedBytes).sum())
+        .isBetween(200_000L, 250_000L);
   }
 
   @Test
