@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import static java.util.Objects.requireNonNullElse;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.testkit.distributed.ScenarioNode;
@@ -64,7 +65,7 @@ final class ScenarioCommand {
               output::printProgress);
       output.printResult(figures.without("series"), ScenarioCommand::formatReport);
       output.printProgress(
-          "Gather the nodes' event logs, and check them with 'wimbrel scenario merge'");
+          "Check the nodes' event logs with 'wimbrel scenario merge'");
       return figures.path("errors").isEmpty() ? 0 : 1;
     }
     return printReport(
@@ -124,14 +125,13 @@ final class ScenarioCommand {
           Path directory,
       @Parameters(
               index = "1..*",
-              arity = "1..*",
+              arity = "0..*",
               paramLabel = "EVENT_DIR",
-              description = "Directories that hold the nodes' event logs, at any depth.")
-          List<Path> eventDirectories) {
+              description = "Directories that hold the nodes' event logs, at any depth. By default, the logs that the nodes delivered to the runner.") @Nullable List<Path> eventDirectories) {
     return printReport(
         output,
         new ScenarioOutput(directory)
-            .mergeDistributedLogs(eventDirectories, links.toLinkRates(), output::printProgress));
+            .mergeDistributedLogs(requireNonNullElse(eventDirectories, List.of()), links.toLinkRates(), output::printProgress));
   }
 
   @Command(name = "check", description = "Check a recorded history again.")

@@ -1,5 +1,20 @@
 package io.wimbrel.cli;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentHashMap;
+import io.wimbrel.testkit.history.HistoryReader;
+import io.wimbrel.protocol.v1.ClientCompleted;
+import java.util.Map;
+import java.util.HashSet;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.testkit.scenario.ScenarioRunner;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.ClientInvoked;
+import io.wimbrel.testkit.history.HistoryEvent;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
+import io.wimbrel.testkit.scenario.Scenario;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.testkit.checker.LinkRates;
@@ -22,24 +37,30 @@ import tools.jackson.databind.JsonNode;
 
 class DistributedScenarioIT {
   private static final List<String> NODE_NAMES =
-      List.of("metadata-0", "scheduler-0", "worker-0", "gateway-0", "host-0");
+      List.of("metadata-0", "scheduler-0", "worker-0", "gateway-0", "host-0", "host-1");
   private static final String SCENARIO =
       """
-      {"name": "distributed", "seed": 1, "cluster": {"metadata": 1, "scheduler": 1, "worker": 1},
+      {"name": "distributed", "seed": 1, "cluster": {"metadata": 1, "scheduler": 1, "worker": 1, "host": 2},
        "hosts": {"count": 50}, "namespace": {"files": 30, "chunks": 100},
        "initial_health": [{"live_pieces": 15, "chunks": 20}],
        "traffic": {"reads_per_s": 5, "uploads_per_s": 2},
        "events": [{"at_s": 0, "action": "hosts_offline", "count": 4},
                   {"at_s": 7, "action": "process_kill", "role": "scheduler", "select": "leader",
-                   "duration_s": 1}],
-       "duration_s": 8}\
+                   "duration_s": 1},
+                  {"at_s": 8, "action": "process_kill", "role": "host", "select": "silent", "duration_s": 1},
+                  {"at_s": 8, "action": "process_pause", "role": "gateway", "duration_s": 2},
+                  {"at_s": 8, "action": "process_partition", "role": "host", "from": ["worker"], "duration_s": 1},
+                  {"at_s": 9, "action": "hosts_flap", "count": 6, "period_s": 0.2, "duration_s": 6},
+                  {"at_s": 10, "action": "hosts_join", "count": 4},
+                  {"at_s": 17, "action": "process_partition", "role": "gateway", "from": ["metadata"], "duration_s": 2}],
+       "duration_s": 20}\
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
   private final List<Process> processes = new CopyOnWriteArrayList<>();
-  private volatile boolean finished;
+  private final Map<String, Process> processesByName = new ConcurrentHashMap<>(); private volatile boolean finished;
 
   @AfterEach
   void killNodes() {
@@ -68,7 +89,7 @@ class DistributedScenarioIT {
     try {
       while (true) {
         Process process = command.start();
-        processes.add(process);
+        processes.add(process); processesByName.put(name, process);
         int exitStatus = process.onExit().join().exitValue();
         if (finished || exitStatus != ScenarioNode.KILLED_EXIT_STATUS) {
           return exitStatus;
@@ -79,7 +100,27 @@ class DistributedScenarioIT {
     }
   }
 
-  private static void assertSuccess(String... arguments) {
+  /** Silences host-1 while hosts flap, and lets it restart once the runner has recorded that. */
+private void emulateMachineFailure(String logLine) {
+try { if (logLine.contains("hosts_flap")) {
+new ProcessBuilder("sh", "-c", "kill -s STOP " + requireNonNull(processesByName.get("host-1")).pid()).start().onExit().join();
+} else if (logLine.contains("process_kill: host-1")) { requireNonNull(processesByName.get("host-1")).destroyForcibly(); }
+} catch (IOException e) { throw new UncheckedIOException(e); } }
+
+/** Requires that no request succeeds within the second half of a gateway's fault. */
+private static void assertGatewayFaultsDelayRequests(Path historyFile) {
+var events = new ArrayList<HistoryEvent>();
+HistoryReader.readHistory(historyFile, "runner"::equals, events::add);
+List<Long> startTimes = events.stream().filter(event -> event.message() instanceof ScenarioProcessFault fault && fault.getProcessNamesList().contains("gateway-0") && fault.getPhase() == ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING).map(HistoryEvent::timeNanos).toList();
+assertThat(startTimes).hasSize(2);
+for (long startTime : startTimes) {
+var operationIds = new HashSet<Long>();
+for (HistoryEvent event : events) {
+double seconds = (event.timeNanos() - startTime) / 1e9;
+if (seconds > 1 && event.message() instanceof ClientInvoked request) { operationIds.add(request.getOperationId()); }
+else if (seconds < 1.9 && event.message() instanceof ClientCompleted response && response.getOutcome() == ClientCompleted.Outcome.OK) { assertThat(operationIds).doesNotContain(response.getOperationId()); } } } }
+
+private static void assertSuccess(String... arguments) {
     CommandResult.runCommand(List.of(arguments)).assertSuccess();
   }
 
@@ -108,20 +149,17 @@ class DistributedScenarioIT {
                       Thread::startVirtualThread))
               .toList();
       Path file = Files.writeString(directory.resolve("scenario.json"), SCENARIO);
-      assertSuccess(
-          "scenario",
-          "run",
-          file.toString(),
-          "--output-dir=" + outputDirectory,
-          "--config=" + configFile,
-          "--listen=" + runnerAddress);
+      ScenarioRunner.runDistributed(Scenario.readScenario(file), ConfigFiles.readConfig(Path.of(configFile)), Endpoint.parse(runnerAddress), outputDirectory, this::emulateMachineFailure);
       assertThat(exitStatuses).map(CompletableFuture::join).containsOnly(0);
     }
     assertSuccess(
-        "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString());
+        "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString()); String gatheredHistory = Files.readString(outputDirectory.resolve("history.jsonl"));
+assertSuccess("scenario", "merge", outputDirectory.toString(), "--host-links=1-54:10");
+assertThat(outputDirectory.resolve("history.jsonl")).hasContent(gatheredHistory);
+assertGatewayFaultsDelayRequests(outputDirectory.resolve("history.jsonl"));
 
     JsonNode report = ScenarioReport.checkDirectory(outputDirectory, LinkRates.NONE);
-    assertThat(report.path("passed").asBoolean()).isTrue();
+    assertThat(report.path("errors")).isEmpty(); assertThat(report.path("violations")).isEmpty(); assertThat(report.path("passed").asBoolean()).isTrue();
     assertThat(report.path("guarantees"))
         .hasSize(6)
         .allMatch(counts -> counts.path("checked").asLong() > 0);

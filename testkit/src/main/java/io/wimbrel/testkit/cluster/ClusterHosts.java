@@ -1,5 +1,10 @@
 package io.wimbrel.testkit.cluster;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.Queue;
+import java.util.Optional;
+import io.wimbrel.testkit.hosts.ProcessUnreachableException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -37,7 +42,10 @@ import java.util.stream.Collectors;
 public final class ClusterHosts implements AutoCloseable {
   private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(10);
 
-  private final ProcessControl processes;
+  private record PendingFault(NodeSpec process, HostFault fault, long startNanos) {}
+
+private final Queue<PendingFault> pendingFaults = new ConcurrentLinkedQueue<>();
+private final ProcessControl processes;
   private final ClusterClient client;
   private final EventSink events;
   private final int firstPort;
@@ -92,8 +100,16 @@ public final class ClusterHosts implements AutoCloseable {
   }
 
   private Map<NodeSpec, List<HostState>> listHostStates(List<NodeSpec> hostProcesses) {
-    return ConcurrentCalls.mapTargets(hostProcesses, process -> getControl(process).listHosts());
-  }
+    return callReachableProcesses(hostProcesses, process -> getControl(process).listHosts()); }
+
+/** Omits the processes whose machines have failed. */
+private static <R> Map<NodeSpec, R> callReachableProcesses(Collection<NodeSpec> hostProcesses, Function<NodeSpec, R> call) {
+var results = new LinkedHashMap<NodeSpec, R>();
+ConcurrentCalls.mapTargets(hostProcesses, process -> { try { return Optional.of(call.apply(process)); } catch (ProcessUnreachableException _) { return Optional.<R>empty(); } })
+.forEach((process, result) -> result.ifPresent(value -> results.put(process, value)));
+return results; }
+
+List<Integer> listPorts(List<NodeSpec> hostProcesses) { return listHostStates(hostProcesses).values().stream().flatMap(List::stream).map(HostState::getPort).toList(); }
 
   /** Returns the hosts with these ids, or throws IllegalArgumentException for an unknown one. */
   public List<LocalHost> findHosts(Collection<Integer> hostIds) {
@@ -111,7 +127,7 @@ public final class ClusterHosts implements AutoCloseable {
     return addHosts(specs, listResponsiveProcesses());
   }
 
-  /** As {@link #addHosts(List)}, in the given host processes only. */
+  /** As {@link #addHosts(List)}, in the given host processes only. It omits the hosts of a machine that fails meanwhile. */
   public synchronized List<LocalHost> addHosts(List<HostSpec> specs, List<NodeSpec> hostProcesses) {
     var hostCounts = new LinkedHashMap<NodeSpec, Integer>();
     listHostStates(hostProcesses)
@@ -145,8 +161,7 @@ public final class ClusterHosts implements AutoCloseable {
                   .setPort(port++)
                   .build());
     }
-    return registerHosts(
-        ConcurrentCalls.mapTargets(
+    return registerHosts(callReachableProcesses(
             specsByProcess.keySet(),
             process -> getControl(process).addHosts(requireNonNull(specsByProcess.get(process)))));
   }
@@ -174,12 +189,23 @@ public final class ClusterHosts implements AutoCloseable {
             .collect(
                 Collectors.groupingBy(
                     LocalHost::process, Collectors.mapping(LocalHost::port, Collectors.toList())));
-    ConcurrentCalls.callTargets(
-        portsByProcess.entrySet(),
-        entry ->
-            getControl(entry.getKey())
-                .injectFault(fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build()));
-  }
+    long startNanos = System.nanoTime();
+ConcurrentCalls.callTargets(portsByProcess.entrySet(), entry -> deliverFault(entry.getKey(), fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build(), startNanos)); }
+
+/** Applies the rest of each fault that a failed machine missed. */
+public void deliverPendingFaults() {
+for (PendingFault pending : List.copyOf(pendingFaults)) {
+long nowNanos = System.nanoTime();
+long durationMs = pending.fault().getDurationMs();
+long remainingMs = durationMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - pending.startNanos());
+if (pendingFaults.remove(pending) && (durationMs == 0 || remainingMs > 0)) {
+deliverFault(pending.process(), pending.fault().toBuilder().setDurationMs(Math.max(0, remainingMs)).build(), nowNanos); } }
+}
+
+public boolean hasPendingFaults() { return !pendingFaults.isEmpty(); }
+
+private void deliverFault(NodeSpec process, HostFault fault, long startNanos) {
+try { getControl(process).injectFault(fault); } catch (ProcessUnreachableException _) { pendingFaults.add(new PendingFault(process, fault, startNanos)); } }
 
   /** Applies a permanent fault without parameters, such as OFFLINE, FULL or CLEAR. */
   public void injectFault(Collection<Integer> hostIds, HostFault.Action action) {

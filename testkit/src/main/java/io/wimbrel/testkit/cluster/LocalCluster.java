@@ -185,32 +185,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
   }
 
-  /**
-   * Silently drops the traffic between nodes and every other process of peerRoles, until the
-   * returned action runs. A host process in nodes must be running.
-   */
-  public Runnable partitionNodes(List<NodeSpec> nodes, Set<Role> peerRoles) {
-    var adjustments = new ArrayList<IntConsumer>();
-    for (NodeSpec node : nodes) {
-      if (node.role() != Role.HOST) {
-        peerRoles.forEach(
-            role -> adjustments.add(delta -> getNetworkTable(node).adjustRoleCount(role, delta)));
-        continue;
-      }
-      // Hosts cannot tell their callers' roles apart, so the callers drop the traffic.
-      List<HostState> states = hosts.getControl(node).listHosts();
-      for (NodeSpec peer : processes.listNodes()) {
-        if (peer.role() != Role.HOST && peerRoles.contains(peer.role())) {
-          adjustments.add(delta ->
-              states.forEach(host -> getNetworkTable(peer).adjustHostCount(host.getPort(), delta)));
-        }
-      }
-    }
-    adjustments.forEach(adjustment -> adjustment.accept(1));
-    // A node intercepts its host connections only once it has polled its first partition.
-    Waits.sleepFor(Duration.ofMillis(2L * NetworkTable.POLL_INTERVAL_MS));
-    return () -> adjustments.forEach(adjustment -> adjustment.accept(-1));
-  }
+  @Override public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) { peersByNode.forEach((node, peers) -> getNetworkTable(node).adjustCounts(peers, delta)); }
 
   @Override
   public void setBandwidth(NodeSpec node, double bandwidthMbit) {

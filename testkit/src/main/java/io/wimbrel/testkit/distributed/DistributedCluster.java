@@ -1,5 +1,10 @@
 package io.wimbrel.testkit.distributed;
 
+import static java.util.Objects.requireNonNull;
+import java.nio.file.Path;
+import java.util.Map;
+import io.wimbrel.testkit.cluster.PartitionedPeers;
+import com.google.common.collect.HashMultiset;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
@@ -22,10 +27,10 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
   private final ClusterHosts hosts;
 
   private DistributedCluster(
-      ClusterConfig config, Endpoint address, ClusterOptions options, ResourceStack resources) {
+      ClusterConfig config, Endpoint address, ClusterOptions options, Path eventDirectory, ResourceStack resources) {
     this.resources = resources;
     client = resources.addResource(new ClusterClient(config));
-    processes = new RemoteProcesses(client.getContext().transport(), options);
+    processes = new RemoteProcesses(client.getContext().transport(), options, eventDirectory);
     // A separate event loop keeps the runner's other calls from delaying clock samples.
     resources
         .addResource(NodeContext.openClient(config))
@@ -41,7 +46,7 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     hosts =
         resources.addResource(
             new ClusterHosts(
-                node -> new HostControlClient(node.name(), processes.getControlChannel(node)),
+                node -> new HostControlClient(node.name(), processes.getControlChannel(node), () -> processes.isRunning(node) && !processes.isSilent(node)),
                 processes,
                 client,
                 options.getEvents(),
@@ -53,9 +58,9 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     client.awaitShards();
   }
 
-  /** Listens on address, waits for the nodes that options counts, and adds the hosts. */
+  /** Listens on address, waits for the nodes that options counts, and adds the hosts. When the nodes stop, they deliver their logs to eventDirectory. */
   public static DistributedCluster awaitCluster(
-      ClusterConfig config, Endpoint address, ClusterOptions options) {
+      ClusterConfig config, Endpoint address, ClusterOptions options, Path eventDirectory) {
     if (options.getProcessCount(Role.METADATA) != config.metadataNodes().size()) {
       throw new IllegalArgumentException(
           "cluster.metadata is %d in the scenario, but metadata_nodes has %d entries"
@@ -63,7 +68,7 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     }
     var resources = new ResourceStack();
     try {
-      return new DistributedCluster(config, address, options, resources);
+      return new DistributedCluster(config, address, options, eventDirectory, resources);
     } catch (RuntimeException e) {
       resources.close();
       throw e;
@@ -95,8 +100,20 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
 
   @Override
   public void setBandwidth(NodeSpec node, double bandwidthMbit) {
-    processes.getNode(node).setBandwidthMbit(bandwidthMbit);
-  }
+    processes.changeConditions(List.of(node), (_, conditions) -> conditions.setBandwidthMbit(bandwidthMbit)); }
+
+@Override public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) {
+processes.changeConditions(peersByNode.keySet(), (node, conditions) -> {
+PartitionedPeers peers = requireNonNull(peersByNode.get(node));
+List<String> roles = adjustPeers(conditions.getPartitionedRolesList(), peers.roles().stream().map(Role::name).toList(), delta);
+List<Integer> ports = adjustPeers(conditions.getPartitionedHostPortsList(), peers.hostPorts(), delta);
+conditions.clearPartitionedRoles().addAllPartitionedRoles(roles);
+conditions.clearPartitionedHostPorts().addAllPartitionedHostPorts(ports); }); }
+
+private static <T> List<T> adjustPeers(List<T> currentPeers, List<T> peers, int delta) {
+var counts = HashMultiset.create(currentPeers);
+peers.forEach(peer -> counts.setCount(peer, counts.count(peer) + delta));
+return List.copyOf(counts); }
 
   @Override
   public void close() {

@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.distributed;
 
+import java.util.function.Consumer;
+import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
@@ -15,7 +17,11 @@ final class RemoteNode {
   private int killedIncarnation = -1;
   private boolean startAllowed = true;
   private boolean restartedUnexpectedly;
-  private double bandwidthMbit;
+  private final NodeConditions.Builder conditions = NodeConditions.newBuilder();
+private int expectedFailureCount;
+
+/** The node restarted while a machine failure was expected, and no event has recorded that yet. */
+private boolean failed;
 
   synchronized NodeDirective.Action acceptHeartbeat(NodeHeartbeat next) {
     if (isRegistered() && !next.getAddress().equals(heartbeat.getAddress())) {
@@ -32,27 +38,32 @@ final class RemoteNode {
       return NodeDirective.Action.HALT;
     }
     if (next.getIncarnation() == lastHeartbeats.size()) {
-      restartedUnexpectedly |= heartbeat.getIncarnation() > killedIncarnation;
+      if (heartbeat.getIncarnation() > killedIncarnation) { handleRestart(); }
       lastHeartbeats.add(next);
     }
     lastHeartbeats.set(next.getIncarnation(), next);
     heartbeat = next;
-    heartbeatNanos = System.nanoTime();
+    heartbeatNanos = System.nanoTime(); if (heartbeatNanos - conditions.getPauseEndNs() >= 0) { conditions.clearPauseEndNs(); }
     return startAllowed ? NodeDirective.Action.RUN : NodeDirective.Action.WAIT;
   }
 
-  synchronized double getBandwidthMbit() {
-    return bandwidthMbit;
-  }
+  private void handleRestart() { if (expectedFailureCount > 0) { markKilled(); failed = true; } else { restartedUnexpectedly = true; } }
 
-  synchronized void setBandwidthMbit(double newBandwidthMbit) {
-    bandwidthMbit = newBandwidthMbit;
-  }
+/** Counts another message than a heartbeat as a sign that the process runs. */
+synchronized void recordContact() { heartbeatNanos = System.nanoTime(); }
 
-  synchronized void markKilled() {
-    killedIncarnation = heartbeat.getIncarnation();
-    startAllowed = false;
-  }
+synchronized void adjustExpectedFailures(int delta) { expectedFailureCount += delta; }
+
+synchronized NodeConditions getConditions() { return conditions.build(); }
+
+synchronized void changeConditions(Consumer<NodeConditions.Builder> change) { change.accept(conditions.setVersion(conditions.getVersion() + 1)); }
+
+/** A node that is paused or not running applies them with its next heartbeat. */
+synchronized boolean hasPendingConditions() { return isReady() && heartbeat.getConditionsVersion() < conditions.getVersion(); }
+
+synchronized boolean isPaused() { return conditions.hasPauseEndNs(); }
+
+synchronized void markKilled() { if (!failed) { killedIncarnation = heartbeat.getIncarnation(); } failed = false; startAllowed = false; conditions.clearPauseEndNs(); }
 
   synchronized void allowStart() {
     startAllowed = true;
@@ -72,16 +83,16 @@ final class RemoteNode {
   }
 
   synchronized boolean isReady() {
-    return isRunning() && heartbeat.getReady();
+    return isRunning() && heartbeat.getReady() && !isPaused();
   }
 
   /** A node that was killed while it started also counts as finished. */
   synchronized boolean hasFinishedStarting() {
-    return !startAllowed || isReady();
+    return !startAllowed || isReady() || isPaused();
   }
 
   synchronized boolean isSilentFor(Duration duration) {
-    return hasProcess() && System.nanoTime() - heartbeatNanos > duration.toNanos();
+    long silenceStartNanos = isPaused() ? conditions.getPauseEndNs() : heartbeatNanos; return failed || (hasProcess() && System.nanoTime() - silenceStartNanos > duration.toNanos());
   }
 
   synchronized boolean hasRestartedUnexpectedly() {

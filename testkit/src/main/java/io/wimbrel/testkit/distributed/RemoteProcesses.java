@@ -1,5 +1,11 @@
 package io.wimbrel.testkit.distributed;
 
+import java.nio.file.Path;
+import io.wimbrel.testkit.distributed.v1.NodeConditions;
+import io.grpc.MethodDescriptor;
+import io.wimbrel.testkit.distributed.v1.EventLogBlock;
+import java.util.function.BiConsumer;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Channel;
@@ -36,17 +42,17 @@ import java.util.stream.Stream;
 public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryServiceImplBase
     implements ProcessControl {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration HALT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CRASH_TIMEOUT = Duration.ofSeconds(30);
   private static final int SILENT_HEARTBEAT_COUNT = 5;
   private static final int MAX_LISTED_NAMES = 20;
 
   private final RpcTransport transport;
-  private final List<NodeSpec> specs;
+  private final Path eventDirectory; private final List<NodeSpec> specs;
   private final Map<String, RemoteNode> nodesByName = new HashMap<>();
   private volatile boolean stopping;
 
-  RemoteProcesses(RpcTransport transport, ClusterOptions options) {
+  RemoteProcesses(RpcTransport transport, ClusterOptions options, Path eventDirectory) { this.eventDirectory = eventDirectory;
     this.transport = transport;
     specs =
         Stream.of(Role.values())
@@ -63,16 +69,14 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     Rpcs.respond(response, () -> CompletableFuture.completedFuture(createDirective(heartbeat)));
   }
 
-  private NodeDirective createDirective(NodeHeartbeat heartbeat) {
-    RemoteNode node = nodesByName.get(heartbeat.getName());
-    if (node == null) {
-      throw new IllegalArgumentException(
-          "the scenario's cluster has no node " + heartbeat.getName());
-    }
+  @Override public void storeEventLog(EventLogBlock block, StreamObserver<Empty> response) {
+Rpcs.respond(response, () -> { getNode(block.getName()).recordContact(); EventLogBlocks.writeBlock(eventDirectory, block); return CompletableFuture.completedFuture(Empty.getDefaultInstance()); }); }
+
+private NodeDirective createDirective(NodeHeartbeat heartbeat) { RemoteNode node = getNode(heartbeat.getName());
     NodeDirective.Action action = node.acceptHeartbeat(heartbeat);
     return NodeDirective.newBuilder()
         .setAction(stopping ? NodeDirective.Action.STOP : action)
-        .setBandwidthMbit(node.getBandwidthMbit())
+        .setConditions(node.getConditions())
         .setRunnerTimeNs(System.nanoTime())
         .build();
   }
@@ -102,7 +106,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     return getNode(node).isReady();
   }
 
-  /** Returns whether a node that was not killed has missed five heartbeats in a row. */
+  /** Returns whether a node that was not killed has missed five heartbeats in a row, or has restarted while its failure was expected. */
   public boolean isSilent(NodeSpec node) {
     return getNode(node)
         .isSilentFor(
@@ -130,25 +134,45 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
           getNode(node).markKilled();
           if (reachable) {
             // The call fails when the process exits and its connection closes.
-            Rpcs.callUnary(
-                    getControlChannel(node),
-                    NodeFaultServiceGrpc.getHaltProcessMethod(),
-                    Empty.getDefaultInstance(),
-                    HALT_TIMEOUT)
-                .exceptionally(_ -> Empty.getDefaultInstance())
-                .join();
+            callNode(node, NodeFaultServiceGrpc.getHaltProcessMethod());
           }
         });
   }
 
-  @Override
+  /** Begins (delta 1) or ends (delta -1) a period in which machines of role may fail. */
+public void adjustExpectedFailures(Role role, int delta) { listNodes(role).forEach(node -> getNode(node).adjustExpectedFailures(delta)); }
+
+/** Makes nodes stop themselves for duration. The returned action waits until they run again. */
+public Runnable pauseNodes(List<NodeSpec> nodes, Duration duration) {
+long endNanos = System.nanoTime() + duration.toNanos();
+changeConditions(nodes, (_, conditions) -> conditions.setPauseEndNs(endNanos));
+return () -> awaitResponse(nodes, "resumed", RemoteNode::isPaused); }
+
+/** Returns once the change is in effect on those of nodes that run. */
+void changeConditions(Collection<NodeSpec> nodes, BiConsumer<NodeSpec, NodeConditions.Builder> change) {
+for (NodeSpec node : nodes) {
+boolean reachable = isResponsive(node) && !isSilent(node);
+getNode(node).changeConditions(conditions -> change.accept(node, conditions));
+if (reachable) {
+// A node that pauses may not answer.
+Thread.startVirtualThread(() -> callNode(node, NodeFaultServiceGrpc.getRequestHeartbeatMethod())); } }
+awaitResponse(nodes, "applied their conditions", RemoteNode::hasPendingConditions); }
+
+private void awaitResponse(Collection<NodeSpec> nodes, String state, Predicate<RemoteNode> pending) {
+Waits.waitUntil("the nodes have " + state, START_TIMEOUT, () -> nodes.stream().allMatch(node -> !pending.test(getNode(node)) || isSilent(node))); }
+
+/** Ignores a failure, because the response to the node's next heartbeat has the same effect. */
+private void callNode(NodeSpec node, MethodDescriptor<Empty, Empty> method) {
+Rpcs.callUnary(getControlChannel(node), method, Empty.getDefaultInstance(), CALL_TIMEOUT).exceptionally(_ -> Empty.getDefaultInstance()).join(); }
+
+@Override
   public ProcessUsage readUsage(Role role) {
     return streamLastHeartbeats(listNodes(role))
         .map(heartbeat -> new ProcessUsage(heartbeat.getCpuS(), heartbeat.getPeakRssMib()))
         .reduce(ProcessUsage.NONE, ProcessUsage::addUsage);
   }
 
-  /** Makes every node close its event log and exit, and returns what the logs must contain. */
+  /** Makes every node deliver its event logs and exit, and returns what the logs must contain. */
   public ScenarioFinished stopNodes() {
     stopping = true;
     awaitNodes(specs, "stopped", node -> !node.hasProcess() || node.isSilentFor(CRASH_TIMEOUT));
@@ -190,7 +214,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     return nodes.stream().flatMap(node -> getNode(node).listLastHeartbeats().stream());
   }
 
-  RemoteNode getNode(NodeSpec node) {
-    return requireNonNull(nodesByName.get(node.name()), node.name());
-  }
+  private RemoteNode getNode(NodeSpec node) { return getNode(node.name()); }
+
+private RemoteNode getNode(String name) { RemoteNode node = nodesByName.get(name); if (node == null) { throw new IllegalArgumentException("the scenario's cluster has no node " + name); } return node; }
 }

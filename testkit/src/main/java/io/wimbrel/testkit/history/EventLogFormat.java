@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 
 /** The layout of an event log, which docs/formats/history.md describes. */
-final class EventLogFormat {
+public final class EventLogFormat {
   /** "WEVL" and format version 1. */
   static final long MAGIC = 0x5745564c_00000001L;
 
@@ -25,7 +25,7 @@ final class EventLogFormat {
 
   private EventLogFormat() {}
 
-  static Path resolveLog(Path directory, String process, int incarnation) {
+  public static Path resolveLog(Path directory, String process, int incarnation) {
     return directory.resolve(process + "." + incarnation + ".events");
   }
 

@@ -1,5 +1,10 @@
 package io.wimbrel.testkit.hosts;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -36,23 +41,23 @@ public final class HostControlClient implements AutoCloseable {
   static final String ENDPOINT_FILE = "endpoint";
   static final Metadata.Key<String> TOKEN_HEADER =
       Metadata.Key.of("wimbrel-token", Metadata.ASCII_STRING_MARSHALLER);
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60); private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private interface ChannelSource {
     Channel getChannel() throws IOException;
   }
 
   private final String processName;
-  private final ChannelSource channelSource;
+  private final ChannelSource channelSource; private final BooleanSupplier reachable;
   private @Nullable ManagedChannel channel;
 
   public HostControlClient(Path controlDirectory) {
     processName = "the host process of " + controlDirectory;
-    channelSource = () -> openChannel(controlDirectory);
+    channelSource = () -> openChannel(controlDirectory); reachable = () -> true;
   }
 
-  /** Controls a process on another machine. The caller closes remoteChannel. */
-  public HostControlClient(String processName, Channel remoteChannel) {
+  /** Controls a process on another machine. The caller closes remoteChannel. Calls throw {@link ProcessUnreachableException} once reachable is false. */
+  public HostControlClient(String processName, Channel remoteChannel, BooleanSupplier reachable) { this.reachable = reachable;
     this.processName = processName;
     channelSource = () -> remoteChannel;
   }
@@ -78,14 +83,12 @@ public final class HostControlClient implements AutoCloseable {
   }
 
   private synchronized <T> T callProcess(
-      Function<HostControlServiceGrpc.HostControlServiceBlockingStub, T> call) {
+      Function<HostControlServiceGrpc.HostControlServiceFutureStub, Future<T>> call) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {
-        return call.apply(
-            HostControlServiceGrpc.newBlockingStub(channelSource.getChannel())
-                .withDeadlineAfter(TIMEOUT));
-      } catch (IOException | StatusRuntimeException e) {
+        return awaitResponse(call.apply(HostControlServiceGrpc.newFutureStub(channelSource.getChannel()).withDeadlineAfter(TIMEOUT)));
+      } catch (IOException | ExecutionException e) {
         Status status = e instanceof IOException ? Status.UNAVAILABLE : Status.fromThrowable(e);
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
           throw new IllegalArgumentException(status.getDescription(), e);
@@ -94,12 +97,20 @@ public final class HostControlClient implements AutoCloseable {
         if (status.getCode() != Status.Code.UNAVAILABLE || System.nanoTime() - deadlineNanos > 0) {
           throw new IllegalStateException("call to " + processName + " failed: " + e, e);
         }
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
     }
   }
 
-  private ManagedChannel openChannel(Path controlDirectory) throws IOException {
+  private <T> T awaitResponse(Future<T> response) throws ExecutionException {
+while (reachable.getAsBoolean()) {
+try { return Uninterruptibles.getUninterruptibly(response, POLL_INTERVAL); } catch (TimeoutException _) {
+// The call is still in progress.
+} }
+response.cancel(true);
+throw new ProcessUnreachableException(processName); }
+
+private ManagedChannel openChannel(Path controlDirectory) throws IOException {
     if (channel == null) {
       var endpoint =
           ControlEndpoint.parseFrom(Files.readAllBytes(controlDirectory.resolve(ENDPOINT_FILE)));

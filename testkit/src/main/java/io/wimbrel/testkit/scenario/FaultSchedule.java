@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
+import io.wimbrel.testkit.util.ConcurrentCalls;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.protocol.node.EventSink;
@@ -36,7 +37,7 @@ final class FaultSchedule {
   /** Applies or lifts the limits of the links of hosts, workers and gateways. */
   static void setLinkLimits(Scenario scenario, ControlledCluster cluster, boolean enabled) {
     cluster.getHosts().setShaping(enabled);
-    for (NodeSpec node : cluster.getProcesses().listNodes()) {
+    ConcurrentCalls.callTargets(cluster.getProcesses().listNodes(), node -> {
       Double bandwidthMbit =
           switch (node.role()) {
             case WORKER -> scenario.cluster().workerBandwidthMbit();
@@ -46,7 +47,7 @@ final class FaultSchedule {
       if (bandwidthMbit != null) {
         cluster.setBandwidth(node, enabled ? bandwidthMbit : 0);
       }
-    }
+    });
   }
 
   static void startFaults(
@@ -68,7 +69,8 @@ final class FaultSchedule {
       String name = "events[" + eventIndex + "]";
       CompletableFuture<Boolean> previousStart = lastStart;
       var start = new CompletableFuture<Boolean>();
-      lastStart = start;
+      // The time of a machine failure is not the runner's choice, so no event waits for it.
+ lastStart = event.select().equals("silent") ? lastStart : start;
       timeline.startTask(
           name,
           () -> {

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
+import io.grpc.Context;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -189,13 +190,8 @@ final class HostFaultInjector extends FaultInjector {
     timeline.startTask(
         "hosts_join",
         () -> {
-          while (!timeline.hasEnded()) {
-            List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
-            if (!hostProcesses.isEmpty()) {
-              cluster.getHosts().addHosts(specs, hostProcesses);
-              return;
-            }
-            Waits.sleepFor(Duration.ofMillis(100));
+          int addedCount = 0; while (addedCount < specs.size() && !timeline.hasEnded()) { List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
+            if (hostProcesses.isEmpty()) { Waits.sleepFor(Duration.ofMillis(100)); } else { addedCount += cluster.getHosts().addHosts(specs.subList(addedCount, specs.size()), hostProcesses).size(); }
           }
         });
   }

@@ -71,10 +71,7 @@ public record ScenarioEvent(
   }
 
   void checkDistributed() {
-    if (action.isProcessAction() && (action != FaultAction.PROCESS_KILL || !disk.equals("same"))) {
-      throw new IllegalArgumentException(
-          "a process event of a distributed scenario must be process_kill with disk 'same', but was %s with disk '%s'"
-              .formatted(action, disk));
+    if (!disk.equals("same")) { throw new IllegalArgumentException("disk must be 'same' in a distributed scenario, but was '" + disk + "'");
     }
   }
 

@@ -127,14 +127,13 @@ public final class ScenarioRunner {
       Consumer<String> log) {
     checkConfig(scenario, config);
     scenario.events().forEach(ScenarioEvent::checkDistributed);
-    return new ScenarioOutput(outputDirectory)
-        .recordRun(
+    var output = new ScenarioOutput(outputDirectory); return output.recordRun(
             describeRun(scenario, config, false),
             (events, finished) -> {
               log.accept("Waiting for the nodes on " + address);
               try (var cluster =
                   DistributedCluster.awaitCluster(
-                      config, address, createOptions(scenario).withRecording(events))) {
+                      config, address, createOptions(scenario).withRecording(events), output.getDeliveryDirectory())) {
                 ObjectNode figures =
                     new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
                         .runPhases(cluster.listGatewayUris(), "subscriber");
