@@ -98,7 +98,7 @@ final class ClusterModel {
     }
   }
 
-  /** Recounts each committed chunk of changedHosts once. */
+  /** Recounts each chunk of changedHosts once, also a removed one: a read of it may still run. */
   void recountChunks(List<ShardHost> changedHosts) {
     updateNumber++;
     changedHosts.stream()
@@ -108,7 +108,7 @@ final class ClusterModel {
   }
 
   private void recountOnce(ChunkModel chunk) {
-    if (chunk.committed && chunk.updateNumber != updateNumber) {
+    if (chunk.updateNumber != updateNumber) {
       chunk.updateNumber = updateNumber;
       updateChunk(chunk, () -> {});
     }

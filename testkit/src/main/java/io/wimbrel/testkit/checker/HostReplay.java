@@ -80,7 +80,9 @@ final class HostReplay implements EventHandler {
       int piece = changed.getPieceIndexes(index);
       switch (change) {
         case STORED -> chunk.copies.addCopy(hostId, piece, afterLoading);
-        case TRASHED, EXPIRED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0);
+        case TRASHED, EXPIRED -> {
+// Collection is the cluster's own choice, so it excuses no failed read of a removed chunk.
+if (chunk.committed || chunk.getHostId(piece) != hostId) { chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0); } }
         case RESTORED -> chunk.copies.updateFlags(hostId, piece, 0, PieceCopies.TRASHED);
         case DROPPED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.DROPPED, 0);
         case CORRUPTED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.CORRUPTED, 0);
@@ -88,7 +90,7 @@ final class HostReplay implements EventHandler {
             findings.addViolation(
                 Rule.CONSISTENT_HISTORY, "a piece of %s has the change %s", chunk, change);
       }
-      if (chunk.committed && chunk.getHostId(piece) == hostId) {
+      if (chunk.getHostId(piece) == hostId) {
         model.updateChunk(chunk, () -> chunk.updateValidity(piece));
       }
     }
@@ -164,7 +166,7 @@ final class HostReplay implements EventHandler {
   private void updateAllCopies(Predicate<PieceCopies> update) {
     for (ShardModel shard : model.listShards()) {
       for (ChunkModel chunk : shard.chunksById.values()) {
-        if (update.test(chunk.copies) && chunk.committed) {
+        if (update.test(chunk.copies)) {
           model.updateChunk(chunk, () -> chunk.listPieces().forEach(chunk::updateValidity));
         }
       }
