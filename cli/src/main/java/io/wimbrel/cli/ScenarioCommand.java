@@ -1,21 +1,27 @@
 package io.wimbrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
+
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.testkit.distributed.ScenarioNode;
 import io.wimbrel.testkit.distributed.ScenarioNodeOptions;
+import io.wimbrel.testkit.link.KernelLinks;
 import io.wimbrel.testkit.scenario.RemoteLoader;
 import io.wimbrel.testkit.scenario.Scenario;
 import io.wimbrel.testkit.scenario.ScenarioGenerator;
 import io.wimbrel.testkit.scenario.ScenarioOutput;
+import io.wimbrel.testkit.scenario.ScenarioOverrides;
 import io.wimbrel.testkit.scenario.ScenarioReport;
 import io.wimbrel.testkit.scenario.ScenarioRunner;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +44,18 @@ final class ScenarioCommand {
       @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
           @Nullable Long seed,
       @Option(
+              names = "--worker-link-mbit",
+              paramLabel = "MBIT",
+              description = "Replaces cluster.worker_bandwidth_mbit.")
+          @Nullable Double workerMbit,
+      @Option(
+              names = "--rate-scale",
+              paramLabel = "FACTOR",
+              defaultValue = "1",
+              description = "Multiplies every link rate.")
+          double rateScale,
+      @ArgGroup(exclusive = false) @Nullable KernelLinkOptions kernelOptions,
+      @Option(
               names = "--gateway",
               paramLabel = "URL",
               split = ",",
@@ -50,11 +68,12 @@ final class ScenarioCommand {
               description =
                   "Run on the 'scenario node' processes that report to this address. Needs --config.")
           @Nullable Endpoint listenAddress) {
-    if (gateways != null && listenAddress != null) {
-      throw new IllegalArgumentException("--gateway and --listen cannot be combined");
+    if (Stream.of(gateways, listenAddress, kernelOptions).filter(Objects::nonNull).count() > 1) {
+      throw new IllegalArgumentException(
+          "--gateway, --listen and --kernel-links cannot be combined");
     }
-    Scenario scenario =
-        seed == null ? Scenario.readScenario(file) : Scenario.readScenario(file, seed);
+    Scenario scenario = new ScenarioOverrides(seed, workerMbit, rateScale).readScenario(file);
+    KernelLinks kernelLinks = kernelOptions == null ? null : kernelOptions.configureLinks();
     if (listenAddress != null) {
       ObjectNode figures =
           ScenarioRunner.runDistributed(
@@ -64,14 +83,17 @@ final class ScenarioCommand {
               outputDirectory,
               output::printProgress);
       output.printResult(figures.without("series"), ScenarioCommand::formatReport);
-      output.printProgress(
-          "Check the nodes' event logs with 'wimbrel scenario merge'");
+      output.printProgress("Check the nodes' event logs with 'wimbrel scenario merge'");
       return figures.path("errors").isEmpty() ? 0 : 1;
     }
     return printReport(
         output,
         gateways == null
-            ? ScenarioRunner.runLocal(scenario, outputDirectory, output::printProgress)
+            ? ScenarioRunner.runLocal(
+                scenario,
+                outputDirectory,
+                output::printProgress,
+                options -> options.withKernelLinks(kernelLinks))
             : ScenarioRunner.runExternal(
                 scenario,
                 externalCluster.readConfig(),
@@ -127,11 +149,16 @@ final class ScenarioCommand {
               index = "1..*",
               arity = "0..*",
               paramLabel = "EVENT_DIR",
-              description = "Directories that hold the nodes' event logs, at any depth. By default, the logs that the nodes delivered to the runner.") @Nullable List<Path> eventDirectories) {
+              description =
+                  "Directories that hold the nodes' event logs, at any depth. By default, the logs that the nodes delivered to the runner.")
+          @Nullable List<Path> eventDirectories) {
     return printReport(
         output,
         new ScenarioOutput(directory)
-            .mergeDistributedLogs(requireNonNullElse(eventDirectories, List.of()), links.toLinkRates(), output::printProgress));
+            .mergeDistributedLogs(
+                requireNonNullElse(eventDirectories, List.of()),
+                links.toLinkRates(),
+                output::printProgress));
   }
 
   @Command(name = "check", description = "Check a recorded history again.")

@@ -1,33 +1,33 @@
 package io.wimbrel.cli;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentHashMap;
-import io.wimbrel.testkit.history.HistoryReader;
-import io.wimbrel.protocol.v1.ClientCompleted;
-import java.util.Map;
-import java.util.HashSet;
-import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.testkit.scenario.ScenarioRunner;
-import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.v1.ClientInvoked;
-import io.wimbrel.testkit.history.HistoryEvent;
-import io.wimbrel.protocol.v1.ScenarioProcessFault;
-import io.wimbrel.protocol.v1.ScenarioFaultPhase;
-import io.wimbrel.testkit.scenario.Scenario;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.v1.ClientCompleted;
+import io.wimbrel.protocol.v1.ClientInvoked;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.testkit.checker.LinkRates;
 import io.wimbrel.testkit.cluster.JavaCommands;
 import io.wimbrel.testkit.cluster.PortRange;
 import io.wimbrel.testkit.distributed.ScenarioNode;
+import io.wimbrel.testkit.history.HistoryEvent;
+import io.wimbrel.testkit.history.HistoryReader;
+import io.wimbrel.testkit.scenario.Scenario;
 import io.wimbrel.testkit.scenario.ScenarioReport;
+import io.wimbrel.testkit.scenario.ScenarioRunner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class DistributedScenarioIT {
   Path directory;
 
   private final List<Process> processes = new CopyOnWriteArrayList<>();
-  private final Map<String, Process> processesByName = new ConcurrentHashMap<>(); private volatile boolean finished;
+  private final Map<String, Process> processesByName = new ConcurrentHashMap<>();
+  private volatile boolean finished;
 
   @AfterEach
   void killNodes() {
@@ -89,7 +90,8 @@ class DistributedScenarioIT {
     try {
       while (true) {
         Process process = command.start();
-        processes.add(process); processesByName.put(name, process);
+        processes.add(process);
+        processesByName.put(name, process);
         int exitStatus = process.onExit().join().exitValue();
         if (finished || exitStatus != ScenarioNode.KILLED_EXIT_STATUS) {
           return exitStatus;
@@ -101,26 +103,51 @@ class DistributedScenarioIT {
   }
 
   /** Silences host-1 while hosts flap, and lets it restart once the runner has recorded that. */
-private void emulateMachineFailure(String logLine) {
-try { if (logLine.contains("hosts_flap")) {
-new ProcessBuilder("sh", "-c", "kill -s STOP " + requireNonNull(processesByName.get("host-1")).pid()).start().onExit().join();
-} else if (logLine.contains("process_kill: host-1")) { requireNonNull(processesByName.get("host-1")).destroyForcibly(); }
-} catch (IOException e) { throw new UncheckedIOException(e); } }
+  private void emulateMachineFailure(String logLine) {
+    try {
+      if (logLine.contains("hosts_flap")) {
+        new ProcessBuilder(
+                "sh", "-c", "kill -s STOP " + requireNonNull(processesByName.get("host-1")).pid())
+            .start()
+            .onExit()
+            .join();
+      } else if (logLine.contains("process_kill: host-1")) {
+        requireNonNull(processesByName.get("host-1")).destroyForcibly();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-/** Requires that no request succeeds within the second half of a gateway's fault. */
-private static void assertGatewayFaultsDelayRequests(Path historyFile) {
-var events = new ArrayList<HistoryEvent>();
-HistoryReader.readHistory(historyFile, "runner"::equals, events::add);
-List<Long> startTimes = events.stream().filter(event -> event.message() instanceof ScenarioProcessFault fault && fault.getProcessNamesList().contains("gateway-0") && fault.getPhase() == ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING).map(HistoryEvent::timeNanos).toList();
-assertThat(startTimes).hasSize(2);
-for (long startTime : startTimes) {
-var operationIds = new HashSet<Long>();
-for (HistoryEvent event : events) {
-double seconds = (event.timeNanos() - startTime) / 1e9;
-if (seconds > 1 && event.message() instanceof ClientInvoked request) { operationIds.add(request.getOperationId()); }
-else if (seconds < 1.9 && event.message() instanceof ClientCompleted response && response.getOutcome() == ClientCompleted.Outcome.OK) { assertThat(operationIds).doesNotContain(response.getOperationId()); } } } }
+  /** Requires that no request succeeds within the second half of a gateway's fault. */
+  private static void assertGatewayFaultsDelayRequests(Path historyFile) {
+    var events = new ArrayList<HistoryEvent>();
+    HistoryReader.readHistory(historyFile, "runner"::equals, events::add);
+    List<Long> startTimes =
+        events.stream()
+            .filter(event ->
+                event.message() instanceof ScenarioProcessFault fault
+                    && fault.getProcessNamesList().contains("gateway-0")
+                    && fault.getPhase() == ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING)
+            .map(HistoryEvent::timeNanos)
+            .toList();
+    assertThat(startTimes).hasSize(2);
+    for (long startTime : startTimes) {
+      var operationIds = new HashSet<Long>();
+      for (HistoryEvent event : events) {
+        double seconds = (event.timeNanos() - startTime) / 1e9;
+        if (seconds > 1 && event.message() instanceof ClientInvoked request) {
+          operationIds.add(request.getOperationId());
+        } else if (seconds < 1.9
+            && event.message() instanceof ClientCompleted response
+            && response.getOutcome() == ClientCompleted.Outcome.OK) {
+          assertThat(operationIds).doesNotContain(response.getOperationId());
+        }
+      }
+    }
+  }
 
-private static void assertSuccess(String... arguments) {
+  private static void assertSuccess(String... arguments) {
     CommandResult.runCommand(List.of(arguments)).assertSuccess();
   }
 
@@ -149,17 +176,25 @@ private static void assertSuccess(String... arguments) {
                       Thread::startVirtualThread))
               .toList();
       Path file = Files.writeString(directory.resolve("scenario.json"), SCENARIO);
-      ScenarioRunner.runDistributed(Scenario.readScenario(file), ConfigFiles.readConfig(Path.of(configFile)), Endpoint.parse(runnerAddress), outputDirectory, this::emulateMachineFailure);
+      ScenarioRunner.runDistributed(
+          Scenario.readScenario(file),
+          ConfigFiles.readConfig(Path.of(configFile)),
+          Endpoint.parse(runnerAddress),
+          outputDirectory,
+          this::emulateMachineFailure);
       assertThat(exitStatuses).map(CompletableFuture::join).containsOnly(0);
     }
     assertSuccess(
-        "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString()); String gatheredHistory = Files.readString(outputDirectory.resolve("history.jsonl"));
-assertSuccess("scenario", "merge", outputDirectory.toString(), "--host-links=1-54:10");
-assertThat(outputDirectory.resolve("history.jsonl")).hasContent(gatheredHistory);
-assertGatewayFaultsDelayRequests(outputDirectory.resolve("history.jsonl"));
+        "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString());
+    String gatheredHistory = Files.readString(outputDirectory.resolve("history.jsonl"));
+    assertSuccess("scenario", "merge", outputDirectory.toString(), "--host-links=1-54:10");
+    assertThat(outputDirectory.resolve("history.jsonl")).hasContent(gatheredHistory);
+    assertGatewayFaultsDelayRequests(outputDirectory.resolve("history.jsonl"));
 
     JsonNode report = ScenarioReport.checkDirectory(outputDirectory, LinkRates.NONE);
-    assertThat(report.path("errors")).isEmpty(); assertThat(report.path("violations")).isEmpty(); assertThat(report.path("passed").asBoolean()).isTrue();
+    assertThat(report.path("errors")).isEmpty();
+    assertThat(report.path("violations")).isEmpty();
+    assertThat(report.path("passed").asBoolean()).isTrue();
     assertThat(report.path("guarantees"))
         .hasSize(6)
         .allMatch(counts -> counts.path("checked").asLong() > 0);

@@ -81,8 +81,12 @@ final class HostReplay implements EventHandler {
       switch (change) {
         case STORED -> chunk.copies.addCopy(hostId, piece, afterLoading);
         case TRASHED, EXPIRED -> {
-// Collection is the cluster's own choice, so it excuses no failed read of a removed chunk.
-if (chunk.committed || chunk.getHostId(piece) != hostId) { chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0); } }
+          // Collection is the cluster's own choice, so it excuses no failed read of a removed
+          // chunk.
+          if (chunk.committed || chunk.getHostId(piece) != hostId) {
+            chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0);
+          }
+        }
         case RESTORED -> chunk.copies.updateFlags(hostId, piece, 0, PieceCopies.TRASHED);
         case DROPPED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.DROPPED, 0);
         case CORRUPTED -> chunk.copies.updateFlags(hostId, piece, PieceCopies.CORRUPTED, 0);

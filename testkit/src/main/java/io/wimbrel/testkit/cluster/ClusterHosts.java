@@ -1,10 +1,5 @@
 package io.wimbrel.testkit.cluster;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.Queue;
-import java.util.Optional;
-import io.wimbrel.testkit.hosts.ProcessUnreachableException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -17,9 +12,11 @@ import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.ScenarioHostsAdded;
 import io.wimbrel.testkit.hosts.HostControlClient;
+import io.wimbrel.testkit.hosts.ProcessUnreachableException;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
+import io.wimbrel.testkit.link.KernelLinks;
 import io.wimbrel.testkit.util.ConcurrentCalls;
 import io.wimbrel.testkit.util.Waits;
 import java.time.Duration;
@@ -31,12 +28,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Adds hosts to the host processes of a cluster, registers them and injects host faults. */
 public final class ClusterHosts implements AutoCloseable {
@@ -44,14 +46,16 @@ public final class ClusterHosts implements AutoCloseable {
 
   private record PendingFault(NodeSpec process, HostFault fault, long startNanos) {}
 
-private final Queue<PendingFault> pendingFaults = new ConcurrentLinkedQueue<>();
-private final ProcessControl processes;
+  private final Queue<PendingFault> pendingFaults = new ConcurrentLinkedQueue<>();
+  private final ProcessControl processes;
   private final ClusterClient client;
   private final EventSink events;
   private final int firstPort;
   private final IntUnaryOperator portAllocator;
   private final Map<NodeSpec, HostControlClient> controls = new LinkedHashMap<>();
   private final Map<Integer, Double> bandwidthMbitByPort = new HashMap<>();
+  private @Nullable KernelLinks kernelLinks;
+  private boolean shaped;
 
   /** For each new host, portAllocator receives the lowest acceptable port and returns its port. */
   public ClusterHosts(
@@ -69,6 +73,10 @@ private final ProcessControl processes;
     for (NodeSpec node : processes.listNodes(Role.HOST)) {
       controls.put(node, controlFactory.apply(node));
     }
+  }
+
+  synchronized void setKernelLinks(@Nullable KernelLinks links) {
+    kernelLinks = links;
   }
 
   /** Returns the control client of a host process, which also reports piece counts. */
@@ -100,16 +108,32 @@ private final ProcessControl processes;
   }
 
   private Map<NodeSpec, List<HostState>> listHostStates(List<NodeSpec> hostProcesses) {
-    return callReachableProcesses(hostProcesses, process -> getControl(process).listHosts()); }
+    return callReachableProcesses(hostProcesses, process -> getControl(process).listHosts());
+  }
 
-/** Omits the processes whose machines have failed. */
-private static <R> Map<NodeSpec, R> callReachableProcesses(Collection<NodeSpec> hostProcesses, Function<NodeSpec, R> call) {
-var results = new LinkedHashMap<NodeSpec, R>();
-ConcurrentCalls.mapTargets(hostProcesses, process -> { try { return Optional.of(call.apply(process)); } catch (ProcessUnreachableException _) { return Optional.<R>empty(); } })
-.forEach((process, result) -> result.ifPresent(value -> results.put(process, value)));
-return results; }
+  /** Omits the processes whose machines have failed. */
+  private static <R> Map<NodeSpec, R> callReachableProcesses(
+      Collection<NodeSpec> hostProcesses, Function<NodeSpec, R> call) {
+    var results = new LinkedHashMap<NodeSpec, R>();
+    ConcurrentCalls.mapTargets(
+            hostProcesses,
+            process -> {
+              try {
+                return Optional.of(call.apply(process));
+              } catch (ProcessUnreachableException _) {
+                return Optional.<R>empty();
+              }
+            })
+        .forEach((process, result) -> result.ifPresent(value -> results.put(process, value)));
+    return results;
+  }
 
-List<Integer> listPorts(List<NodeSpec> hostProcesses) { return listHostStates(hostProcesses).values().stream().flatMap(List::stream).map(HostState::getPort).toList(); }
+  List<Integer> listPorts(List<NodeSpec> hostProcesses) {
+    return listHostStates(hostProcesses).values().stream()
+        .flatMap(List::stream)
+        .map(HostState::getPort)
+        .toList();
+  }
 
   /** Returns the hosts with these ids, or throws IllegalArgumentException for an unknown one. */
   public List<LocalHost> findHosts(Collection<Integer> hostIds) {
@@ -127,7 +151,10 @@ List<Integer> listPorts(List<NodeSpec> hostProcesses) { return listHostStates(ho
     return addHosts(specs, listResponsiveProcesses());
   }
 
-  /** As {@link #addHosts(List)}, in the given host processes only. It omits the hosts of a machine that fails meanwhile. */
+  /**
+   * As {@link #addHosts(List)}, in the given host processes only. It omits the hosts of a machine
+   * that fails meanwhile.
+   */
   public synchronized List<LocalHost> addHosts(List<HostSpec> specs, List<NodeSpec> hostProcesses) {
     var hostCounts = new LinkedHashMap<NodeSpec, Integer>();
     listHostStates(hostProcesses)
@@ -156,12 +183,16 @@ List<Integer> listPorts(List<NodeSpec> hostProcesses) { return listHostStates(ho
       specsByProcess
           .computeIfAbsent(process, _ -> new ArrayList<>())
           .add(
-              spec.toBuilder()
+              (kernelLinks == null
+                      ? spec.toBuilder()
+                      : spec.toBuilder().clearLatencyMs().clearBandwidthMbit())
                   .setHostName(processes.getEndpoint(process).host())
                   .setPort(port++)
                   .build());
     }
-    return registerHosts(callReachableProcesses(
+    updateKernelLinks();
+    return registerHosts(
+        callReachableProcesses(
             specsByProcess.keySet(),
             process -> getControl(process).addHosts(requireNonNull(specsByProcess.get(process)))));
   }
@@ -190,22 +221,42 @@ List<Integer> listPorts(List<NodeSpec> hostProcesses) { return listHostStates(ho
                 Collectors.groupingBy(
                     LocalHost::process, Collectors.mapping(LocalHost::port, Collectors.toList())));
     long startNanos = System.nanoTime();
-ConcurrentCalls.callTargets(portsByProcess.entrySet(), entry -> deliverFault(entry.getKey(), fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build(), startNanos)); }
+    ConcurrentCalls.callTargets(
+        portsByProcess.entrySet(),
+        entry ->
+            deliverFault(
+                entry.getKey(),
+                fault.toBuilder().clearPorts().addAllPorts(entry.getValue()).build(),
+                startNanos));
+  }
 
-/** Applies the rest of each fault that a failed machine missed. */
-public void deliverPendingFaults() {
-for (PendingFault pending : List.copyOf(pendingFaults)) {
-long nowNanos = System.nanoTime();
-long durationMs = pending.fault().getDurationMs();
-long remainingMs = durationMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - pending.startNanos());
-if (pendingFaults.remove(pending) && (durationMs == 0 || remainingMs > 0)) {
-deliverFault(pending.process(), pending.fault().toBuilder().setDurationMs(Math.max(0, remainingMs)).build(), nowNanos); } }
-}
+  /** Applies the rest of each fault that a failed machine missed. */
+  public void deliverPendingFaults() {
+    for (PendingFault pending : List.copyOf(pendingFaults)) {
+      long nowNanos = System.nanoTime();
+      long durationMs = pending.fault().getDurationMs();
+      long remainingMs =
+          durationMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - pending.startNanos());
+      if (pendingFaults.remove(pending) && (durationMs == 0 || remainingMs > 0)) {
+        deliverFault(
+            pending.process(),
+            pending.fault().toBuilder().setDurationMs(Math.max(0, remainingMs)).build(),
+            nowNanos);
+      }
+    }
+  }
 
-public boolean hasPendingFaults() { return !pendingFaults.isEmpty(); }
+  public boolean hasPendingFaults() {
+    return !pendingFaults.isEmpty();
+  }
 
-private void deliverFault(NodeSpec process, HostFault fault, long startNanos) {
-try { getControl(process).injectFault(fault); } catch (ProcessUnreachableException _) { pendingFaults.add(new PendingFault(process, fault, startNanos)); } }
+  private void deliverFault(NodeSpec process, HostFault fault, long startNanos) {
+    try {
+      getControl(process).injectFault(fault);
+    } catch (ProcessUnreachableException _) {
+      pendingFaults.add(new PendingFault(process, fault, startNanos));
+    }
+  }
 
   /** Applies a permanent fault without parameters, such as OFFLINE, FULL or CLEAR. */
   public void injectFault(Collection<Integer> hostIds, HostFault.Action action) {
@@ -213,10 +264,20 @@ try { getControl(process).injectFault(fault); } catch (ProcessUnreachableExcepti
   }
 
   /** Enables or disables the latency and bandwidth limits of the hosts' specs. */
-  public void setShaping(boolean enabled) {
+  public synchronized void setShaping(boolean enabled) {
+    shaped = enabled;
+    updateKernelLinks();
 
     ConcurrentCalls.callTargets(
         listResponsiveProcesses(), process -> getControl(process).setShaping(enabled));
+  }
+
+  private void updateKernelLinks() {
+    if (kernelLinks != null && shaped) {
+      kernelLinks.addLimits(bandwidthMbitByPort);
+    } else if (kernelLinks != null) {
+      kernelLinks.removeLimits();
+    }
   }
 
   /** Waits until the cluster considers every host online that answers and is not removed. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.testkit.link.KernelLinks;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ public final class ClusterOptions {
   private int basePort;
   private boolean shortLived;
   private @Nullable EventSink events;
+  private @Nullable KernelLinks kernelLinks;
 
   /** Returns hostCount hosts without latency or bandwidth limits, spread over 20 providers. */
   public static List<HostSpec> createHostSpecs(int hostCount) {
@@ -81,6 +83,18 @@ public final class ClusterOptions {
   public ClusterOptions withShortLifetime() {
     shortLived = true;
     return this;
+  }
+
+  /**
+   * Lets links, unless it is null, impose the hosts' bandwidth. Their latency then does not apply.
+   */
+  public ClusterOptions withKernelLinks(@Nullable KernelLinks links) {
+    kernelLinks = links;
+    return this;
+  }
+
+  @Nullable KernelLinks getKernelLinks() {
+    return kernelLinks;
   }
 
   /** Replaces a role. The main method of mainClass must call {@link NodeMain#runNode}. */

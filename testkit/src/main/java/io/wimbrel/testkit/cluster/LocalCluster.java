@@ -13,19 +13,13 @@ import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
-import io.wimbrel.testkit.hosts.v1.HostState;
-import io.wimbrel.testkit.util.Waits;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
 
 /**
  * A cluster on this machine's loopback interface, with one JVM per node.
@@ -142,6 +136,7 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
         processes.startNodes(missingNodes.stream().filter(NodeSpec::storesData).toList());
         processes.launchNodes(missingNodes);
         var cluster = new LocalCluster(layout, processes, ports, options.getEvents(), resources);
+        cluster.hosts.setKernelLinks(options.getKernelLinks());
         cluster.completeStart(options.getHosts());
         return cluster;
       } catch (RuntimeException e) {
@@ -185,7 +180,10 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     ClusterFiles.writeEnvironment(layout, listGatewayUris(), subscriber);
   }
 
-  @Override public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) { peersByNode.forEach((node, peers) -> getNetworkTable(node).adjustCounts(peers, delta)); }
+  @Override
+  public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) {
+    peersByNode.forEach((node, peers) -> getNetworkTable(node).adjustCounts(peers, delta));
+  }
 
   @Override
   public void setBandwidth(NodeSpec node, double bandwidthMbit) {

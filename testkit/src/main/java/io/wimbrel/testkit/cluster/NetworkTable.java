@@ -72,9 +72,14 @@ public final class NetworkTable {
   }
 
   /** Starts (delta 1) or ends (delta -1) a partition from each of peers. */
-public void adjustCounts(PartitionedPeers peers, int delta) { peers.roles().forEach(role -> adjustRoleCount(role, delta)); peers.hostPorts().forEach(port -> adjustCount(port, delta)); }
+  public void adjustCounts(PartitionedPeers peers, int delta) {
+    peers.roles().forEach(role -> adjustRoleCount(role, delta));
+    peers.hostPorts().forEach(port -> adjustCount(port, delta));
+  }
 
-void adjustRoleCount(Role role, int delta) { adjustCount(PORT_COUNT + ROLES.indexOf(role), delta); }
+  void adjustRoleCount(Role role, int delta) {
+    adjustCount(PORT_COUNT + ROLES.indexOf(role), delta);
+  }
 
   private boolean isPartitioned(int index) {
     VarHandle.acquireFence();

@@ -1,9 +1,7 @@
 package io.wimbrel.testkit.distributed;
 
 import static java.util.Objects.requireNonNull;
-import java.nio.file.Path;
-import java.util.Map;
-import io.wimbrel.testkit.cluster.PartitionedPeers;
+
 import com.google.common.collect.HashMultiset;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
@@ -15,9 +13,12 @@ import io.wimbrel.testkit.cluster.ClusterHosts;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.cluster.PartitionedPeers;
 import io.wimbrel.testkit.hosts.HostControlClient;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** A new cluster of {@link ScenarioNode} processes, as its runner sees it. */
 public final class DistributedCluster implements ControlledCluster, AutoCloseable {
@@ -27,7 +28,11 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
   private final ClusterHosts hosts;
 
   private DistributedCluster(
-      ClusterConfig config, Endpoint address, ClusterOptions options, Path eventDirectory, ResourceStack resources) {
+      ClusterConfig config,
+      Endpoint address,
+      ClusterOptions options,
+      Path eventDirectory,
+      ResourceStack resources) {
     this.resources = resources;
     client = resources.addResource(new ClusterClient(config));
     processes = new RemoteProcesses(client.getContext().transport(), options, eventDirectory);
@@ -46,7 +51,11 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     hosts =
         resources.addResource(
             new ClusterHosts(
-                node -> new HostControlClient(node.name(), processes.getControlChannel(node), () -> processes.isRunning(node) && !processes.isSilent(node)),
+                node ->
+                    new HostControlClient(
+                        node.name(),
+                        processes.getControlChannel(node),
+                        () -> processes.isRunning(node) && !processes.isSilent(node)),
                 processes,
                 client,
                 options.getEvents(),
@@ -58,7 +67,10 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
     client.awaitShards();
   }
 
-  /** Listens on address, waits for the nodes that options counts, and adds the hosts. When the nodes stop, they deliver their logs to eventDirectory. */
+  /**
+   * Listens on address, waits for the nodes that options counts, and adds the hosts. When the nodes
+   * stop, they deliver their logs to eventDirectory.
+   */
   public static DistributedCluster awaitCluster(
       ClusterConfig config, Endpoint address, ClusterOptions options, Path eventDirectory) {
     if (options.getProcessCount(Role.METADATA) != config.metadataNodes().size()) {
@@ -100,20 +112,33 @@ public final class DistributedCluster implements ControlledCluster, AutoCloseabl
 
   @Override
   public void setBandwidth(NodeSpec node, double bandwidthMbit) {
-    processes.changeConditions(List.of(node), (_, conditions) -> conditions.setBandwidthMbit(bandwidthMbit)); }
+    processes.changeConditions(
+        List.of(node), (_, conditions) -> conditions.setBandwidthMbit(bandwidthMbit));
+  }
 
-@Override public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) {
-processes.changeConditions(peersByNode.keySet(), (node, conditions) -> {
-PartitionedPeers peers = requireNonNull(peersByNode.get(node));
-List<String> roles = adjustPeers(conditions.getPartitionedRolesList(), peers.roles().stream().map(Role::name).toList(), delta);
-List<Integer> ports = adjustPeers(conditions.getPartitionedHostPortsList(), peers.hostPorts(), delta);
-conditions.clearPartitionedRoles().addAllPartitionedRoles(roles);
-conditions.clearPartitionedHostPorts().addAllPartitionedHostPorts(ports); }); }
+  @Override
+  public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) {
+    processes.changeConditions(
+        peersByNode.keySet(),
+        (node, conditions) -> {
+          PartitionedPeers peers = requireNonNull(peersByNode.get(node));
+          List<String> roles =
+              adjustPeers(
+                  conditions.getPartitionedRolesList(),
+                  peers.roles().stream().map(Role::name).toList(),
+                  delta);
+          List<Integer> ports =
+              adjustPeers(conditions.getPartitionedHostPortsList(), peers.hostPorts(), delta);
+          conditions.clearPartitionedRoles().addAllPartitionedRoles(roles);
+          conditions.clearPartitionedHostPorts().addAllPartitionedHostPorts(ports);
+        });
+  }
 
-private static <T> List<T> adjustPeers(List<T> currentPeers, List<T> peers, int delta) {
-var counts = HashMultiset.create(currentPeers);
-peers.forEach(peer -> counts.setCount(peer, counts.count(peer) + delta));
-return List.copyOf(counts); }
+  private static <T> List<T> adjustPeers(List<T> currentPeers, List<T> peers, int delta) {
+    var counts = HashMultiset.create(currentPeers);
+    peers.forEach(peer -> counts.setCount(peer, counts.count(peer) + delta));
+    return List.copyOf(counts);
+  }
 
   @Override
   public void close() {

@@ -1,16 +1,16 @@
 package io.wimbrel.testkit.distributed;
 
-import io.wimbrel.testkit.distributed.v1.EventLogBlock;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.google.protobuf.ByteString;
+import io.wimbrel.testkit.distributed.v1.EventLogBlock;
 import io.wimbrel.testkit.history.EventLogFormat;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.io.InputStream;
 import io.wimbrel.testkit.history.EventRecorder;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** Copies event logs from a node to the runner in blocks, each of which can be sent repeatedly. */
 final class EventLogBlocks {
@@ -21,8 +21,11 @@ final class EventLogBlocks {
 
   /** Reads the logs of all incarnations of the node with this name. */
   static void readBlocks(Path eventDirectory, String name, Consumer<EventLogBlock> consumer) {
-    for (int incarnation = 0; incarnation < EventRecorder.countLogs(eventDirectory, name); incarnation++) {
-      try (InputStream log = Files.newInputStream(EventLogFormat.resolveLog(eventDirectory, name, incarnation))) {
+    for (int incarnation = 0;
+        incarnation < EventRecorder.countLogs(eventDirectory, name);
+        incarnation++) {
+      try (InputStream log =
+          Files.newInputStream(EventLogFormat.resolveLog(eventDirectory, name, incarnation))) {
         var block = EventLogBlock.newBuilder().setName(name).setIncarnation(incarnation);
         do {
           consumer.accept(block.setData(ByteString.copyFrom(log.readNBytes(BLOCK_BYTES))).build());
@@ -36,7 +39,14 @@ final class EventLogBlocks {
 
   /** The caller must have checked that the block's name is that of a node. */
   static void writeBlock(Path eventDirectory, EventLogBlock block) {
-    try (var log = new RandomAccessFile(EventLogFormat.resolveLog(Files.createDirectories(eventDirectory), block.getName(), block.getIncarnation()).toFile(), "rw")) {
+    try (var log =
+        new RandomAccessFile(
+            EventLogFormat.resolveLog(
+                    Files.createDirectories(eventDirectory),
+                    block.getName(),
+                    block.getIncarnation())
+                .toFile(),
+            "rw")) {
       log.seek(block.getOffset());
       log.write(block.getData().toByteArray());
     } catch (IOException e) {

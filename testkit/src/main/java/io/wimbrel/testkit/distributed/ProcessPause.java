@@ -1,7 +1,5 @@
 package io.wimbrel.testkit.distributed;
 
-import java.util.stream.Stream;
-import java.time.Duration;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -11,6 +9,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.stream.Stream;
 
 /** Stops this process with SIGSTOP. A kernel timer sends the SIGCONT, so no helper is needed. */
 final class ProcessPause {
@@ -33,7 +33,9 @@ final class ProcessPause {
       MemorySegment timerPointer = arena.allocate(ADDRESS);
       callFunction("timer_create", CLOCK_MONOTONIC, event, timerPointer);
       MemorySegment timer = timerPointer.get(ADDRESS, 0);
-      MemorySegment times = arena.allocateFrom(JAVA_LONG, 0, REPEAT_NANOS, duration.toSeconds(), duration.toNanosPart());
+      MemorySegment times =
+          arena.allocateFrom(
+              JAVA_LONG, 0, REPEAT_NANOS, duration.toSeconds(), duration.toNanosPart());
       callFunction("timer_settime", timer, 0, times, MemorySegment.NULL);
       callFunction("raise", SIGSTOP);
       callFunction("timer_delete", timer);
@@ -44,10 +46,19 @@ final class ProcessPause {
   @SuppressWarnings("restricted")
   private static void callFunction(String name, Object... arguments) {
     Linker linker = Linker.nativeLinker();
-    MemoryLayout[] layouts = Stream.of(arguments).map(argument -> argument instanceof Integer ? JAVA_INT : ADDRESS).toArray(MemoryLayout[]::new);
+    MemoryLayout[] layouts =
+        Stream.of(arguments)
+            .map(argument -> argument instanceof Integer ? JAVA_INT : ADDRESS)
+            .toArray(MemoryLayout[]::new);
     int result;
     try {
-      result = (int) linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, layouts)).invokeWithArguments(arguments);
+      result =
+          (int)
+              linker
+                  .downcallHandle(
+                      linker.defaultLookup().findOrThrow(name),
+                      FunctionDescriptor.of(JAVA_INT, layouts))
+                  .invokeWithArguments(arguments);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call " + name, e);
     }

@@ -1,13 +1,13 @@
 package io.wimbrel.testkit.distributed;
 
-import java.util.function.Consumer;
-import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The runner's record of one node, across its incarnations. */
 final class RemoteNode {
@@ -18,10 +18,12 @@ final class RemoteNode {
   private boolean startAllowed = true;
   private boolean restartedUnexpectedly;
   private final NodeConditions.Builder conditions = NodeConditions.newBuilder();
-private int expectedFailureCount;
+  private int expectedFailureCount;
 
-/** The node restarted while a machine failure was expected, and no event has recorded that yet. */
-private boolean failed;
+  /**
+   * The node restarted while a machine failure was expected, and no event has recorded that yet.
+   */
+  private boolean failed;
 
   synchronized NodeDirective.Action acceptHeartbeat(NodeHeartbeat next) {
     if (isRegistered() && !next.getAddress().equals(heartbeat.getAddress())) {
@@ -38,32 +40,63 @@ private boolean failed;
       return NodeDirective.Action.HALT;
     }
     if (next.getIncarnation() == lastHeartbeats.size()) {
-      if (heartbeat.getIncarnation() > killedIncarnation) { handleRestart(); }
+      if (heartbeat.getIncarnation() > killedIncarnation) {
+        handleRestart();
+      }
       lastHeartbeats.add(next);
     }
     lastHeartbeats.set(next.getIncarnation(), next);
     heartbeat = next;
-    heartbeatNanos = System.nanoTime(); if (heartbeatNanos - conditions.getPauseEndNs() >= 0) { conditions.clearPauseEndNs(); }
+    heartbeatNanos = System.nanoTime();
+    if (heartbeatNanos - conditions.getPauseEndNs() >= 0) {
+      conditions.clearPauseEndNs();
+    }
     return startAllowed ? NodeDirective.Action.RUN : NodeDirective.Action.WAIT;
   }
 
-  private void handleRestart() { if (expectedFailureCount > 0) { markKilled(); failed = true; } else { restartedUnexpectedly = true; } }
+  private void handleRestart() {
+    if (expectedFailureCount > 0) {
+      markKilled();
+      failed = true;
+    } else {
+      restartedUnexpectedly = true;
+    }
+  }
 
-/** Counts another message than a heartbeat as a sign that the process runs. */
-synchronized void recordContact() { heartbeatNanos = System.nanoTime(); }
+  /** Counts another message than a heartbeat as a sign that the process runs. */
+  synchronized void recordContact() {
+    heartbeatNanos = System.nanoTime();
+  }
 
-synchronized void adjustExpectedFailures(int delta) { expectedFailureCount += delta; }
+  synchronized void adjustExpectedFailures(int delta) {
+    expectedFailureCount += delta;
+  }
 
-synchronized NodeConditions getConditions() { return conditions.build(); }
+  synchronized NodeConditions getConditions() {
+    return conditions.build();
+  }
 
-synchronized void changeConditions(Consumer<NodeConditions.Builder> change) { change.accept(conditions.setVersion(conditions.getVersion() + 1)); }
+  synchronized void changeConditions(Consumer<NodeConditions.Builder> change) {
+    change.accept(conditions.setVersion(conditions.getVersion() + 1));
+  }
 
-/** A node that is paused or not running applies them with its next heartbeat. */
-synchronized boolean hasPendingConditions() { return isReady() && heartbeat.getConditionsVersion() < conditions.getVersion(); }
+  /** A node that is paused or not running applies them with its next heartbeat. */
+  synchronized boolean hasPendingConditions() {
+    return isReady() && heartbeat.getConditionsVersion() < conditions.getVersion();
+  }
 
-synchronized boolean isPaused() { return conditions.hasPauseEndNs(); }
+  synchronized boolean isPaused() {
+    return conditions.hasPauseEndNs();
+  }
 
-synchronized void markKilled() { if (!failed) { killedIncarnation = heartbeat.getIncarnation(); } failed = false; startAllowed = false; conditions.clearPauseEndNs(); }
+  synchronized void markKilled() {
+    if (!failed) {
+      killedIncarnation = heartbeat.getIncarnation();
+    }
+    failed = false;
+    startAllowed = false;
+    conditions.clearPauseEndNs();
+  }
 
   synchronized void allowStart() {
     startAllowed = true;
@@ -92,7 +125,8 @@ synchronized void markKilled() { if (!failed) { killedIncarnation = heartbeat.ge
   }
 
   synchronized boolean isSilentFor(Duration duration) {
-    long silenceStartNanos = isPaused() ? conditions.getPauseEndNs() : heartbeatNanos; return failed || (hasProcess() && System.nanoTime() - silenceStartNanos > duration.toNanos());
+    long silenceStartNanos = isPaused() ? conditions.getPauseEndNs() : heartbeatNanos;
+    return failed || (hasProcess() && System.nanoTime() - silenceStartNanos > duration.toNanos());
   }
 
   synchronized boolean hasRestartedUnexpectedly() {

@@ -1,14 +1,7 @@
 package io.wimbrel.testkit.distributed;
 
-import java.nio.file.Path;
-import io.wimbrel.testkit.distributed.v1.NodeConditions;
-import io.grpc.MethodDescriptor;
-import io.wimbrel.testkit.distributed.v1.EventLogBlock;
-import java.util.function.BiConsumer;
-import java.util.Collection;
-import static java.util.Objects.requireNonNull;
-
 import io.grpc.Channel;
+import io.grpc.MethodDescriptor;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
@@ -20,17 +13,22 @@ import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.ProcessControl;
 import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.distributed.v1.EventLogBlock;
+import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
 import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
 import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc;
 import io.wimbrel.testkit.util.ConcurrentCalls;
 import io.wimbrel.testkit.util.Waits;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,11 +46,13 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
   private static final int MAX_LISTED_NAMES = 20;
 
   private final RpcTransport transport;
-  private final Path eventDirectory; private final List<NodeSpec> specs;
+  private final Path eventDirectory;
+  private final List<NodeSpec> specs;
   private final Map<String, RemoteNode> nodesByName = new HashMap<>();
   private volatile boolean stopping;
 
-  RemoteProcesses(RpcTransport transport, ClusterOptions options, Path eventDirectory) { this.eventDirectory = eventDirectory;
+  RemoteProcesses(RpcTransport transport, ClusterOptions options, Path eventDirectory) {
+    this.eventDirectory = eventDirectory;
     this.transport = transport;
     specs =
         Stream.of(Role.values())
@@ -69,10 +69,19 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     Rpcs.respond(response, () -> CompletableFuture.completedFuture(createDirective(heartbeat)));
   }
 
-  @Override public void storeEventLog(EventLogBlock block, StreamObserver<Empty> response) {
-Rpcs.respond(response, () -> { getNode(block.getName()).recordContact(); EventLogBlocks.writeBlock(eventDirectory, block); return CompletableFuture.completedFuture(Empty.getDefaultInstance()); }); }
+  @Override
+  public void storeEventLog(EventLogBlock block, StreamObserver<Empty> response) {
+    Rpcs.respond(
+        response,
+        () -> {
+          getNode(block.getName()).recordContact();
+          EventLogBlocks.writeBlock(eventDirectory, block);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+  }
 
-private NodeDirective createDirective(NodeHeartbeat heartbeat) { RemoteNode node = getNode(heartbeat.getName());
+  private NodeDirective createDirective(NodeHeartbeat heartbeat) {
+    RemoteNode node = getNode(heartbeat.getName());
     NodeDirective.Action action = node.acceptHeartbeat(heartbeat);
     return NodeDirective.newBuilder()
         .setAction(stopping ? NodeDirective.Action.STOP : action)
@@ -106,7 +115,10 @@ private NodeDirective createDirective(NodeHeartbeat heartbeat) { RemoteNode node
     return getNode(node).isReady();
   }
 
-  /** Returns whether a node that was not killed has missed five heartbeats in a row, or has restarted while its failure was expected. */
+  /**
+   * Returns whether a node that was not killed has missed five heartbeats in a row, or has
+   * restarted while its failure was expected.
+   */
   public boolean isSilent(NodeSpec node) {
     return getNode(node)
         .isSilentFor(
@@ -140,32 +152,48 @@ private NodeDirective createDirective(NodeHeartbeat heartbeat) { RemoteNode node
   }
 
   /** Begins (delta 1) or ends (delta -1) a period in which machines of role may fail. */
-public void adjustExpectedFailures(Role role, int delta) { listNodes(role).forEach(node -> getNode(node).adjustExpectedFailures(delta)); }
+  public void adjustExpectedFailures(Role role, int delta) {
+    listNodes(role).forEach(node -> getNode(node).adjustExpectedFailures(delta));
+  }
 
-/** Makes nodes stop themselves for duration. The returned action waits until they run again. */
-public Runnable pauseNodes(List<NodeSpec> nodes, Duration duration) {
-long endNanos = System.nanoTime() + duration.toNanos();
-changeConditions(nodes, (_, conditions) -> conditions.setPauseEndNs(endNanos));
-return () -> awaitResponse(nodes, "resumed", RemoteNode::isPaused); }
+  /** Makes nodes stop themselves for duration. The returned action waits until they run again. */
+  public Runnable pauseNodes(List<NodeSpec> nodes, Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    changeConditions(nodes, (_, conditions) -> conditions.setPauseEndNs(endNanos));
+    return () -> awaitResponse(nodes, "resumed", RemoteNode::isPaused);
+  }
 
-/** Returns once the change is in effect on those of nodes that run. */
-void changeConditions(Collection<NodeSpec> nodes, BiConsumer<NodeSpec, NodeConditions.Builder> change) {
-for (NodeSpec node : nodes) {
-boolean reachable = isResponsive(node) && !isSilent(node);
-getNode(node).changeConditions(conditions -> change.accept(node, conditions));
-if (reachable) {
-// A node that pauses may not answer.
-Thread.startVirtualThread(() -> callNode(node, NodeFaultServiceGrpc.getRequestHeartbeatMethod())); } }
-awaitResponse(nodes, "applied their conditions", RemoteNode::hasPendingConditions); }
+  /** Returns once the change is in effect on those of nodes that run. */
+  void changeConditions(
+      Collection<NodeSpec> nodes, BiConsumer<NodeSpec, NodeConditions.Builder> change) {
+    for (NodeSpec node : nodes) {
+      boolean reachable = isResponsive(node) && !isSilent(node);
+      getNode(node).changeConditions(conditions -> change.accept(node, conditions));
+      if (reachable) {
+        // A node that pauses may not answer.
+        Thread.startVirtualThread(
+            () -> callNode(node, NodeFaultServiceGrpc.getRequestHeartbeatMethod()));
+      }
+    }
+    awaitResponse(nodes, "applied their conditions", RemoteNode::hasPendingConditions);
+  }
 
-private void awaitResponse(Collection<NodeSpec> nodes, String state, Predicate<RemoteNode> pending) {
-Waits.waitUntil("the nodes have " + state, START_TIMEOUT, () -> nodes.stream().allMatch(node -> !pending.test(getNode(node)) || isSilent(node))); }
+  private void awaitResponse(
+      Collection<NodeSpec> nodes, String state, Predicate<RemoteNode> pending) {
+    Waits.waitUntil(
+        "the nodes have " + state,
+        START_TIMEOUT,
+        () -> nodes.stream().allMatch(node -> !pending.test(getNode(node)) || isSilent(node)));
+  }
 
-/** Ignores a failure, because the response to the node's next heartbeat has the same effect. */
-private void callNode(NodeSpec node, MethodDescriptor<Empty, Empty> method) {
-Rpcs.callUnary(getControlChannel(node), method, Empty.getDefaultInstance(), CALL_TIMEOUT).exceptionally(_ -> Empty.getDefaultInstance()).join(); }
+  /** Ignores a failure, because the response to the node's next heartbeat has the same effect. */
+  private void callNode(NodeSpec node, MethodDescriptor<Empty, Empty> method) {
+    Rpcs.callUnary(getControlChannel(node), method, Empty.getDefaultInstance(), CALL_TIMEOUT)
+        .exceptionally(_ -> Empty.getDefaultInstance())
+        .join();
+  }
 
-@Override
+  @Override
   public ProcessUsage readUsage(Role role) {
     return streamLastHeartbeats(listNodes(role))
         .map(heartbeat -> new ProcessUsage(heartbeat.getCpuS(), heartbeat.getPeakRssMib()))
@@ -214,7 +242,15 @@ Rpcs.callUnary(getControlChannel(node), method, Empty.getDefaultInstance(), CALL
     return nodes.stream().flatMap(node -> getNode(node).listLastHeartbeats().stream());
   }
 
-  private RemoteNode getNode(NodeSpec node) { return getNode(node.name()); }
+  private RemoteNode getNode(NodeSpec node) {
+    return getNode(node.name());
+  }
 
-private RemoteNode getNode(String name) { RemoteNode node = nodesByName.get(name); if (node == null) { throw new IllegalArgumentException("the scenario's cluster has no node " + name); } return node; }
+  private RemoteNode getNode(String name) {
+    RemoteNode node = nodesByName.get(name);
+    if (node == null) {
+      throw new IllegalArgumentException("the scenario's cluster has no node " + name);
+    }
+    return node;
+  }
 }

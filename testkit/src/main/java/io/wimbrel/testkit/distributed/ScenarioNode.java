@@ -1,12 +1,6 @@
 package io.wimbrel.testkit.distributed;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.wimbrel.testkit.distributed.v1.NodeConditions;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.testkit.cluster.PartitionedPeers;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc.NodeRegistryServiceBlockingStub;
 import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -17,16 +11,20 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.RpcTransport;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClockSampled;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.testkit.cluster.NetworkTable;
 import io.wimbrel.testkit.cluster.NodeNetwork;
+import io.wimbrel.testkit.cluster.PartitionedPeers;
 import io.wimbrel.testkit.cluster.PieceCounterSampler;
 import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
 import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
 import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc;
+import io.wimbrel.testkit.distributed.v1.NodeRegistryServiceGrpc.NodeRegistryServiceBlockingStub;
 import io.wimbrel.testkit.history.EventRecorder;
 import io.wimbrel.testkit.hosts.LocalHostProcess;
 import io.wimbrel.testkit.util.Waits;
@@ -34,6 +32,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,14 +49,18 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RUNNER_TIMEOUT = Duration.ofMinutes(2);
 
-/** These follow each other at once, because the slow first ones give loose bounds on the clock. */
-private static final int INITIAL_HEARTBEAT_COUNT = 10;
+  /**
+   * These follow each other at once, because the slow first ones give loose bounds on the clock.
+   */
+  private static final int INITIAL_HEARTBEAT_COUNT = 10;
 
   private final ScenarioNodeOptions options;
   private final RpcTransport transport;
   private final NodeHeartbeat.Builder heartbeat;
   private final NetworkTable networkTable = new NetworkTable();
-  private final Semaphore heartbeatRequests = new Semaphore(INITIAL_HEARTBEAT_COUNT); private PartitionedPeers partitionedPeers = new PartitionedPeers(List.of(), List.of()); private volatile boolean ready;
+  private final Semaphore heartbeatRequests = new Semaphore(INITIAL_HEARTBEAT_COUNT);
+  private PartitionedPeers partitionedPeers = new PartitionedPeers(List.of(), List.of());
+  private volatile boolean ready;
 
   private record Exchange(NodeDirective directive, ClockSampled clockSample) {}
 
@@ -90,7 +94,8 @@ private static final int INITIAL_HEARTBEAT_COUNT = 10;
       boolean started = false;
       while (true) {
         recorder.recordEvent(exchange::clockSample);
-        NodeDirective.Action action = exchange.directive().getAction(); if (action == NodeDirective.Action.STOP) {
+        NodeDirective.Action action = exchange.directive().getAction();
+        if (action == NodeDirective.Action.STOP) {
           break;
         } else if (action == NodeDirective.Action.HALT) {
           Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
@@ -105,8 +110,14 @@ private static final int INITIAL_HEARTBEAT_COUNT = 10;
         exchange = exchangeHeartbeat(RUNNER_TIMEOUT.toNanos());
       }
     }
-    EventLogBlocks.readBlocks(options.eventDirectory(), options.name(), block -> callRunner(RUNNER_TIMEOUT.toNanos(), stub -> stub.withCompression("gzip").storeEventLog(block)));
-heartbeat.setEventCount(recorder.getEventCount()).setStopped(true);
+    EventLogBlocks.readBlocks(
+        options.eventDirectory(),
+        options.name(),
+        block ->
+            callRunner(
+                RUNNER_TIMEOUT.toNanos(),
+                stub -> stub.withCompression("gzip").storeEventLog(block)));
+    heartbeat.setEventCount(recorder.getEventCount()).setStopped(true);
     try {
       exchangeHeartbeat(0);
     } catch (IllegalStateException e) {
@@ -119,35 +130,63 @@ heartbeat.setEventCount(recorder.getEventCount()).setStopped(true);
     Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
   }
 
-  @Override public void requestHeartbeat(Empty request, StreamObserver<Empty> response) { heartbeatRequests.release(); Rpcs.respond(response, () -> CompletableFuture.completedFuture(request)); }
+  @Override
+  public void requestHeartbeat(Empty request, StreamObserver<Empty> response) {
+    heartbeatRequests.release();
+    Rpcs.respond(response, () -> CompletableFuture.completedFuture(request));
+  }
 
-/** Applies the directive's conditions, and returns when the next heartbeat is due. */
-private void awaitNextHeartbeat(NodeDirective directive) {
-NodeConditions conditions = directive.getConditions();
-long pauseNanos = conditions.getPauseEndNs() - directive.getRunnerTimeNs();
-if (conditions.getVersion() != heartbeat.getConditionsVersion()) {
-var peers = new PartitionedPeers(conditions.getPartitionedRolesList().stream().map(Role::valueOf).toList(), conditions.getPartitionedHostPortsList());
-networkTable.adjustCounts(peers, 1); networkTable.adjustCounts(partitionedPeers, -1); partitionedPeers = peers;
-networkTable.setBandwidthMbit(conditions.getBandwidthMbit());
-heartbeat.setConditionsVersion(conditions.getVersion());
-} else if (conditions.hasPauseEndNs() && pauseNanos > 0) { ProcessPause.pauseProcess(Duration.ofNanos(pauseNanos));
-} else { var _ = Uninterruptibles.tryAcquireUninterruptibly(heartbeatRequests, getHeartbeatInterval(options.getRole())); } }
+  /** Applies the directive's conditions, and returns when the next heartbeat is due. */
+  private void awaitNextHeartbeat(NodeDirective directive) {
+    NodeConditions conditions = directive.getConditions();
+    long pauseNanos = conditions.getPauseEndNs() - directive.getRunnerTimeNs();
+    if (conditions.getVersion() != heartbeat.getConditionsVersion()) {
+      var peers =
+          new PartitionedPeers(
+              conditions.getPartitionedRolesList().stream().map(Role::valueOf).toList(),
+              conditions.getPartitionedHostPortsList());
+      networkTable.adjustCounts(peers, 1);
+      networkTable.adjustCounts(partitionedPeers, -1);
+      partitionedPeers = peers;
+      networkTable.setBandwidthMbit(conditions.getBandwidthMbit());
+      heartbeat.setConditionsVersion(conditions.getVersion());
+    } else if (conditions.hasPauseEndNs() && pauseNanos > 0) {
+      ProcessPause.pauseProcess(Duration.ofNanos(pauseNanos));
+    } else {
+      var _ =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              heartbeatRequests, getHeartbeatInterval(options.getRole()));
+    }
+  }
 
-private Exchange exchangeHeartbeat(long timeoutNanos) { return callRunner(timeoutNanos, this::sendHeartbeat); }
+  private Exchange exchangeHeartbeat(long timeoutNanos) {
+    return callRunner(timeoutNanos, this::sendHeartbeat);
+  }
 
-private Exchange sendHeartbeat(NodeRegistryServiceBlockingStub stub) {
-ProcessUsage usage = ProcessUsage.readUsage(ProcessHandle.current().pid());
-NodeHeartbeat request = heartbeat.setReady(ready).setCpuS(usage.cpuSeconds()).setPeakRssMib(usage.peakRssMib()).build();
-var sample = ClockSampled.newBuilder().setSentNs(System.nanoTime());
-NodeDirective directive = stub.sendHeartbeat(request);
-sample.setReceivedNs(System.nanoTime()).setRunnerNs(directive.getRunnerTimeNs());
-return new Exchange(directive, sample.build()); }
+  private Exchange sendHeartbeat(NodeRegistryServiceBlockingStub stub) {
+    ProcessUsage usage = ProcessUsage.readUsage(ProcessHandle.current().pid());
+    NodeHeartbeat request =
+        heartbeat
+            .setReady(ready)
+            .setCpuS(usage.cpuSeconds())
+            .setPeakRssMib(usage.peakRssMib())
+            .build();
+    var sample = ClockSampled.newBuilder().setSentNs(System.nanoTime());
+    NodeDirective directive = stub.sendHeartbeat(request);
+    sample.setReceivedNs(System.nanoTime()).setRunnerNs(directive.getRunnerTimeNs());
+    return new Exchange(directive, sample.build());
+  }
 
-/** Repeats call until the runner answers it, or timeoutNanos have passed. */
-private <T> T callRunner(long timeoutNanos, Function<NodeRegistryServiceBlockingStub, T> call) {
-long startNanos = System.nanoTime();
-var stub = NodeRegistryServiceGrpc.newBlockingStub(transport.getChannel(options.runnerAddress(), Role.ADMIN));
-while (true) { try { return call.apply(stub.withDeadlineAfter(HEARTBEAT_TIMEOUT)); } catch (StatusRuntimeException e) {
+  /** Repeats call until the runner answers it, or timeoutNanos have passed. */
+  private <T> T callRunner(long timeoutNanos, Function<NodeRegistryServiceBlockingStub, T> call) {
+    long startNanos = System.nanoTime();
+    var stub =
+        NodeRegistryServiceGrpc.newBlockingStub(
+            transport.getChannel(options.runnerAddress(), Role.ADMIN));
+    while (true) {
+      try {
+        return call.apply(stub.withDeadlineAfter(HEARTBEAT_TIMEOUT));
+      } catch (StatusRuntimeException e) {
         Status.Code code = e.getStatus().getCode();
         if (code == Status.Code.INVALID_ARGUMENT || code == Status.Code.FAILED_PRECONDITION) {
           throw new IllegalArgumentException(e.getStatus().getDescription(), e);

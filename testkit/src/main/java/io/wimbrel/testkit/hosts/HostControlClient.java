@@ -1,15 +1,10 @@
 package io.wimbrel.testkit.hosts;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.wimbrel.protocol.v1.Empty;
@@ -28,8 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,23 +39,30 @@ public final class HostControlClient implements AutoCloseable {
   static final String ENDPOINT_FILE = "endpoint";
   static final Metadata.Key<String> TOKEN_HEADER =
       Metadata.Key.of("wimbrel-token", Metadata.ASCII_STRING_MARSHALLER);
-  private static final Duration TIMEOUT = Duration.ofSeconds(60); private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private interface ChannelSource {
     Channel getChannel() throws IOException;
   }
 
   private final String processName;
-  private final ChannelSource channelSource; private final BooleanSupplier reachable;
+  private final ChannelSource channelSource;
+  private final BooleanSupplier reachable;
   private @Nullable ManagedChannel channel;
 
   public HostControlClient(Path controlDirectory) {
     processName = "the host process of " + controlDirectory;
-    channelSource = () -> openChannel(controlDirectory); reachable = () -> true;
+    channelSource = () -> openChannel(controlDirectory);
+    reachable = () -> true;
   }
 
-  /** Controls a process on another machine. The caller closes remoteChannel. Calls throw {@link ProcessUnreachableException} once reachable is false. */
-  public HostControlClient(String processName, Channel remoteChannel, BooleanSupplier reachable) { this.reachable = reachable;
+  /**
+   * Controls a process on another machine. The caller closes remoteChannel. Calls throw {@link
+   * ProcessUnreachableException} once reachable is false.
+   */
+  public HostControlClient(String processName, Channel remoteChannel, BooleanSupplier reachable) {
+    this.reachable = reachable;
     this.processName = processName;
     channelSource = () -> remoteChannel;
   }
@@ -87,7 +92,10 @@ public final class HostControlClient implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {
-        return awaitResponse(call.apply(HostControlServiceGrpc.newFutureStub(channelSource.getChannel()).withDeadlineAfter(TIMEOUT)));
+        return awaitResponse(
+            call.apply(
+                HostControlServiceGrpc.newFutureStub(channelSource.getChannel())
+                    .withDeadlineAfter(TIMEOUT)));
       } catch (IOException | ExecutionException e) {
         Status status = e instanceof IOException ? Status.UNAVAILABLE : Status.fromThrowable(e);
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
@@ -103,14 +111,18 @@ public final class HostControlClient implements AutoCloseable {
   }
 
   private <T> T awaitResponse(Future<T> response) throws ExecutionException {
-while (reachable.getAsBoolean()) {
-try { return Uninterruptibles.getUninterruptibly(response, POLL_INTERVAL); } catch (TimeoutException _) {
-// The call is still in progress.
-} }
-response.cancel(true);
-throw new ProcessUnreachableException(processName); }
+    while (reachable.getAsBoolean()) {
+      try {
+        return Uninterruptibles.getUninterruptibly(response, POLL_INTERVAL);
+      } catch (TimeoutException _) {
+        // The call is still in progress.
+      }
+    }
+    response.cancel(true);
+    throw new ProcessUnreachableException(processName);
+  }
 
-private ManagedChannel openChannel(Path controlDirectory) throws IOException {
+  private ManagedChannel openChannel(Path controlDirectory) throws IOException {
     if (channel == null) {
       var endpoint =
           ControlEndpoint.parseFrom(Files.readAllBytes(controlDirectory.resolve(ENDPOINT_FILE)));

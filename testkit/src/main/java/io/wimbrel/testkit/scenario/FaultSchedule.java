@@ -1,12 +1,11 @@
 package io.wimbrel.testkit.scenario;
 
-import io.wimbrel.testkit.util.ConcurrentCalls;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.ControlledCluster;
-import io.wimbrel.testkit.cluster.NodeSpec;
+import io.wimbrel.testkit.util.ConcurrentCalls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,17 +36,19 @@ final class FaultSchedule {
   /** Applies or lifts the limits of the links of hosts, workers and gateways. */
   static void setLinkLimits(Scenario scenario, ControlledCluster cluster, boolean enabled) {
     cluster.getHosts().setShaping(enabled);
-    ConcurrentCalls.callTargets(cluster.getProcesses().listNodes(), node -> {
-      Double bandwidthMbit =
-          switch (node.role()) {
-            case WORKER -> scenario.cluster().workerBandwidthMbit();
-            case GATEWAY -> scenario.cluster().gatewayBandwidthMbit();
-            default -> null;
-          };
-      if (bandwidthMbit != null) {
-        cluster.setBandwidth(node, enabled ? bandwidthMbit : 0);
-      }
-    });
+    ConcurrentCalls.callTargets(
+        cluster.getProcesses().listNodes(),
+        node -> {
+          Double bandwidthMbit =
+              switch (node.role()) {
+                case WORKER -> scenario.cluster().workerBandwidthMbit();
+                case GATEWAY -> scenario.cluster().gatewayBandwidthMbit();
+                default -> null;
+              };
+          if (bandwidthMbit != null) {
+            cluster.setBandwidth(node, enabled ? bandwidthMbit : 0);
+          }
+        });
   }
 
   static void startFaults(
@@ -70,7 +71,7 @@ final class FaultSchedule {
       CompletableFuture<Boolean> previousStart = lastStart;
       var start = new CompletableFuture<Boolean>();
       // The time of a machine failure is not the runner's choice, so no event waits for it.
- lastStart = event.select().equals("silent") ? lastStart : start;
+      lastStart = event.select().equals("silent") ? lastStart : start;
       timeline.startTask(
           name,
           () -> {

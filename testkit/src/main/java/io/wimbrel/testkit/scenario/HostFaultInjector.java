@@ -1,9 +1,9 @@
 package io.wimbrel.testkit.scenario;
 
-import io.grpc.Context;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.grpc.Context;
 import io.wimbrel.protocol.v1.ScenarioFaultPhase;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
 import io.wimbrel.testkit.cluster.LocalHost;
@@ -190,8 +190,18 @@ final class HostFaultInjector extends FaultInjector {
     timeline.startTask(
         "hosts_join",
         () -> {
-          int addedCount = 0; while (addedCount < specs.size() && !timeline.hasEnded()) { List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
-            if (hostProcesses.isEmpty()) { Waits.sleepFor(Duration.ofMillis(100)); } else { addedCount += cluster.getHosts().addHosts(specs.subList(addedCount, specs.size()), hostProcesses).size(); }
+          int addedCount = 0;
+          while (addedCount < specs.size() && !timeline.hasEnded()) {
+            List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
+            if (hostProcesses.isEmpty()) {
+              Waits.sleepFor(Duration.ofMillis(100));
+            } else {
+              addedCount +=
+                  cluster
+                      .getHosts()
+                      .addHosts(specs.subList(addedCount, specs.size()), hostProcesses)
+                      .size();
+            }
           }
         });
   }

@@ -1,10 +1,10 @@
 package io.wimbrel.testkit.scenario;
 
-import io.grpc.Context;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.grpc.Channel;
+import io.grpc.Context;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -14,7 +14,6 @@ import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
-import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeProcess;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.ProcessControl;
@@ -44,9 +43,12 @@ final class ProcessFaultInjector extends FaultInjector {
   @Override
   void startEvent(int eventIndex, RandomGenerator random) {
     ScenarioEvent event = scenario.events().get(eventIndex);
-    if (event.select().equals("silent") && processes instanceof RemoteProcesses remoteProcesses) { recordMachineFailure(eventIndex, remoteProcesses); return; }
-List<NodeSpec> candidates = orderCandidates(event, random);
-synchronized (injectionLock) {
+    if (event.select().equals("silent") && processes instanceof RemoteProcesses remoteProcesses) {
+      recordMachineFailure(eventIndex, remoteProcesses);
+      return;
+    }
+    List<NodeSpec> candidates = orderCandidates(event, random);
+    synchronized (injectionLock) {
       boolean selectAll = event.select().equals("all");
       boolean killing = event.action() == FaultAction.PROCESS_KILL;
       List<NodeSpec> nodes =
@@ -55,51 +57,72 @@ synchronized (injectionLock) {
                   selectAll && killing ? processes.isRunning(node) : processes.isResponsive(node))
               .limit(selectAll ? candidates.size() : event.count())
               .toList();
-      injectFault(eventIndex, nodes); } }
+      injectFault(eventIndex, nodes);
+    }
+  }
 
-private void injectFault(int eventIndex, List<NodeSpec> nodes) {
-ScenarioEvent event = scenario.events().get(eventIndex);
-var record =
-          ScenarioProcessFault.newBuilder()
-              .setFaultId(timeline.allocateFaultId())
-              .setAction(event.action().toString())
-              .setEventIndex(eventIndex)
-              .addAllProcessNames(nodes.stream().map(NodeSpec::name).toList())
-              .addAllFromRoles(event.from().stream().map(Role::toString).toList())
-              .setDisk(event.action() == FaultAction.PROCESS_KILL ? event.disk() : "")
-              .build();
-      double startTime = timeline.getTimeSeconds(); double endTime = Math.min(timeline.getRecoveryTimeSeconds(), startTime + requireNonNullElse(event.durationS(), Double.POSITIVE_INFINITY));
-      recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING);
-      Runnable recovery = applyFault(event, nodes, endTime);
-      recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTED);
-      timeline.reportFault(
-          event,
-          nodes.isEmpty()
-              ? "no " + event.role() + " process is running"
-              : String.join(", ", record.getProcessNamesList()),
-          startTime);
-      timeline.startTask(
-          "the end of events[" + eventIndex + "]",
-          () -> {
-            timeline.sleepUntil(endTime);
-            recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDING);
-            recovery.run(); if (event.role() == Role.HOST) { cluster.getHosts().deliverPendingFaults(); }
-            recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDED);
-            if (event.role() == Role.HOST) {
-              cluster.getHosts().registerNewHosts();
-            }
-          }); }
+  private void injectFault(int eventIndex, List<NodeSpec> nodes) {
+    ScenarioEvent event = scenario.events().get(eventIndex);
+    var record =
+        ScenarioProcessFault.newBuilder()
+            .setFaultId(timeline.allocateFaultId())
+            .setAction(event.action().toString())
+            .setEventIndex(eventIndex)
+            .addAllProcessNames(nodes.stream().map(NodeSpec::name).toList())
+            .addAllFromRoles(event.from().stream().map(Role::toString).toList())
+            .setDisk(event.action() == FaultAction.PROCESS_KILL ? event.disk() : "")
+            .build();
+    double startTime = timeline.getTimeSeconds();
+    double endTime =
+        Math.min(
+            timeline.getRecoveryTimeSeconds(),
+            startTime + requireNonNullElse(event.durationS(), Double.POSITIVE_INFINITY));
+    recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING);
+    Runnable recovery = applyFault(event, nodes, endTime);
+    recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTED);
+    timeline.reportFault(
+        event,
+        nodes.isEmpty()
+            ? "no " + event.role() + " process is running"
+            : String.join(", ", record.getProcessNamesList()),
+        startTime);
+    timeline.startTask(
+        "the end of events[" + eventIndex + "]",
+        () -> {
+          timeline.sleepUntil(endTime);
+          recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDING);
+          recovery.run();
+          if (event.role() == Role.HOST) {
+            cluster.getHosts().deliverPendingFaults();
+          }
+          recordPhase(record, ScenarioFaultPhase.SCENARIO_FAULT_PHASE_ENDED);
+          if (event.role() == Role.HOST) {
+            cluster.getHosts().registerNewHosts();
+          }
+        });
+  }
 
   /** Returns the action that ends the fault. */
   private Runnable applyFault(ScenarioEvent event, List<NodeSpec> nodes, double endTime) {
-if (event.action() == FaultAction.PROCESS_PARTITION) { return cluster.partitionNodes(nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from())); }
-if (processes instanceof ClusterProcesses localProcesses) { return applyLocalFault(localProcesses, event, nodes); }
-if (event.action() == FaultAction.PROCESS_PAUSE) { return ((RemoteProcesses) processes).pauseNodes(nodes, Duration.ofNanos(Math.round((endTime - timeline.getTimeSeconds()) * 1e9))); }
-processes.killNodes(nodes);
-return () -> processes.startNodes(nodes); }
+    if (event.action() == FaultAction.PROCESS_PARTITION) {
+      return cluster.partitionNodes(
+          nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from()));
+    }
+    if (processes instanceof ClusterProcesses localProcesses) {
+      return applyLocalFault(localProcesses, event, nodes);
+    }
+    if (event.action() == FaultAction.PROCESS_PAUSE) {
+      return ((RemoteProcesses) processes)
+          .pauseNodes(
+              nodes, Duration.ofNanos(Math.round((endTime - timeline.getTimeSeconds()) * 1e9)));
+    }
+    processes.killNodes(nodes);
+    return () -> processes.startNodes(nodes);
+  }
 
-private static Runnable applyLocalFault(ClusterProcesses processes, ScenarioEvent event, List<NodeSpec> nodes) {
-if (event.action() == FaultAction.PROCESS_PAUSE) {
+  private static Runnable applyLocalFault(
+      ClusterProcesses processes, ScenarioEvent event, List<NodeSpec> nodes) {
+    if (event.action() == FaultAction.PROCESS_PAUSE) {
       processes.pauseNodes(nodes);
       List<NodeProcess> paused = processes.listProcesses(nodes);
       // A later incarnation may have been paused by another event.
@@ -121,19 +144,31 @@ if (event.action() == FaultAction.PROCESS_PAUSE) {
   }
 
   /**
- * Waits until event.count nodes of the role stop reporting, because their machines failed. It does
- * not take the injection lock, whose holder may be waiting for one of those machines.
- */
-private void recordMachineFailure(int eventIndex, RemoteProcesses remoteProcesses) {
-ScenarioEvent event = scenario.events().get(eventIndex);
-Role role = requireNonNull(event.role());
-remoteProcesses.adjustExpectedFailures(role, 1);
-try { while (!timeline.hasEnded()) {
-synchronized (this) {
-List<NodeSpec> nodes = processes.listNodes(role).stream().filter(remoteProcesses::isSilent).limit(event.count()).toList();
-if (nodes.size() == event.count()) { injectFault(eventIndex, nodes); return; } }
-Waits.sleepFor(Duration.ofMillis(20)); }
-} finally { remoteProcesses.adjustExpectedFailures(role, -1); }
+   * Waits until event.count nodes of the role stop reporting, because their machines failed. It
+   * does not take the injection lock, whose holder may be waiting for one of those machines.
+   */
+  private void recordMachineFailure(int eventIndex, RemoteProcesses remoteProcesses) {
+    ScenarioEvent event = scenario.events().get(eventIndex);
+    Role role = requireNonNull(event.role());
+    remoteProcesses.adjustExpectedFailures(role, 1);
+    try {
+      while (!timeline.hasEnded()) {
+        synchronized (this) {
+          List<NodeSpec> nodes =
+              processes.listNodes(role).stream()
+                  .filter(remoteProcesses::isSilent)
+                  .limit(event.count())
+                  .toList();
+          if (nodes.size() == event.count()) {
+            injectFault(eventIndex, nodes);
+            return;
+          }
+        }
+        Waits.sleepFor(Duration.ofMillis(20));
+      }
+    } finally {
+      remoteProcesses.adjustExpectedFailures(role, -1);
+    }
     throw new IllegalStateException(
         "fewer than %d %s processes became silent".formatted(event.count(), event.role()));
   }

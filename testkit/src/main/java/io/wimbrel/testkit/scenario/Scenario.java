@@ -252,11 +252,6 @@ public record Scenario(
     return parseScenario(Json.readFile(file, ObjectNode.class));
   }
 
-  /** As {@link #readScenario(Path)}, with seed instead of the file's seed. */
-  public static Scenario readScenario(Path file, long seed) {
-    return parseScenario(Json.readFile(file, ObjectNode.class).put("seed", seed));
-  }
-
   static Scenario parseScenario(ObjectNode content) {
     Checks.requireKnownKeys(content, Scenario.class, "");
     return Json.convertValue(content, Scenario.class);

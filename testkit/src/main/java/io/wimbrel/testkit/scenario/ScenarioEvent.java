@@ -71,7 +71,9 @@ public record ScenarioEvent(
   }
 
   void checkDistributed() {
-    if (!disk.equals("same")) { throw new IllegalArgumentException("disk must be 'same' in a distributed scenario, but was '" + disk + "'");
+    if (!disk.equals("same")) {
+      throw new IllegalArgumentException(
+          "disk must be 'same' in a distributed scenario, but was '" + disk + "'");
     }
   }
 

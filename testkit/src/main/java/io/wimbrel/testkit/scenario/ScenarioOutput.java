@@ -30,9 +30,11 @@ public record ScenarioOutput(Path directory) {
   }
 
   /** Returns the directory to which the nodes of a distributed scenario deliver their logs. */
-Path getDeliveryDirectory() { return getLayout().directory().resolve("delivered-events"); }
+  Path getDeliveryDirectory() {
+    return getLayout().directory().resolve("delivered-events");
+  }
 
-/** The run function returns its figures, and adds the incarnation count of each process. */
+  /** The run function returns its figures, and adds the incarnation count of each process. */
   ObjectNode recordRun(
       ScenarioStarted started, BiFunction<EventSink, ScenarioFinished.Builder, ObjectNode> run) {
     deleteEarlierRun();
@@ -46,12 +48,17 @@ Path getDeliveryDirectory() { return getLayout().directory().resolve("delivered-
     }
   }
 
-  /** Merges the nodes' logs below logDirectories with the runner's, and returns the report. Without logDirectories it takes the logs that the nodes delivered. */
+  /**
+   * Merges the nodes' logs below logDirectories with the runner's, and returns the report. Without
+   * logDirectories it takes the logs that the nodes delivered.
+   */
   public ObjectNode mergeDistributedLogs(
       List<Path> logDirectories, LinkRates rates, Consumer<String> log) {
     Path figuresFile = directory.resolve(ScenarioReport.FIGURES_FILE);
     ObjectNode figures = Json.readFile(figuresFile, ObjectNode.class);
-    var directories = new ArrayList<>(logDirectories.isEmpty() ? List.of(getDeliveryDirectory()) : logDirectories);
+    var directories =
+        new ArrayList<>(
+            logDirectories.isEmpty() ? List.of(getDeliveryDirectory()) : logDirectories);
     directories.add(getLayout().getEventDirectory());
     LogMerger.Summary summary =
         LogMerger.mergeDistributedLogs(directories, directory.resolve(ScenarioReport.HISTORY_FILE));

@@ -130,8 +130,10 @@ final class ScenarioRun {
         });
     timeline.logMessage("run ended; waiting for open requests and ending faults");
     timeline.awaitTasks();
-    if (cluster != null && cluster.getHosts().hasPendingFaults()) { errors.add("a host process never received a recorded fault"); }
-traffic.addFigures(figures);
+    if (cluster != null && cluster.getHosts().hasPendingFaults()) {
+      errors.add("a host process never received a recorded fault");
+    }
+    traffic.addFigures(figures);
     figures.set("faults", Json.MAPPER.valueToTree(timeline.listFaults()));
   }
 

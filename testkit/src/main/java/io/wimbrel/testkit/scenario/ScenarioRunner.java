@@ -127,20 +127,24 @@ public final class ScenarioRunner {
       Consumer<String> log) {
     checkConfig(scenario, config);
     scenario.events().forEach(ScenarioEvent::checkDistributed);
-    var output = new ScenarioOutput(outputDirectory); return output.recordRun(
-            describeRun(scenario, config, false),
-            (events, finished) -> {
-              log.accept("Waiting for the nodes on " + address);
-              try (var cluster =
-                  DistributedCluster.awaitCluster(
-                      config, address, createOptions(scenario).withRecording(events), output.getDeliveryDirectory())) {
-                ObjectNode figures =
-                    new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
-                        .runPhases(cluster.listGatewayUris(), "subscriber");
-                finished.mergeFrom(cluster.getProcesses().stopNodes());
-                return figures;
-              }
-            });
+    var output = new ScenarioOutput(outputDirectory);
+    return output.recordRun(
+        describeRun(scenario, config, false),
+        (events, finished) -> {
+          log.accept("Waiting for the nodes on " + address);
+          try (var cluster =
+              DistributedCluster.awaitCluster(
+                  config,
+                  address,
+                  createOptions(scenario).withRecording(events),
+                  output.getDeliveryDirectory())) {
+            ObjectNode figures =
+                new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
+                    .runPhases(cluster.listGatewayUris(), "subscriber");
+            finished.mergeFrom(cluster.getProcesses().stopNodes());
+            return figures;
+          }
+        });
   }
 
   private static void checkConfig(Scenario scenario, ClusterConfig config) {

@@ -158,21 +158,45 @@ final class DurableUploadTest {
     history.assertViolations();
   }
 
-  @Test void acceptsReadErrorWhenTheHostsOfADeletedFileFail() { int readId = deleteFileDuringRead(); history.killProcesses("same", "host-0"); history.completeOperation(readId, ClientCompleted.Outcome.FAILED, ""); history.assertViolations(); }
+  @Test
+  void acceptsReadErrorWhenTheHostsOfADeletedFileFail() {
+    int readId = deleteFileDuringRead();
+    history.killProcesses("same", "host-0");
+    history.completeOperation(readId, ClientCompleted.Outcome.FAILED, "");
+    history.assertViolations();
+  }
 
-@Test void acceptsReadErrorWhenADeletedFileLosesItsPieces() { int readId = deleteFileDuringRead(); history.changePieces(HostPiecesChanged.Change.DROPPED, 1, 21); history.completeOperation(readId, ClientCompleted.Outcome.FAILED, ""); history.assertViolations(); }
+  @Test
+  void acceptsReadErrorWhenADeletedFileLosesItsPieces() {
+    int readId = deleteFileDuringRead();
+    history.changePieces(HostPiecesChanged.Change.DROPPED, 1, 21);
+    history.completeOperation(readId, ClientCompleted.Outcome.FAILED, "");
+    history.assertViolations();
+  }
 
-@Test void rejectsReadErrorOfACollectedFileWithTenReachableHosts() { int readId = deleteFileDuringRead(); history.changePieces(HostPiecesChanged.Change.TRASHED, 1, 30); history.changePieces(HostPiecesChanged.Change.EXPIRED, 1, 30); history.startHostFault("hosts_offline", 1, 20); history.completeOperation(readId, ClientCompleted.Outcome.FAILED, ""); history.assertViolations(Rule.DURABLE_UPLOAD); }
+  @Test
+  void rejectsReadErrorOfACollectedFileWithTenReachableHosts() {
+    int readId = deleteFileDuringRead();
+    history.changePieces(HostPiecesChanged.Change.TRASHED, 1, 30);
+    history.changePieces(HostPiecesChanged.Change.EXPIRED, 1, 30);
+    history.startHostFault("hosts_offline", 1, 20);
+    history.completeOperation(readId, ClientCompleted.Outcome.FAILED, "");
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
 
-private int deleteFileDuringRead() { saveFile(30);
-int readId = history.invokeOperation(ClientInvoked.Operation.GET, "");
-int deleteId = history.invokeOperation(ClientInvoked.Operation.DELETE, "");
-history.commitDeletion();
-history.commitChange(ShardChange.newBuilder().setChunksRemoved(ChunksRemoved.newBuilder().addChunkIds(1).addChunkIndexes(1)));
-history.completeOperation(deleteId, ClientCompleted.Outcome.OK, "");
-return readId; }
+  private int deleteFileDuringRead() {
+    saveFile(30);
+    int readId = history.invokeOperation(ClientInvoked.Operation.GET, "");
+    int deleteId = history.invokeOperation(ClientInvoked.Operation.DELETE, "");
+    history.commitDeletion();
+    history.commitChange(
+        ShardChange.newBuilder()
+            .setChunksRemoved(ChunksRemoved.newBuilder().addChunkIds(1).addChunkIndexes(1)));
+    history.completeOperation(deleteId, ClientCompleted.Outcome.OK, "");
+    return readId;
+  }
 
-private void saveFile(int health) {
+  private void saveFile(int health) {
     history.addChunk(1, health);
     history.putFile("a", 1);
   }

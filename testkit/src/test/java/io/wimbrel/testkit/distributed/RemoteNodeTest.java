@@ -1,10 +1,11 @@
 package io.wimbrel.testkit.distributed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeHeartbeat;
-import org.junit.jupiter.api.Test;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class RemoteNodeTest {
   private final RemoteNode node = new RemoteNode();

@@ -48,6 +48,18 @@ class ScenarioTest {
   }
 
   @Test
+  void scalesEveryLinkRate() {
+    Scenario scenario =
+        new ScenarioOverrides(7L, 150.0, 10)
+            .readScenario(Path.of("../scenarios/wide-area/one-machine.json"));
+    assertThat(scenario.seed()).isEqualTo(7);
+    assertThat(scenario.cluster().workerBandwidthMbit()).isEqualTo(1500);
+    assertThat(scenario.hosts().classes())
+        .map(Scenario.HostClass::bandwidthMbit)
+        .containsExactly(200.0, 80.0, 32.0);
+  }
+
+  @Test
   void appliesDefaultsToFileWithByteOrderMark() throws IOException {
     Scenario scenario =
         Scenario.readScenario(
