@@ -159,6 +159,9 @@ public final class ClusterHosts implements AutoCloseable {
     var hostCounts = new LinkedHashMap<NodeSpec, Integer>();
     listHostStates(hostProcesses)
         .forEach((process, states) -> hostCounts.put(process, states.size()));
+    if (hostCounts.isEmpty() && !hostProcesses.isEmpty()) {
+      return List.of();
+    }
     int capacity =
         hostCounts.values().stream()
             .mapToInt(count -> ClusterOptions.MAX_HOSTS_PER_PROCESS - count)

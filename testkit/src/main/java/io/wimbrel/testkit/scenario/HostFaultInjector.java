@@ -193,15 +193,14 @@ final class HostFaultInjector extends FaultInjector {
           int addedCount = 0;
           while (addedCount < specs.size() && !timeline.hasEnded()) {
             List<NodeSpec> hostProcesses = cluster.getHosts().listResponsiveProcesses();
-            if (hostProcesses.isEmpty()) {
-              Waits.sleepFor(Duration.ofMillis(100));
-            } else {
+            if (!hostProcesses.isEmpty()) {
               addedCount +=
                   cluster
                       .getHosts()
                       .addHosts(specs.subList(addedCount, specs.size()), hostProcesses)
                       .size();
             }
+            Waits.sleepFor(Duration.ofMillis(100));
           }
         });
   }
