@@ -60,7 +60,7 @@ public final class KernelLinks {
     runBatch(
         "ip",
         List.of(
-            "link set dev lo up mtu %d gso_max_size %d txqueuelen 65536"
+            "link set dev lo up mtu %d gso_max_size %d txqueuelen 16384"
                 .formatted(mtu, packetBytes)));
     return new KernelLinks(packetBytes);
   }
