@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.hosts;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
@@ -113,7 +115,7 @@ public final class HostControlClient implements AutoCloseable {
   private <T> T awaitResponse(Future<T> response) throws ExecutionException {
     while (reachable.getAsBoolean()) {
       try {
-        return Uninterruptibles.getUninterruptibly(response, POLL_INTERVAL);
+        return requireNonNull(Uninterruptibles.getUninterruptibly(response, POLL_INTERVAL));
       } catch (TimeoutException _) {
         // The call is still in progress.
       }
