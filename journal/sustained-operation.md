@@ -135,3 +135,30 @@ That run is short, so each native call was also repeated alone, in six rounds, r
 Every iterator, slice, batch, snapshot and checkpoint in the store is closed by its creator. **The rise is not a leak, as far as these runs show.** RocksDB's block cache can still grow to its 512 MiB with more data.
 
 One leak was on disk. RocksDB extracts its 17 MB library to the temporary directory and deletes it only at a normal exit, so each killed node left a copy. It is now deleted once loaded (`67ea86c`).
+
+## The 30-minute run of `8b639a8` in full
+
+Cells are ranges of samples taken after each turnover, in a role's largest process.
+
+| Turnovers | Key | 1–6 | 7–12 | 13–18 | 19–24 |
+| --- | --- | --- | --- | --- | --- |
+| Repairs/s | `repairs_per_s` | 12,411–16,427 | 13,922–16,338 | 13,718–15,355 | 14,539–16,897 |
+| CPU per repair in all processes, µs | `cpu_us_per_repair` | 422–627 | 428–479 | 427–468 | 381–452 |
+| Host records | `host_records` | 225–315 | 212–312 | 225–300 | 226–300 |
+| Index runs | `index_runs` | 3 | 3–4 | 3 | 3 |
+| Host index, KiB | `index_kib` | 2,235–2,314 | 2,279–2,347 | 2,261–2,305 | 2,283–2,302 |
+| Shard's Raft log, MiB | `raft_log_mib` | 62–132 | 89–139 | 93–134 | 98–144 |
+| Metadata disk, MiB | `metadata_disk_mib` | 71–162 | 117–158 | 124–151 | 118–177 |
+| Disk of all hosts, MiB | `host_disk_mib` | 467–481 | 467–471 | 464–473 | 465–469 |
+| Metadata resident memory, MiB | `metadata_rss_mib` | 630–1,031 | 906–1,096 | 945–1,134 | 957–1,143 |
+| Scheduler, MiB | `scheduler_rss_mib` | 187–199 | 199–201 | 201 | 203 |
+| Worker, MiB | `worker_rss_mib` | 600–819 | 851–958 | 960–963 | 963 |
+| Gateway, MiB | `gateway_rss_mib` | 407–436 | 439–445 | 445–447 | 445–448 |
+| Host process, MiB | `host_rss_mib` | 613–896 | 689–898 | 694–898 | 707–839 |
+| Metadata file descriptors | `metadata_descriptors` | 321–327 | 321–328 | 320–327 | 322–326 |
+
+Full collections left 87, 98, 85 and 103 MiB of heap in the shard leader, 42 to 56 MiB in workers and
+70 to 76 MiB in the host process. The leader's resident peaks before them were 1,031, 1,096, 1,134 and
+1,143 MiB: the rise slowed, but had not ended. Thread counts were constant within 2 in every role.
+A [shorter run with native memory tracking](#native-memory) found no leak:
+allocated native memory stayed level, and what grew was freed memory that `malloc` retains.

@@ -2,10 +2,12 @@ package io.wimbrel.admin;
 
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.wimbrel.admin.history.HistoryRecorder;
 import io.wimbrel.gateway.GatewayNode;
 import io.wimbrel.metadata.MetadataNode;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.scheduler.SchedulerNode;
 import io.wimbrel.worker.WorkerNode;
 
@@ -18,7 +20,7 @@ public final class RoleLauncher {
     new JvmMemoryMetrics().bindTo(context.metrics());
     new ProcessorMetrics().bindTo(context.metrics());
     return switch (context.role()) {
-      case METADATA -> MetadataNode.start(context);
+      case METADATA -> startMetadataNode(context);
       case SCHEDULER -> SchedulerNode.start(context);
       case WORKER -> WorkerNode.start(context);
       case GATEWAY -> GatewayNode.start(context);
@@ -26,5 +28,12 @@ public final class RoleLauncher {
       case HOST ->
           throw new IllegalArgumentException("a host must not receive cluster credentials");
     };
+  }
+
+  private static Node startMetadataNode(NodeContext context) {
+    var resources = new ResourceStack();
+    resources.addResource(MetadataNode.start(context));
+    resources.addResource(HistoryRecorder.start(context));
+    return resources;
   }
 }

@@ -99,10 +99,11 @@ final class HostCommand {
   void drainHosts(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
-      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds,
+      @Mixin HostSelection selection,
       @Option(names = "--wait", description = "Return when no piece remains.") boolean wait) {
     long pieceCount =
         cluster.runQuery(access -> {
+          Set<Integer> hostIds = selection.fetchHostIds(access);
           HostControl.startDrain(access, hostIds);
           if (wait) {
             HostControl.awaitDrain(
@@ -119,19 +120,15 @@ final class HostCommand {
 
   @Command(name = "cancel-drain", description = "Let draining hosts keep and accept pieces again.")
   void cancelDrain(
-      @Mixin ConfigOption cluster,
-      @Mixin OutputOption output,
-      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
-    cluster.runAction(access -> HostControl.cancelDrain(access, hostIds));
+      @Mixin ConfigOption cluster, @Mixin OutputOption output, @Mixin HostSelection selection) {
+    Set<Integer> hostIds = selection.applyAction(cluster, HostControl::cancelDrain);
     output.printMessage("Cancelled the drain of " + formatCount(hostIds.size(), "host") + ".");
   }
 
   @Command(name = "release", description = "End the quarantine of hosts.")
   void releaseHosts(
-      @Mixin ConfigOption cluster,
-      @Mixin OutputOption output,
-      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
-    cluster.runAction(access -> HostControl.releaseHosts(access, hostIds));
+      @Mixin ConfigOption cluster, @Mixin OutputOption output, @Mixin HostSelection selection) {
+    Set<Integer> hostIds = selection.applyAction(cluster, HostControl::releaseHosts);
     output.printMessage("Released " + formatCount(hostIds.size(), "host") + " from quarantine.");
   }
 
@@ -139,16 +136,22 @@ final class HostCommand {
       name = "remove",
       description = "Remove hosts permanently. Refuses to leave a chunk unsafe.")
   void removeHosts(
-      @Mixin ConfigOption cluster,
-      @Mixin OutputOption output,
-      @Parameters(paramLabel = "ID", arity = "1..*", split = ",") Set<Integer> hostIds) {
-    cluster.runAction(access -> HostControl.removeHosts(access, hostIds));
+      @Mixin ConfigOption cluster, @Mixin OutputOption output, @Mixin HostSelection selection) {
+    Set<Integer> hostIds = selection.applyAction(cluster, HostControl::removeHosts);
     output.printMessage("Removed " + formatCount(hostIds.size(), "host") + ".");
   }
 
   private static String formatHosts(List<HostQuery.Row> rows) {
     return TextFormat.formatTable(
-        List.of("ID", "ADDRESS", "PROVIDER", "CAPACITY", "FREE", "LATENCY", "CONDITIONS"),
+        List.of(
+            "ID",
+            "ADDRESS",
+            "PROVIDER",
+            "CAPACITY",
+            "FREE",
+            "LATENCY",
+            "OFFLINE SINCE",
+            "CONDITIONS"),
         rows,
         row ->
             List.of(
@@ -158,6 +161,7 @@ final class HostCommand {
                 TextFormat.formatBytes(row.capacityBytes()),
                 TextFormat.formatBytes(row.freeBytes()),
                 row.latencyMs() + " ms",
+                TextFormat.formatTime(row.offlineSince()),
                 row.conditions()));
   }
 }

@@ -1,6 +1,8 @@
 package io.wimbrel.cli;
 
 import io.grpc.CallOptions;
+import io.wimbrel.admin.control.ActionLog;
+import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
@@ -129,6 +131,9 @@ final class MetadataCommand {
       throws InterruptedException {
     var membership = new MembershipClient(context);
     membership.changeMembers(addedNodes, retiredNodes);
+    ActionLog.recordAction(
+        new ClusterAccess(context),
+        addedNodes.isEmpty() ? "metadata retire " + retiredNodes : "metadata add " + addedNodes);
     output.printProgress("The change is committed, and continues if this command is interrupted.");
     List<Endpoint> members = membership.awaitBalance(output::printProgress).nodes();
     output.printResult(

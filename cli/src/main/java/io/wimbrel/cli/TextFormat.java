@@ -3,6 +3,8 @@ package io.wimbrel.cli;
 import io.wimbrel.admin.query.HealthCertainty;
 import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.admin.query.HealthQuery;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats results for a terminal. */
 final class TextFormat {
@@ -50,7 +53,7 @@ final class TextFormat {
   }
 
   /** A Long is a count, and gets digit separators; an Integer may be an id, and gets none. */
-  private static String formatCell(Object value) {
+  static String formatCell(Object value) {
     return switch (value) {
       case Long count -> "%,d".formatted(count);
       case List<?> items when items.isEmpty() -> "-";
@@ -75,6 +78,10 @@ final class TextFormat {
 
   static String formatLimitNote(int rowCount, int limit) {
     return rowCount < limit ? "" : "The list ends at --limit " + limit + ".";
+  }
+
+  static String formatTime(@Nullable Instant time) {
+    return time == null ? "-" : time.truncatedTo(ChronoUnit.SECONDS).toString();
   }
 
   static String formatDuration(double seconds) {

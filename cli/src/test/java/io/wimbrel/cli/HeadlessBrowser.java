@@ -41,6 +41,7 @@ final class HeadlessBrowser implements AutoCloseable {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync",
+                "--ignore-certificate-errors",
                 "--user-data-dir=" + profileDirectory));
     if (System.getProperty("user.name").equals("root")) {
       command.add("--no-sandbox");
@@ -52,12 +53,21 @@ final class HeadlessBrowser implements AutoCloseable {
         sendRequest(
             "Target.attachToTarget", Map.of("targetId", target.get("targetId"), "flatten", true));
     envelope.put("sessionId", session.get("sessionId"));
-    Waits.waitUntil(
-        page + " is loaded",
-        TIMEOUT,
-        () ->
-            evaluateScript("location.protocol + document.readyState")
-                .equals(page.getScheme() + ":complete"));
+    waitForLoad();
+  }
+
+  void reloadPage() {
+    evaluateScript("window.isReloading = true; location.reload()");
+    waitForLoad();
+  }
+
+  private void waitForLoad() {
+    waitForCondition(
+        "location.protocol.startsWith('http') && document.readyState === 'complete' && !window.isReloading");
+  }
+
+  void waitForCondition(String expression) {
+    Waits.waitUntil(expression, TIMEOUT, () -> evaluateScript(expression).equals("true"));
   }
 
   /** Returns the value of a JavaScript expression as text, or "" if it has none. */

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -66,7 +67,11 @@ class OperatorIT {
         TIMEOUT,
         () -> queryJson("status").get("health_histogram").equals(impact.get("health_histogram")));
 
-    assertThat(queryJson("host list --condition offline")).hasSize(12);
+    assertThat(queryJson("host list --condition offline"))
+        .hasSize(12)
+        .allSatisfy(host ->
+            assertThat(Instant.parse(host.get("offline_since").asString()))
+                .isBeforeOrEqualTo(Instant.now()));
     assertThat(
             queryJson("host providers")
                 .valueStream()
@@ -84,12 +89,41 @@ class OperatorIT {
             "at risk",
             "chunks_unsafe",
             "Add workers");
+    Waits.waitUntil(
+        "the incident has the chunks at risk",
+        TIMEOUT,
+        () ->
+            queryJson("incidents").at("/0/peak_unsafe_chunks").equals(impact.get("unsafe_chunks"))
+                && queryJson("incidents").at("/0/time_to_safety_s").isNull());
     queryJson("repair resume");
     Waits.waitUntil(
         "no chunk needs repair",
         TIMEOUT,
         () -> queryJson("status").get("degraded_chunks").asInt() == 0);
     assertThat(queryJson("fsck").get("mismatch_count").asInt()).isZero();
+    Waits.waitUntil(
+        "the incident ends",
+        TIMEOUT,
+        () ->
+            queryJson("incidents").at("/0/ended_at").isString()
+                && queryJson("incidents").at("/0/repair_bytes").asLong() > 0);
+    JsonNode incident = queryJson("incidents").get(0);
+    assertThat(incident.get("hosts").valueStream().map(JsonNode::asInt)).containsAll(failingHosts);
+    assertThat(incident.get("time_to_safety_s").asDouble()).isPositive();
+    assertThat(runCommand("incidents " + incident.get("id")).output())
+        .contains("Time to safety", "provider-");
+    runCommand("incidents 999").assertFailure(2, "incident 999 is not recorded");
+    assertThat(queryJson("actions --limit 2").findValuesAsString("command"))
+        .containsExactly("repair resume", "repair pause");
+    JsonNode capacity = queryJson("capacity");
+    assertThat(capacity.at("/total/stored_bytes").asLong())
+        .isGreaterThan(capacity.get("data_bytes").asLong())
+        .isEqualTo(
+            capacity
+                .get("providers")
+                .valueStream()
+                .mapToLong(provider -> provider.get("stored_bytes").asLong())
+                .sum());
   }
 
   @Test
@@ -113,6 +147,19 @@ class OperatorIT {
     for (String action : List.of("drain", "cancel-drain", "release", "remove", "list --hosts")) {
       runCommand("host " + action + " 999").assertFailure(2, "host 999 is not registered");
     }
+  }
+
+  @Test
+  void drainsEveryHostOfProvider() {
+    List<JsonNode> expectedIds = queryJson("host list --provider provider-1").findValues("id");
+    queryJson("host drain --provider provider-1");
+    assertThat(queryJson("host list --condition draining").findValues("id"))
+        .isNotEmpty()
+        .isEqualTo(expectedIds);
+    queryJson("host cancel-drain --provider provider-1");
+    assertThat(queryJson("host list --condition draining")).isEmpty();
+    runCommand("host drain --provider none").assertFailure(2, "no host has provider 'none'");
+    runCommand("host drain").assertFailure(2, "at least one host or provider");
   }
 
   @Test
@@ -194,6 +241,54 @@ class OperatorIT {
           .contains("<canvas")
           .doesNotContain("<img");
       assertThat(browser.evaluateScript("location.href")).isEqualTo(cluster.getAdminUri() + "/");
+    }
+  }
+
+  @Test
+  @DisabledIfEnvironmentVariable(named = "WIMBREL_NO_BROWSER", matches = "1")
+  void dashboardOverHttpsKeepsSelectionAndMarksOldData() throws Exception {
+    uploadFile("navigation/file");
+    try (var server = new DashboardServer(cluster.getClient().getContext());
+        var browser = new HeadlessBrowser(directory.resolve("https-browser"), server.getUri())) {
+      server.pauseStatus();
+      browser.submitInput("#token", getToken());
+      browser.waitForText("#summary", "Safety unknown: waiting for the metadata leader");
+      server.resumeStatus();
+      queryJson("repair limit 512");
+      browser.waitForText("#figures", "limited to 512.0 MiB/s");
+      queryJson("repair limit 0");
+
+      browser.submitInput("#path", "backup/navigation/");
+      browser.waitForText("#browser td .link", "backup/navigation/file");
+      browser.clickElement("#browser td .link");
+      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.reloadPage();
+      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.evaluateScript("history.back()");
+      browser.waitForText("#browser td .link", "backup/navigation/file");
+      browser.waitForText("#providers", "provider-");
+      browser.clickElement("#providers td .link");
+      browser.waitForText("#hosts", "Showing hosts of provider-");
+      browser.submitInput("#impact-provider", "provider-1");
+      browser.waitForText("#impact-age", "ago, and not updated since");
+
+      browser.clickElement("#history-tab");
+      browser.waitForText("#actions", "repair limit 512");
+      browser.waitForCondition("document.querySelector('#week canvas') !== null");
+      browser.clickElement("#capacity-tab");
+      browser.waitForText("#space", "provider-1");
+
+      browser.waitForText("#traffic", "client");
+      browser.waitForText("#subscribers", "backup");
+      browser.clickElement("#loss-tab");
+      browser.waitForText("#loss-subscribers", ": 0 (0 B)");
+
+      server.failStatus();
+      browser.waitForCondition(
+          "/^ Safety unknown: no status for .*does not answer/.test(document.querySelector('#summary').textContent)");
+      browser.clickElement("#sign-out");
+      browser.waitForCondition(
+          "!document.querySelector('#login').hidden && sessionStorage.length === 0 && !document.body.textContent.includes('provider-')");
     }
   }
 

@@ -14,6 +14,7 @@ import io.wimbrel.metadata.cluster.ClusterStateMachine;
 import io.wimbrel.metadata.cluster.FeatureLevelGuard;
 import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
 import io.wimbrel.metadata.cluster.FeatureLevelUpdater;
+import io.wimbrel.metadata.cluster.HistoryRpcService;
 import io.wimbrel.metadata.cluster.HostExpiry;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
@@ -218,6 +219,8 @@ public final class MetadataNode implements Node {
                 backups::requireNoBackups,
                 keyBackup::recordRevocation));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
+    var historyService = addService(new HistoryRpcService(replica, detector::getUsage));
+    groupServices.<AutoCloseable>addResource(() -> services.removeService(historyService));
   }
 
   private List<Endpoint> listMembers(ClusterReplica replica) {

@@ -13,9 +13,11 @@ import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /** Registers, drains and removes hosts. */
 public final class HostControl {
@@ -28,14 +30,14 @@ public final class HostControl {
   private HostControl() {}
 
   public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {
-    return access
-        .callCluster(
+    HostList registered =
+        access.callCluster(
             ClusterServiceGrpc.getRegisterHostsMethod(),
-            HostList.newBuilder().addAllHosts(hosts).build())
-        .getHostsList()
-        .stream()
-        .map(HostQuery.Row::fromRecord)
-        .toList();
+            HostList.newBuilder().addAllHosts(hosts).build());
+    List<HostQuery.Row> rows =
+        registered.getHostsList().stream().map(HostQuery.Row::fromRecord).toList();
+    recordAction(access, "import", rows.stream().map(HostQuery.Row::id).toList());
+    return rows;
   }
 
   /**
@@ -57,17 +59,20 @@ public final class HostControl {
                   .formatted(hostIds.size(), remainingCount, requiredCount))
           .asRuntimeException();
     }
-    changeHosts(access, hostIds, HostChange.newBuilder().setDraining(true));
+    changeHosts(access, "drain", hostIds, HostChange.newBuilder().setDraining(true));
   }
 
   public static void cancelDrain(ClusterAccess access, Set<Integer> hostIds) {
-    changeHosts(access, hostIds, HostChange.newBuilder().setDraining(false));
+    changeHosts(access, "cancel-drain", hostIds, HostChange.newBuilder().setDraining(false));
   }
 
   /** Ends a quarantine. Audits continue, and quarantine a host again if it still fails. */
   public static void releaseHosts(ClusterAccess access, Set<Integer> hostIds) {
     changeHosts(
-        access, hostIds, HostChange.newBuilder().setQuarantined(false).setFailedAuditCount(0));
+        access,
+        "release",
+        hostIds,
+        HostChange.newBuilder().setQuarantined(false).setFailedAuditCount(0));
   }
 
   /** Counts the pieces recorded on the hosts. A drain is complete when it is 0. */
@@ -95,6 +100,7 @@ public final class HostControl {
       try {
         requireSafeRemoval(access, hostIds);
         access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request);
+        recordAction(access, "remove", hostIds);
         return;
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() != Status.Code.ABORTED || attempt == MAX_REMOVAL_ATTEMPTS) {
@@ -125,10 +131,21 @@ public final class HostControl {
   }
 
   private static void changeHosts(
-      ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+      ClusterAccess access, String action, Set<Integer> hostIds, HostChange.Builder change) {
     access.fetchHosts(hostIds);
     access.callCluster(
         ClusterServiceGrpc.getUpdateHostsMethod(), createRequest(hostIds, change).build());
+    recordAction(access, action, hostIds);
+  }
+
+  private static void recordAction(
+      ClusterAccess access, String action, Collection<Integer> hostIds) {
+    ActionLog.recordAction(
+        access,
+        hostIds.stream()
+            .sorted()
+            .map(String::valueOf)
+            .collect(Collectors.joining(",", "host " + action + " ", "")));
   }
 
   private static UpdateHostsRequest.Builder createRequest(

@@ -15,12 +15,18 @@ public final class InventoryControl {
 
   /** Runs request, whose shard id is ignored, on every shard, and returns the totals. */
   public static InventoryReport runPass(ClusterAccess access, InventoryPassRequest request) {
-    return access
-        .runJobOnAllShards(
-            MaintenanceServiceGrpc.getRunInventoryPassMethod(),
-            shardId -> request.toBuilder().setShardId(shardId).build(),
-            PASS_TIMEOUT)
-        .stream()
-        .reduce(InventoryReport.getDefaultInstance(), InventoryReports::addReports);
+    InventoryReport report =
+        access
+            .runJobOnAllShards(
+                MaintenanceServiceGrpc.getRunInventoryPassMethod(),
+                shardId -> request.toBuilder().setShardId(shardId).build(),
+                PASS_TIMEOUT)
+            .stream()
+            .reduce(InventoryReport.getDefaultInstance(), InventoryReports::addReports);
+    if (request.getMode() != InventoryPassRequest.Mode.DRY_RUN) {
+      ActionLog.recordAction(
+          access, request.getMode() == InventoryPassRequest.Mode.COLLECT ? "gc" : "gc --restore");
+    }
+    return report;
   }
 }

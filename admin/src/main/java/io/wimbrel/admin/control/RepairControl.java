@@ -14,12 +14,16 @@ public final class RepairControl {
   private RepairControl() {}
 
   public static void setPaused(ClusterAccess access, boolean paused) {
-    updateSettings(access, Settings.newBuilder().setRepairPaused(paused));
+    updateSettings(
+        access, Settings.newBuilder().setRepairPaused(paused), paused ? "pause" : "resume");
   }
 
   /** Limits the repair traffic of all workers together; 0 removes the limit. */
   public static void setBandwidthLimit(ClusterAccess access, long bytesPerSecond) {
-    updateSettings(access, Settings.newBuilder().setRepairLimitBytesPerS(bytesPerSecond));
+    updateSettings(
+        access,
+        Settings.newBuilder().setRepairLimitBytesPerS(bytesPerSecond),
+        "limit " + (double) bytesPerSecond / (1 << 20));
   }
 
   /** Excludes a shard from the dispatch rule, or includes it again. */
@@ -31,11 +35,14 @@ public final class RepairControl {
     if (excluded ? shardIds.add(shardId) : shardIds.remove(shardId)) {
       updateSettings(
           access,
-          Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)));
+          Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)),
+          (excluded ? "exclude-shard " : "include-shard ") + shardId);
     }
   }
 
-  private static void updateSettings(ClusterAccess access, Settings.Builder changes) {
+  private static void updateSettings(
+      ClusterAccess access, Settings.Builder changes, String action) {
     access.callCluster(ClusterServiceGrpc.getUpdateSettingsMethod(), changes.build());
+    ActionLog.recordAction(access, "repair " + action);
   }
 }

@@ -28,11 +28,12 @@ public final class SubscriberControl {
   }
 
   public static KeyPair createSubscriber(ClusterAccess access, String name) {
-    return issueKeyPair(access, ClusterServiceGrpc.getCreateSubscriberMethod(), name);
+    return issueKeyPair(access, ClusterServiceGrpc.getCreateSubscriberMethod(), "create", name);
   }
 
   public static KeyPair rotateKey(ClusterAccess access, String name) {
-    return issueKeyPair(access, ClusterServiceGrpc.getRotateSubscriberKeyMethod(), name);
+    return issueKeyPair(
+        access, ClusterServiceGrpc.getRotateSubscriberKeyMethod(), "rotate-key", name);
   }
 
   /**
@@ -46,11 +47,16 @@ public final class SubscriberControl {
         NamespaceServiceGrpc.getCloseSubscriberMethod(),
         ClusterAccess.createHeader(subscriber));
     access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
+    ActionLog.recordAction(access, "subscriber delete " + name);
   }
 
   private static KeyPair issueKeyPair(
-      ClusterAccess access, MethodDescriptor<Subscriber, Subscriber> method, String name) {
+      ClusterAccess access,
+      MethodDescriptor<Subscriber, Subscriber> method,
+      String action,
+      String name) {
     Subscriber subscriber = access.callCluster(method, Secrets.generateSubscriber(name));
+    ActionLog.recordAction(access, "subscriber " + action + " " + name);
     return new KeyPair(name, subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
   }
 }

@@ -35,8 +35,6 @@ public final class AdminHandler implements HttpHandler {
   private static final Map<String, String> ASSETS =
       Map.of(
           "/", "dashboard/index.html",
-          "/dashboard.js", "dashboard/dashboard.js",
-          "/dashboard.css", "dashboard/dashboard.css",
           "/uplot.js", CHART_LIBRARY + "uPlot.iife.min.js",
           "/uplot.css", CHART_LIBRARY + "uPlot.min.css");
 
@@ -86,7 +84,7 @@ public final class AdminHandler implements HttpHandler {
 
   private Response createResponse(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
-    String asset = ASSETS.get(path);
+    String asset = findAsset(path);
     if (!exchange.getRequestMethod().equals("GET")) {
       return createError(405, "the method must be GET");
     } else if (asset != null) {
@@ -130,6 +128,14 @@ public final class AdminHandler implements HttpHandler {
           };
       return createError(httpStatus, String.valueOf(status.getDescription()));
     }
+  }
+
+  private static @Nullable String findAsset(String path) {
+    String resource = "dashboard" + path;
+    return path.matches("/[a-z]+\\.(js|css)")
+            && AdminHandler.class.getResource("/" + resource) != null
+        ? resource
+        : ASSETS.get(path);
   }
 
   private Response checkReadiness() {

@@ -1,9 +1,11 @@
 package io.wimbrel.admin.http;
 
 import io.grpc.Status;
+import io.wimbrel.admin.query.CapacityQuery;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.ExplainQuery;
 import io.wimbrel.admin.query.HealthQuery;
+import io.wimbrel.admin.query.HistoryQuery;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
 import io.wimbrel.admin.query.LossExport;
@@ -48,6 +50,13 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
               getHostIds(),
               getValues("provider"));
       case "/api/v1/providers" -> HostQuery.listProviders(access);
+      case "/api/v1/incidents" ->
+          HistoryQuery.listIncidents(access, getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/actions" ->
+          HistoryQuery.listActions(access, getInteger("limit", DEFAULT_LIMIT));
+      case "/api/v1/samples" -> HistoryQuery.listSamples(access, getText("range"));
+      case "/api/v1/capacity" ->
+          CapacityQuery.fetchCapacity(access, getInteger("days", CapacityQuery.DEFAULT_DAYS));
       default ->
           throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
     };

@@ -149,7 +149,7 @@ public final class ClusterAccess {
     return startNodeCall(Endpoint.parse(lease.getHolderAddress()), Role.SCHEDULER, method, request);
   }
 
-  <Q, R> CompletableFuture<R> startNodeCall(
+  public <Q, R> CompletableFuture<R> startNodeCall(
       Endpoint node, Role role, MethodDescriptor<Q, R> method, Q request) {
     return Rpcs.callUnary(
         context.transport().getChannel(node, role), method, request, NODE_TIMEOUT);

@@ -143,16 +143,20 @@ public final class ExplainQuery {
     } else if (state == ChunkState.CHUNK_STATE_BLOCKED) {
       return new Diagnosis(
           "blocked", "No host can accept another piece of it. Add hosts or capacity.");
+
     } else if (state == ChunkState.CHUNK_STATE_QUEUED) {
       return new Diagnosis(
-          "queued", "It is in the upload heap, and starts after less healthy chunks.");
+          "queued",
+          "It is in the upload heap, and starts after less healthy chunks."
+              + describeLimit(status));
     }
     String reason =
         "It waits for %s, among %,d of equal health. The cluster repairs %,.0f chunks/s."
-            .formatted(
-                formatCount(chunksAhead, "less healthy chunk"),
-                status.healthHistogram().countChunks(health, health),
-                status.repairsPerS());
+                .formatted(
+                    formatCount(chunksAhead, "less healthy chunk"),
+                    status.healthHistogram().countChunks(health, health),
+                    status.repairsPerS())
+            + describeLimit(status);
     List<String> alertNames =
         status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();
     return new Diagnosis(
@@ -160,5 +164,12 @@ public final class ExplainQuery {
         alertNames.isEmpty()
             ? reason
             : reason + " Active alerts: " + String.join(", ", alertNames) + ".");
+  }
+
+  private static String describeLimit(ClusterStatus status) {
+    return status.repairLimitBytesPerS() == 0
+        ? ""
+        : " Repair is limited to %,.3f MiB/s; 'wimbrel repair limit 0' removes the limit."
+            .formatted((double) status.repairLimitBytesPerS() / (1 << 20));
   }
 }

@@ -43,6 +43,20 @@ public record HealthHistogram(@JsonValue List<Long> counts) {
     return countChunks(config.dataPieces(), config.repairThreshold());
   }
 
+  /** Counts the pieces that the repair of all degraded chunks uploads. */
+  long countPiecesToRebuild(ClusterConfig config) {
+    return IntStream.rangeClosed(config.dataPieces(), config.repairThreshold())
+        .mapToLong(health -> counts.get(health) * (config.totalPieces() - health))
+        .sum();
+  }
+
+  /** dataBytes is the plaintext size of all chunks. */
+  double computeMeanPieceBytes(long dataBytes, ClusterConfig config) {
+    return (double) dataBytes
+        / config.dataPieces()
+        / Math.max(1, countChunks(0, config.totalPieces()));
+  }
+
   /** Returns the least health of any chunk, or null when there are no chunks. */
   @Nullable Integer findWorstHealth() {
     return IntStream.range(0, counts.size())

@@ -2,6 +2,7 @@ package io.wimbrel.admin.query;
 
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,8 +11,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists hosts with their conditions. The rows contain no secrets. */
 public final class HostQuery {
@@ -66,7 +69,8 @@ public final class HostQuery {
       List<Condition> conditions,
       long capacityBytes,
       long freeBytes,
-      int latencyMs) {
+      int latencyMs,
+      @Nullable Instant offlineSince) {
     public static Row fromRecord(HostRecord host) {
       List<Condition> conditions =
           host.getStatus().getRemoved()
@@ -81,7 +85,8 @@ public final class HostQuery {
           conditions,
           host.getCapacityBytes(),
           host.getFreeBytes(),
-          host.getProbeLatencyMs());
+          host.getProbeLatencyMs(),
+          HistoryQuery.convertTime(host.getOfflineSinceMs()));
     }
   }
 
@@ -148,8 +153,18 @@ public final class HostQuery {
     return counts;
   }
 
+  /** Returns hostIds and the ids of the providers' hosts. An empty selection is an error. */
+  public static Set<Integer> selectHostIds(
+      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
+    List<HostRecord> hosts = selectHosts(access, hostIds, providers);
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException("at least one host or provider is required");
+    }
+    return hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet());
+  }
+
   /** Returns hostIds and every host of providers, each once. An unknown one is an error. */
-  static List<HostRecord> selectHosts(
+  private static List<HostRecord> selectHosts(
       ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
     List<HostRecord> hosts = new ArrayList<>(access.fetchHosts(hostIds));
     for (String provider : providers) {

@@ -2,7 +2,6 @@ package io.wimbrel.admin.query;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
@@ -11,8 +10,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Computes what would happen if hosts failed now. It changes nothing. */
 public final class ImpactQuery {
@@ -39,7 +36,7 @@ public final class ImpactQuery {
   /** Computes the impact of losing hostIds and every host of providers. */
   public static Result computeImpact(
       ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    Set<Integer> selectedIds = selectHostIds(access, hostIds, providers);
+    Set<Integer> selectedIds = HostQuery.selectHostIds(access, hostIds, providers);
     var request =
         ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
     HealthCertainty certainty = HealthCertainty.fetchCertainty(access);
@@ -54,16 +51,10 @@ public final class ImpactQuery {
             impacts.stream().map(Impact::getHealthHistogramList).toList(), config.totalPieces());
     long storedBytes =
         access.fetchShardStatuses().stream().mapToLong(ShardStatus::getStoredBytes).sum();
-    double meanPieceBytes =
-        (double) storedBytes
-            / config.dataPieces()
-            / Math.max(1, histogram.countChunks(0, config.totalPieces()));
+    double meanPieceBytes = histogram.computeMeanPieceBytes(storedBytes, config);
     long transferredPieceCount =
-        IntStream.rangeClosed(config.dataPieces(), config.repairThreshold())
-            .mapToLong(health ->
-                histogram.counts().get(health)
-                    * (config.dataPieces() + config.totalPieces() - health))
-            .sum();
+        histogram.countDegradedChunks(config) * config.dataPieces()
+            + histogram.countPiecesToRebuild(config);
     return new Result(
         certainty,
         selectedIds.size(),
@@ -77,14 +68,5 @@ public final class ImpactQuery {
             access.fetchSnapshot(),
             impacts.stream().flatMap(impact -> impact.getWorstFilesList().stream()),
             WORST_FILE_COUNT));
-  }
-
-  private static Set<Integer> selectHostIds(
-      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    List<HostRecord> hosts = HostQuery.selectHosts(access, hostIds, providers);
-    if (hosts.isEmpty()) {
-      throw new IllegalArgumentException("at least one host or provider is required");
-    }
-    return hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet());
   }
 }

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * @param shards the statuses of the shards that answered
  * @param errorsByShardId the errors of the others
  */
-record ShardSurvey(
+public record ShardSurvey(
     ClusterSnapshot snapshot,
     List<ShardStatus> shards,
     NavigableMap<Integer, String> errorsByShardId,
@@ -39,7 +39,7 @@ record ShardSurvey(
 
   private static final Duration CATCH_UP_POLL_INTERVAL = Duration.ofMillis(25);
 
-  static ShardSurvey surveyAllShards(ClusterAccess access) {
+  public static ShardSurvey surveyAllShards(ClusterAccess access) {
     return surveyShards(
         access, IntStream.range(0, access.getConfig().shardCount()).boxed().toList());
   }

@@ -53,18 +53,17 @@ public final class StatusQuery {
           createAlert("scheduler_unreachable", "no scheduler leader answers, so no repair starts"));
     }
 
-    var histogram =
-        HealthHistogram.sumHistograms(
-            shards.stream().map(ShardStatus::getHealthHistogramList).toList(),
-            config.totalPieces());
-    HealthHistogram decodable = histogram;
-    for (ShardStatus shard : shards) {
-      decodable = decodable.subtractCounts(shard.getUndecodableChunksByHealthMap());
-    }
-    long unavailableCount =
-        histogram.countChunks(0, config.totalPieces())
-            - decodable.countChunks(config.dataPieces(), config.totalPieces());
-    long unsafeCount = decodable.countUnsafeChunks(config);
+    ChunkCounts counts = ChunkCounts.sumShards(shards, config);
+    HealthHistogram histogram = counts.histogram();
+    long unavailableCount = counts.unavailableChunks();
+    long unsafeCount = counts.unsafeChunks();
+    long storedBytes = shards.stream().mapToLong(ShardStatus::getStoredBytes).sum();
+    long backlogBytes =
+        Math.round(
+            (double) histogram.countPiecesToRebuild(config)
+                * histogram.computeMeanPieceBytes(storedBytes, config));
+    SpaceCheck.findProblem(snapshot.getHosts(), backlogBytes, config.totalPieces())
+        .ifPresent(message -> alerts.add(createAlert("space_low", message)));
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(
@@ -96,10 +95,10 @@ public final class StatusQuery {
         histogram,
         histogram.findWorstHealth(),
         shards.stream().mapToLong(ShardStatus::getFileCount).sum(),
-        shards.stream().mapToLong(ShardStatus::getStoredBytes).sum(),
+        storedBytes,
         shards.stream().mapToLong(ShardStatus::getSurplusPieces).sum(),
         unsafeCount,
-        decodable.countDegradedChunks(config),
+        counts.degradedChunks(),
         scheduler.getQueuedChunks(),
         scheduler.getStartedChunks(),
         scheduler.getBlockedChunks(),

@@ -1,12 +1,16 @@
 package io.wimbrel.metadata.cluster;
 
 import com.google.protobuf.Message;
+import io.grpc.Status;
 import io.grpc.StatusOr;
+import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.placement.PlacementBalancer;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.raft.ReplicatedLog;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** This node's replica of the cluster group. Proposals succeed only on the leader. */
 public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<StatusOr<Message>> log)
@@ -35,5 +39,16 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
           }
           return resultType.cast(result.getValue());
         });
+  }
+
+  <T> void respondAsLeader(StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
+    if (log.isLeader()) {
+      Rpcs.respond(observer, handler);
+    } else {
+      observer.onError(
+          Status.UNAVAILABLE
+              .withDescription("not the cluster group's leader")
+              .asRuntimeException());
+    }
   }
 }

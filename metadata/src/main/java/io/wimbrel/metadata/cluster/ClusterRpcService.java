@@ -1,7 +1,6 @@
 package io.wimbrel.metadata.cluster;
 
 import com.google.protobuf.Message;
-import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
@@ -29,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Serves the cluster group's RPCs on its leader. */
 public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
@@ -66,7 +64,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   @Override
   public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
     long knownVersion = request.getReturnImmediately() ? -1 : request.getKnownVersion();
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () ->
             stateMachine
@@ -77,7 +75,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void registerHosts(HostList request, StreamObserver<HostList> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () -> {
           if (!stateMachine.hasHosts()) {
@@ -92,7 +90,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void updateHosts(UpdateHostsRequest request, StreamObserver<ClusterVersion> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () ->
             replica.proposeCommand(
@@ -101,12 +99,12 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void changeMembers(MembershipChange request, StreamObserver<PlacementRecord> observer) {
-    respondAsLeader(observer, () -> balancer.changeMembers(request));
+    replica.respondAsLeader(observer, () -> balancer.changeMembers(request));
   }
 
   @Override
   public void reportSuspectHosts(SuspectHosts request, StreamObserver<Empty> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () -> {
           suspectHandler.accept(request.getHostIdsList());
@@ -116,7 +114,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void createSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () -> {
           if (!stateMachine.hasHosts()) {
@@ -133,19 +131,19 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void rotateSubscriberKey(Subscriber request, StreamObserver<Subscriber> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer, () -> revokeKey(ClusterCommand.newBuilder().setRotateSubscriberKey(request)));
   }
 
   @Override
   public void deleteSubscriber(Subscriber request, StreamObserver<Subscriber> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer, () -> revokeKey(ClusterCommand.newBuilder().setDeleteSubscriber(request)));
   }
 
   @Override
   public void updateSettings(Settings request, StreamObserver<Settings> observer) {
-    respondAsLeader(
+    replica.respondAsLeader(
         observer,
         () ->
             replica.proposeCommand(
@@ -154,7 +152,7 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void acquireLease(LeaseRequest request, StreamObserver<LeaseResponse> observer) {
-    respondAsLeader(observer, () -> handleLeaseRequest(request));
+    replica.respondAsLeader(observer, () -> handleLeaseRequest(request));
   }
 
   private synchronized CompletableFuture<LeaseResponse> handleLeaseRequest(LeaseRequest request) {
@@ -191,17 +189,5 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     CompletableFuture<Subscriber> result = replica.proposeCommand(command, Subscriber.class);
     revocationRecorder.accept(Rpcs.await(result));
     return result;
-  }
-
-  private <T> void respondAsLeader(
-      StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
-    if (log.isLeader()) {
-      Rpcs.respond(observer, handler);
-    } else {
-      observer.onError(
-          Status.UNAVAILABLE
-              .withDescription("not the cluster group's leader")
-              .asRuntimeException());
-    }
   }
 }

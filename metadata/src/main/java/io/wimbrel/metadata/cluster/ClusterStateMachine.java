@@ -10,6 +10,9 @@ import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.HistoryEntries;
+import io.wimbrel.protocol.v1.HistoryRequest;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
@@ -117,6 +120,10 @@ public final class ClusterStateMachine
       case REPLACE_LEASE -> replaceLease(command.getReplaceLease(), logIndex);
       case RAISE_FEATURE_LEVEL ->
           tables.raiseFeatureLevel(command.getRaiseFeatureLevel(), logIndex);
+      case PUT_HISTORY -> {
+        command.getPutHistory().getEntriesList().forEach(tables.getHistory()::putEntry);
+        yield Empty.getDefaultInstance();
+      }
       case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
     };
   }
@@ -156,6 +163,10 @@ public final class ClusterStateMachine
 
   synchronized int getFeatureLevel() {
     return store.getFeatureLevel();
+  }
+
+  synchronized HistoryEntries listHistory(HistoryRequest request) {
+    return tables.getHistory().listEntries(request);
   }
 
   synchronized SchedulerLease getLease() {

@@ -14,6 +14,7 @@ import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.HistoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PlacementRecord;
@@ -47,6 +48,7 @@ final class ClusterTables {
 
   private final MetadataStore store;
   private final StoreBatch batch;
+  private final HistoryTable history;
   private final NavigableMap<Integer, HostRecord> hosts = new TreeMap<>();
   private final Map<ByteString, HostRecord> hostsByIdentity = new HashMap<>();
   private final NavigableMap<Integer, Subscriber> subscribers = new TreeMap<>();
@@ -64,6 +66,7 @@ final class ClusterTables {
   ClusterTables(MetadataStore store) {
     this.store = store;
     batch = store.createBatch();
+    history = new HistoryTable(batch);
     store.scanPrefix(ReadPurpose.RECOVERY, new byte[0], this::loadRecord);
   }
 
@@ -78,6 +81,7 @@ final class ClusterTables {
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
         case PLACEMENT_TABLE -> placement = PlacementRecord.parseFrom(value);
         case HOST_EXPIRY_TABLE -> hostExpiryPass = HostExpiryPass.parseFrom(value);
+        case HistoryTable.TABLE -> history.loadEntry(HistoryEntry.parseFrom(value));
         default -> throw new InvalidProtocolBufferException("unknown table");
       }
       return true;
@@ -102,6 +106,10 @@ final class ClusterTables {
       List.copyOf(hosts.values()).forEach(host -> putHost(host.toBuilder(), logIndex));
     }
     return getVersion();
+  }
+
+  HistoryTable getHistory() {
+    return history;
   }
 
   Settings getSettings() {

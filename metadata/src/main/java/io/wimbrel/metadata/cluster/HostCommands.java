@@ -93,6 +93,10 @@ final class HostCommands {
       if (!status.equals(host.getStatus())) {
         updated.setStatus(status.toBuilder().setEventSequence(logIndex));
       }
+      if (status.getOnline() != host.getStatus().getOnline()
+          && tables.getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+        updated.setOfflineSinceMs(status.getOnline() ? 0 : change.getOfflineSinceMs());
+      }
       if (change.hasFreeBytes()) {
         updated.setFreeBytes(change.getFreeBytes());
       }

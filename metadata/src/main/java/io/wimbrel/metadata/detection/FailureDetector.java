@@ -11,6 +11,7 @@ import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.DetectionStatus;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostUsage;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class FailureDetector implements AutoCloseable {
   private final HostClient hostClient;
   private final AlertRegistry alerts;
   private final PeerObservers peers;
+  private final UsageMeter usage = new UsageMeter();
   private final PeriodicTask tickTask;
 
   /** Results from other threads, which the tick thread applies, so I/O threads take no lock. */
@@ -98,6 +100,10 @@ public final class FailureDetector implements AutoCloseable {
         : latest.status();
   }
 
+  public HostUsage getUsage() {
+    return usage.getUsage(cluster.getSnapshot());
+  }
+
   private void runTick() {
     // Read first, so that a pause during this tick cannot turn queued answers into silence.
     long nowNanos = System.nanoTime();
@@ -105,6 +111,9 @@ public final class FailureDetector implements AutoCloseable {
       result.run();
     }
     boolean leader = leadership.getAsBoolean();
+    if (!leader) {
+      usage.clearAnswers();
+    }
     if (!leader && nowNanos - delegationEndNanos >= 0) {
       tracker = null;
       report = new Report(DetectionStatus.getDefaultInstance(), nowNanos);
@@ -122,7 +131,8 @@ public final class FailureDetector implements AutoCloseable {
     }
     if (!actions.changes().isEmpty()
         && committedVersion.getNow(Long.MAX_VALUE) <= snapshot.getVersion()) {
-      commitChanges(actions.changes());
+      commitChanges(
+          actions.changes().stream().map(change -> addOfflineTime(current, change)).toList());
     }
     ProbeTracker.Assessment assessment = current.assessHosts();
     report =
@@ -171,8 +181,12 @@ public final class FailureDetector implements AutoCloseable {
                 return;
               }
               long endNanos = System.nanoTime();
-              results.add(() ->
-                  target.handleAnswer(host.getStatus().getHostId(), result, sentNanos, endNanos));
+              results.add(() -> {
+                target.handleAnswer(host.getStatus().getHostId(), result, sentNanos, endNanos);
+                if (leadership.getAsBoolean()) {
+                  usage.recordAnswer(host, result);
+                }
+              });
             });
   }
 
@@ -184,6 +198,14 @@ public final class FailureDetector implements AutoCloseable {
             .whenComplete((silentIds, _) ->
                 results.add(() ->
                     target.handleConfirmation(request.getHostIdsList(), silentIds, sentNanos)));
+  }
+
+  private static HostChange addOfflineTime(ProbeTracker source, HostChange change) {
+    return change.getOnline()
+        ? change
+        : change.toBuilder()
+            .setOfflineSinceMs(System.currentTimeMillis() - source.getSilenceMs(change.getHostId()))
+            .build();
   }
 
   private void commitChanges(List<HostChange> changes) {

@@ -188,6 +188,11 @@ final class ProbeTracker {
     }
   }
 
+  /** Returns how long the host had been silent at the last tick. */
+  long getSilenceMs(int hostId) {
+    return NANOSECONDS.toMillis(getObservation(hostId).getSilenceNanos(lastTickNanos));
+  }
+
   /** Assesses the hosts of the last tick. */
   Assessment assessHosts() {
     boolean isolated = !onlineHosts.isEmpty() && isIsolated(lastTickNanos);

@@ -1,0 +1,61 @@
+// Shows who has unavailable files, and which hosts to bring back. These queries scan files, so they run only on request.
+
+import { downloadFile, fetchResult } from "./api.js";
+import { MAX_ROW_COUNT, createElement, createLimitedTable, createLink, createName, createTable, getElement, refreshPanel } from "./elements.js";
+import { formatBytes, formatCount, formatTime } from "./format.js";
+import { createCertaintyWarning, createHealthBadge, createPathLink } from "./health.js";
+import { createHostIdsLink } from "./hosts.js";
+import { getSelection, updateSelection } from "./selection.js";
+
+const createPageLink = (label, subscriber, after = "") => createLink(label, () => updateSelection({ lossPage: { subscriber, after } }));
+
+function createSubscriberTable(report) {
+  const createRow = (subscriber) => [
+    createPageLink(subscriber.name, subscriber.name),
+    `${formatCount(subscriber.unavailable_files)} of ${formatCount(subscriber.files)}`,
+    `${formatBytes(subscriber.unavailable_bytes)} of ${formatBytes(subscriber.bytes)}`,
+  ];
+  return [
+    createCertaintyWarning(report),
+    createElement("p", {}, `Unavailable files at ${formatTime(report.time)}: ${formatCount(report.unavailable_files)} (${formatBytes(report.unavailable_bytes)}).`),
+    ...createLimitedTable(["Subscriber", "Unavailable files", "Unavailable bytes"], report.subscribers, createRow),
+  ];
+}
+
+function createRecoveryTable({ recovery }) {
+  const createRow = (host) => [createHostIdsLink([host.host_id], String(host.host_id)), createName(host.address), createName(host.provider), formatCount(host.files_alone), formatCount(host.files_cumulative)];
+  return [
+    createElement("p", {}, `Files readable again if every offline host returns: ${formatCount(recovery.recoverable_files)}.`, recovery.estimated ? " Counts are estimated from a sample." : ""),
+    createTable(["Host", "Address", "Provider", "Files, alone", "With the hosts above"], recovery.hosts.map(createRow)),
+  ];
+}
+
+function createFilePage({ files, next, subscriber }) {
+  return [
+    subscriber ? createElement("p", {}, "Showing ", createElement("b", {}, subscriber), ". ", createPageLink("All subscribers", "")) : "",
+    createTable(["Health", "Size", "Path"], files.map((file) => [file.undecodable ? "undecodable" : createHealthBadge(file.health), formatBytes(file.bytes), createPathLink(file.path)])),
+    next ? createElement("p", { id: "loss-next" }, createPageLink("Next page", subscriber, next)) : "",
+  ];
+}
+
+export function refreshLossReport() {
+  const report = fetchResult("loss").then((result) => ({ ...result, time: Date.now() }));
+  return Promise.all([refreshPanel("loss-subscribers", report, createSubscriberTable), refreshPanel("recovery", report, createRecoveryTable)]);
+}
+
+export async function refreshLossFiles() {
+  const { lossPage } = getSelection();
+  await refreshPanel("loss-files", fetchResult("loss/files", { ...lossPage, limit: MAX_ROW_COUNT }).then((page) => ({ ...page, ...lossPage })), createFilePage);
+  getElement("loss-files").scrollTop = 0;
+}
+
+function exportCsv(name, parameters) {
+  getElement("loss-export").textContent = "Exporting…";
+  downloadFile(`loss/${name}.csv`, parameters)
+    .then(() => "", (error) => `The export failed: ${error.message}`)
+    .then((message) => (getElement("loss-export").textContent = message));
+}
+
+getElement("loss-refresh").onclick = () => Promise.all([refreshLossReport(), refreshLossFiles()]);
+getElement("loss-subscribers-csv").onclick = () => exportCsv("subscribers");
+getElement("loss-files-csv").onclick = () => exportCsv("files", { subscriber: getSelection().lossPage.subscriber });

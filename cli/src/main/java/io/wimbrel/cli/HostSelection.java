@@ -1,0 +1,32 @@
+package io.wimbrel.cli;
+
+import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.HostQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The hosts that a command changes, by id or by provider. */
+final class HostSelection {
+  @Parameters(paramLabel = "ID", arity = "0..*", split = ",", description = "Host ids.")
+  private List<Integer> hostIds = new ArrayList<>();
+
+  @Option(names = "--provider", paramLabel = "NAME", description = "All hosts of this provider.")
+  private List<String> providers = new ArrayList<>();
+
+  Set<Integer> fetchHostIds(ClusterAccess access) {
+    return HostQuery.selectHostIds(access, hostIds, providers);
+  }
+
+  /** Returns the ids that action was applied to. */
+  Set<Integer> applyAction(ConfigOption cluster, BiConsumer<ClusterAccess, Set<Integer>> action) {
+    return cluster.runQuery(access -> {
+      Set<Integer> selectedIds = fetchHostIds(access);
+      action.accept(access, selectedIds);
+      return selectedIds;
+    });
+  }
+}
