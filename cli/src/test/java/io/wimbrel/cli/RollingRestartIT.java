@@ -1,5 +1,10 @@
 package io.wimbrel.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.nio.file.Files;
+import io.wimbrel.cli.variants.UpgradableNodeMain;
+import static io.wimbrel.cli.variants.UpgradableNodeMain.NEW_LEVEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,7 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedure of docs/operations.md while clients that never retry write and read. */
+/** Follows the procedure of docs/operations.md across a feature level, while clients that never retry write and read. */
 class RollingRestartIT {
   private static final int CLIENT_COUNT = 3;
   private static final int KEYS_PER_CLIENT = 50;
@@ -45,7 +50,7 @@ class RollingRestartIT {
   private volatile boolean stopped;
 
   @Test
-  void restartsEveryProcessWithoutFailedOperation(@TempDir Path directory) throws Exception {
+  void upgradesEveryProcessWithoutFailedOperation(@TempDir Path directory) throws Exception {
     var options =
         new ClusterOptions()
             .withHostCount(40)
@@ -54,7 +59,10 @@ class RollingRestartIT {
             .withConfig("piece_bytes", 1024)
             .withConfig("gateway_drain_s", 1)
             .withShortLifetime();
+    Stream.of(Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.GATEWAY)
+        .forEach(role -> options.withMainClass(role, UpgradableNodeMain.class));
     try (var cluster = LocalCluster.startTemporary(directory, options)) {
+      NodeSpec lastWorker = cluster.getProcesses().listNodes(Role.WORKER).getLast();
       List<Future<Map<String, byte[]>>> clients =
           IntStream.range(0, CLIENT_COUNT)
               .mapToObj(index -> executor.submit(() -> runClient(cluster, index)))
@@ -66,7 +74,9 @@ class RollingRestartIT {
                     () -> {
                       for (NodeSpec node : cluster.getProcesses().listNodes(role)) {
                         awaitProgress(clients);
-                        restartNode(cluster, node);
+                        if (!node.equals(lastWorker)) {
+ restartNode(cluster, node, true);
+}
                       }
                       return role;
                     })
@@ -74,6 +84,13 @@ class RollingRestartIT {
         for (Future<Object> restart : executor.invokeAll(restarts)) {
           restart.get();
         }
+        await()
+            .during(Duration.ofSeconds(7))
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> cluster.getClient().refreshSnapshot().getFeatureLevel() == NEW_LEVEL - 1);
+        awaitStatus(cluster, "worker at 127.0.0.1");
+        restartNode(cluster, lastWorker, true);
+        awaitStatus(cluster, "The feature level is " + NEW_LEVEL);
         awaitProgress(clients);
       } finally {
         stopped = true;
@@ -87,11 +104,30 @@ class RollingRestartIT {
       }
       assertThat(cluster.getProcesses().listCrashedNodes()).isEmpty();
       assertThat(cluster.getClient().countMismatches()).isZero();
+      assertDowngradeRejected(cluster, lastWorker, "the cluster has feature level");
+      List<NodeSpec> metadataNodes = cluster.getProcesses().listNodes(Role.METADATA);
+      cluster.getProcesses().stopNodes(metadataNodes);
+      assertDowngradeRejected(cluster, metadataNodes.getFirst(), "the metadata in");
     }
   }
 
-  private static void restartNode(LocalCluster cluster, NodeSpec node) {
+  private static void assertDowngradeRejected(LocalCluster cluster, NodeSpec node, String expectedCause) {
+    assertThatThrownBy(() -> restartNode(cluster, node, false)).hasMessageContainingAll(expectedCause, "install a newer build");
+  }
+
+  private static void awaitStatus(LocalCluster cluster, String expectedText) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(CommandResult.runOnCluster(cluster, "metadata", "status").output()).contains(expectedText));
+  }
+
+  private static void restartNode(LocalCluster cluster, NodeSpec node, boolean upgraded) throws IOException {
     cluster.getProcesses().stopNodes(List.of(node));
+    Path markerFile = UpgradableNodeMain.getMarkerFile(cluster.getLayout().directory(), node.name());
+    Files.deleteIfExists(markerFile);
+    if (upgraded) {
+      Files.createFile(markerFile);
+    }
     cluster.getProcesses().startNodes(List.of(node));
     if (node.role() == Role.METADATA) {
       CommandResult.runOnCluster(cluster, "metadata", "status", "--wait-s=60").assertSuccess();

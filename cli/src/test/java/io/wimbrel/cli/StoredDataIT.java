@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.protocol.config.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * a backup, and the saved files under expected/. Never regenerate one; add one per format change.
  */
 @ParameterizedClass
-@ValueSource(strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip"})
+@ValueSource(strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip", "cluster-feature-level-1.zip"})
 class StoredDataIT {
   // The stored Raft configuration and host records contain these addresses.
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
@@ -108,6 +109,14 @@ class StoredDataIT {
             resources.addResource(BucketClient.createHttpClient(client.getContext().credentials())),
             URI.create("http://" + GATEWAY_ADDRESS),
             client.refreshSnapshot().findSubscriber("archive"));
+    assertFilesIntact(bucket, client);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> client.refreshSnapshot().getFeatureLevel() == FeatureLevels.getSupportedLevel());
+    assertFilesIntact(bucket, client);
+  }
+
+  private void assertFilesIntact(BucketClient bucket, ClusterClient client) throws IOException {
     Path expectedDirectory = directory.resolve("expected");
     try (Stream<Path> paths = Files.walk(expectedDirectory)) {
       assertThat(paths.filter(Files::isRegularFile))

@@ -1,5 +1,6 @@
 package io.wimbrel.cli.variants;
 
+import io.wimbrel.protocol.config.Endpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.codec.ErasureScheme;
@@ -123,7 +124,7 @@ public final class BytecodePatches {
   /** Defining a class requires a lookup on another class of its package. */
   private static Class<?> findPackageMember(String className) {
     return Stream.of(
-            ErasureScheme.class, HostState.class, ShardRepairService.class, SchedulerRpcs.class)
+            ErasureScheme.class, Endpoint.class, HostState.class, ShardRepairService.class, SchedulerRpcs.class)
         .filter(member -> className.startsWith(member.getPackageName() + "."))
         .findFirst()
         .orElseThrow();
