@@ -190,7 +190,7 @@ public final class MetadataNode implements Node {
 
   private void startClusterServices(ClusterReplica replica, ResourceStack groupServices) {
     detector.setLeadership(replica::isLeader);
-    var balancer = groupServices.addResource(new PlacementBalancer(context, replica, alerts));
+    var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
     groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findSubscribers));
     groupServices.addResource(HostExpiry.start(context, replica));

@@ -52,13 +52,13 @@ public final class PlacementBalancer implements AutoCloseable {
   private Map<Integer, Long> fetchedChunkCounts = Map.of();
   private long fetchNanos;
 
-  public PlacementBalancer(NodeContext context, PlacementStore store, AlertRegistry alerts) {
+  public PlacementBalancer(NodeContext context, PlacementStore store) {
     this.context = context;
     this.store = store;
     shardChunkCounts = new AtomicLongArray(context.config().shardCount());
     deadNodeTracker =
         new DeadNodeTracker(
-            Duration.ofSeconds(context.config().metadataReplacementDelayS()), alerts);
+            Duration.ofSeconds(context.config().metadataReplacementDelayS()));
     task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
   }
 
