@@ -1,22 +1,22 @@
 package io.wimbrel.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import java.nio.file.Files;
-import io.wimbrel.cli.variants.UpgradableNodeMain;
 import static io.wimbrel.cli.variants.UpgradableNodeMain.NEW_LEVEL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wimbrel.cli.variants.UpgradableNodeMain;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.BucketClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeSpec;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedure of docs/operations.md across a feature level, while clients that never retry write and read. */
+/**
+ * Follows the procedure of docs/operations.md across a feature level, while clients that never
+ * retry write and read.
+ */
 class RollingRestartIT {
   private static final int CLIENT_COUNT = 3;
   private static final int KEYS_PER_CLIENT = 50;
@@ -75,8 +78,8 @@ class RollingRestartIT {
                       for (NodeSpec node : cluster.getProcesses().listNodes(role)) {
                         awaitProgress(clients);
                         if (!node.equals(lastWorker)) {
- restartNode(cluster, node, true);
-}
+                          restartNode(cluster, node, true);
+                        }
                       }
                       return role;
                     })
@@ -111,19 +114,25 @@ class RollingRestartIT {
     }
   }
 
-  private static void assertDowngradeRejected(LocalCluster cluster, NodeSpec node, String expectedCause) {
-    assertThatThrownBy(() -> restartNode(cluster, node, false)).hasMessageContainingAll(expectedCause, "install a newer build");
+  private static void assertDowngradeRejected(
+      LocalCluster cluster, NodeSpec node, String expectedCause) {
+    assertThatThrownBy(() -> restartNode(cluster, node, false))
+        .hasMessageContainingAll(expectedCause, "install a newer build");
   }
 
   private static void awaitStatus(LocalCluster cluster, String expectedText) {
     await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertThat(CommandResult.runOnCluster(cluster, "metadata", "status").output()).contains(expectedText));
+        .untilAsserted(() ->
+            assertThat(CommandResult.runOnCluster(cluster, "metadata", "status").output())
+                .contains(expectedText));
   }
 
-  private static void restartNode(LocalCluster cluster, NodeSpec node, boolean upgraded) throws IOException {
+  private static void restartNode(LocalCluster cluster, NodeSpec node, boolean upgraded)
+      throws IOException {
     cluster.getProcesses().stopNodes(List.of(node));
-    Path markerFile = UpgradableNodeMain.getMarkerFile(cluster.getLayout().directory(), node.name());
+    Path markerFile =
+        UpgradableNodeMain.getMarkerFile(cluster.getLayout().directory(), node.name());
     Files.deleteIfExists(markerFile);
     if (upgraded) {
       Files.createFile(markerFile);

@@ -1,12 +1,12 @@
 package io.wimbrel.cli;
 
-import io.wimbrel.protocol.config.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Resources;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.testkit.cluster.BucketClient;
@@ -34,7 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * a backup, and the saved files under expected/. Never regenerate one; add one per format change.
  */
 @ParameterizedClass
-@ValueSource(strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip", "cluster-feature-level-1.zip"})
+@ValueSource(
+    strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip", "cluster-feature-level-1.zip"})
 class StoredDataIT {
   // The stored Raft configuration and host records contain these addresses.
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
@@ -112,7 +113,8 @@ class StoredDataIT {
     assertFilesIntact(bucket, client);
     await()
         .atMost(TIMEOUT)
-        .until(() -> client.refreshSnapshot().getFeatureLevel() == FeatureLevels.getSupportedLevel());
+        .until(
+            () -> client.refreshSnapshot().getFeatureLevel() == FeatureLevels.getSupportedLevel());
     assertFilesIntact(bucket, client);
   }
 

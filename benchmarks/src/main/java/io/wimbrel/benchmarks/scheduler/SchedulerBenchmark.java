@@ -1,5 +1,6 @@
 package io.wimbrel.benchmarks.scheduler;
 
+import io.wimbrel.metadata.placement.MembershipClient;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.testkit.cluster.ClusterClient;
@@ -29,10 +30,13 @@ public final class SchedulerBenchmark {
     var clusterOptions =
         new ClusterOptions()
             .withHostCount(options.hosts())
+            .withProcessCount(Role.METADATA, options.metadataNodes())
             .withProcessCount(Role.GATEWAY, 0)
             .withProcessCount(Role.WORKER, options.workerProcesses())
             .withMainClass(Role.WORKER, ControlPlaneWorkers.class)
             .withConfig("maintenance_enabled", false)
+            .withConfig("repair_threshold", 25)
+            .withConfig("metadata_replicas", options.metadataReplicas())
             .withConfig("shard_count", options.shards())
             .withConfig("worker_memory_mib", options.workerSlots());
     log.accept(
@@ -43,6 +47,7 @@ public final class SchedulerBenchmark {
             + ")");
     try (var cluster = LocalCluster.startTemporary(clusterDirectory, clusterOptions)) {
       ClusterClient client = cluster.getClient();
+      new MembershipClient(client.getContext()).awaitBalance(log);
       SyntheticLoader.loadChunks(
           client,
           new SyntheticLoader.Part(
@@ -65,6 +70,9 @@ public final class SchedulerBenchmark {
       }
       return measurement.measureDrain(
           (long) options.workers() * options.workerSlots(), maxDuration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the benchmark was interrupted", e);
     }
   }
 }

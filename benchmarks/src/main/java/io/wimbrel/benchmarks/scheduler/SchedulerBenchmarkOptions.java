@@ -13,6 +13,8 @@ public record SchedulerBenchmarkOptions(
     int hosts,
     int offlineHosts,
     int shards,
+    int metadataNodes,
+    int metadataReplicas,
     int workers,
     int workerProcesses,
     int workerSlots,
@@ -24,6 +26,7 @@ public record SchedulerBenchmarkOptions(
     checkRange("--hosts", hosts, MIN_ONLINE_HOSTS, 10_000);
     checkRange("--offline-hosts", offlineHosts, 0, hosts - MIN_ONLINE_HOSTS);
     checkRange("--shards", shards, 1, 64);
+    checkRange("--metadata-nodes", metadataNodes, 1, 16);
     checkRange("--worker-processes", workerProcesses, 1, 16);
     checkRange("--workers", workers, workerProcesses, 2000);
     checkRange("--worker-slots", workerSlots, 1, 2000);

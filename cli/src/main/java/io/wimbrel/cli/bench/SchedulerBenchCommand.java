@@ -53,6 +53,15 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "Metadata shards.")
   private int shards = 3;
 
+  @Option(names = "--metadata-nodes", paramLabel = "N", description = "Metadata processes.")
+  private int metadataNodes = 3;
+
+  @Option(
+      names = "--metadata-replicas",
+      paramLabel = "N",
+      description = "Replicas per metadata group, 3 or 5.")
+  private int metadataReplicas = 3;
+
   @Option(names = "--workers", paramLabel = "N", description = "Workers, over all processes.")
   private int workers = 2;
 
@@ -84,7 +93,16 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
             workerSlots, Math.clamp(DEFAULT_TOTAL_SLOTS / Math.max(1, workers), 16, 2000));
     var options =
         new SchedulerBenchmarkOptions(
-            chunks, hosts, offlineHosts, shards, workers, workerProcesses, slots, seed);
+            chunks,
+            hosts,
+            offlineHosts,
+            shards,
+            metadataNodes,
+            metadataReplicas,
+            workers,
+            workerProcesses,
+            slots,
+            seed);
     SchedulerBenchmarkResult result =
         BenchDirectories.runInDirectory(
             output,

@@ -1,11 +1,11 @@
 package io.wimbrel.cli.variants;
 
-import io.wimbrel.protocol.config.Endpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.health.HostState;
 import io.wimbrel.metadata.repair.ShardRepairService;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.scheduler.SchedulerRpcs;
 import java.io.IOException;
 import java.io.InputStream;
@@ -124,7 +124,11 @@ public final class BytecodePatches {
   /** Defining a class requires a lookup on another class of its package. */
   private static Class<?> findPackageMember(String className) {
     return Stream.of(
-            ErasureScheme.class, Endpoint.class, HostState.class, ShardRepairService.class, SchedulerRpcs.class)
+            ErasureScheme.class,
+            Endpoint.class,
+            HostState.class,
+            ShardRepairService.class,
+            SchedulerRpcs.class)
         .filter(member -> className.startsWith(member.getPackageName() + "."))
         .findFirst()
         .orElseThrow();

@@ -2,8 +2,8 @@ package io.wimbrel.cli.variants;
 
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.testkit.cluster.NodeMain;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Runs a node as a build of the previous feature level, until its marker file exists. */
 public final class UpgradableNodeMain {
@@ -19,7 +19,10 @@ public final class UpgradableNodeMain {
   public static void main(String[] arguments) {
     if (!Files.exists(getMarkerFile(Path.of(arguments[0]), arguments[1]))) {
       BytecodePatches.replaceConstant(
-          "io.wimbrel.protocol.config.FeatureLevels", "getSupportedLevel", NEW_LEVEL, NEW_LEVEL - 1);
+          "io.wimbrel.protocol.config.FeatureLevels",
+          "getSupportedLevel",
+          NEW_LEVEL,
+          NEW_LEVEL - 1);
     }
     NodeMain.main(arguments);
   }

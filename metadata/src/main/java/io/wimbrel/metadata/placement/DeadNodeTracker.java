@@ -2,7 +2,6 @@ package io.wimbrel.metadata.placement;
 
 import com.google.common.collect.Maps;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.AlertRegistry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.Set;
  * Finds the members that have missed every survey for a delay. It reads no clock. Not thread-safe.
  */
 final class DeadNodeTracker {
-  
 
   private final Duration delay;
   private final Map<Endpoint, Long> firstMissNanos = new HashMap<>();
@@ -25,11 +23,9 @@ final class DeadNodeTracker {
   Set<Endpoint> recordSurvey(Set<Endpoint> silentNodes, long nowNanos) {
     firstMissNanos.keySet().retainAll(silentNodes);
     silentNodes.forEach(node -> firstMissNanos.putIfAbsent(node, nowNanos));
-    return
-        Set.copyOf(
-            Maps.filterValues(firstMissNanos, missNanos -> nowNanos - missNanos >= delay.toNanos())
-                .keySet());
-    
+    return Set.copyOf(
+        Maps.filterValues(firstMissNanos, missNanos -> nowNanos - missNanos >= delay.toNanos())
+            .keySet());
   }
 
   /** Discards the observations, which the next leader makes anew. */

@@ -3,7 +3,6 @@ package io.wimbrel.metadata.placement;
 import com.google.common.collect.Sets;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -57,8 +56,7 @@ public final class PlacementBalancer implements AutoCloseable {
     this.store = store;
     shardChunkCounts = new AtomicLongArray(context.config().shardCount());
     deadNodeTracker =
-        new DeadNodeTracker(
-            Duration.ofSeconds(context.config().metadataReplacementDelayS()));
+        new DeadNodeTracker(Duration.ofSeconds(context.config().metadataReplacementDelayS()));
     task = PeriodicTask.start("placement-balancer", STEP_INTERVAL, this::runStep);
   }
 

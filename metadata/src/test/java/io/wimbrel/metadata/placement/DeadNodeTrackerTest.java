@@ -3,8 +3,6 @@ package io.wimbrel.metadata.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.AlertRegistry;
-import io.wimbrel.protocol.v1.Alert;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
