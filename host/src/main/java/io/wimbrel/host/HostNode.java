@@ -14,10 +14,9 @@ import java.util.stream.IntStream;
 
 /** A running host process. */
 public final class HostNode implements Node {
-  private static final int EVENT_LOOP_COUNT = 4;
 
   private final HostDirectory directory;
-  private final PieceServer server = new PieceServer(EVENT_LOOP_COUNT);
+  private final PieceServer server = new PieceServer();
 
   private HostNode(HostDirectory directory) {
     this.directory = directory;
@@ -64,7 +63,7 @@ public final class HostNode implements Node {
     var service =
         new PieceService(
             server, store, store.openHost(HostIdentities.getDiskId(host), host.getCapacityBytes()));
-    server.openListener(address.toBindAddress(), server.getEventLoops(), host, service);
+    server.openListener(address.toBindAddress(), index, host, service);
     return host;
   }
 }

@@ -1,10 +1,12 @@
 package io.wimbrel.host.server;
 
+import com.google.common.collect.ImmutableList;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -13,18 +15,27 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.wimbrel.host.store.DiskReadQueue;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The event loops, read threads and request memory that the hosts of one process share. */
 public final class PieceServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
   private static final int KEEPALIVE_SECONDS = 60;
+  private static final int EVENT_LOOP_COUNT = 4;
+
+  /**
+   * Further hosts use half of the loops: a large fleet has small pieces, and fewer loops wake less
+   * often.
+   */
+  private static final int SMALL_FLEET_HOSTS = 64;
 
   /** A listening host. Closing it also closes its connections. */
   public record Listener(int port, ChannelGroup channels) implements AutoCloseable {
@@ -39,9 +50,9 @@ public final class PieceServer implements AutoCloseable {
   private final DiskReadQueue reads = new DiskReadQueue();
 
   /** Gives inline payloads and sliced payloads a sixth of the heap each, up to 256 MiB. */
-  public PieceServer(int eventLoopCount) {
+  public PieceServer() {
     this(
-        eventLoopCount,
+        EVENT_LOOP_COUNT,
         Math.clamp(Runtime.getRuntime().maxMemory() / 6, 16 << 20, 256 << 20),
         Duration.ofSeconds(20));
   }
@@ -60,26 +71,26 @@ public final class PieceServer implements AutoCloseable {
             eventLoopCount, new DefaultThreadFactory("piece-io"), EpollIoHandler.newFactory());
   }
 
-  public EventLoopGroup getEventLoops() {
-    return eventLoops;
+  private EventLoop selectEventLoop(int hostIndex) {
+    List<EventExecutor> loops = ImmutableList.copyOf(eventLoops);
+    int loopCount = hostIndex < SMALL_FLEET_HOSTS ? loops.size() : Math.ceilDiv(loops.size(), 2);
+    return (EventLoop) loops.get(hostIndex % loopCount);
   }
 
-  /** Serves one host on hostLoops, which is this server's group or one of its loops. */
+  /** Serves the process's host at hostIndex. All of its connections share one event loop. */
   public Listener openListener(
-      InetSocketAddress address,
-      EventLoopGroup hostLoops,
-      HostRecord host,
-      RequestHandler handler) {
-    ChannelGroup channels = new DefaultChannelGroup(hostLoops.next(), true);
+      InetSocketAddress address, int hostIndex, HostRecord host, RequestHandler handler) {
+    EventLoop eventLoop = selectEventLoop(hostIndex);
+    ChannelGroup channels = new DefaultChannelGroup(eventLoop, true);
     var servedHost =
         new ServedHost(
             host,
             handler,
-            Link.createHostLink(TaskTimer.createSystemTimer(hostLoops.next())),
+            Link.createHostLink(TaskTimer.createSystemTimer(eventLoop)),
             new TrafficCounters());
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(hostLoops)
+            .group(eventLoop)
             .channel(EpollServerSocketChannel.class)
 
             // These close the connections of clients that vanished without a FIN or RST segment.

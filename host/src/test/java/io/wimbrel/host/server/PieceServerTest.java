@@ -76,10 +76,7 @@ class PieceServerTest implements FrameCodec.Listener {
   private int openListener(PieceServer target) {
     return target
         .openListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            target.getEventLoops(),
-            host,
-            exchanges::add)
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, host, exchanges::add)
         .port();
   }
 

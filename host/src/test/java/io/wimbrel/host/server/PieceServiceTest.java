@@ -59,7 +59,7 @@ class PieceServiceTest implements FrameCodec.Listener {
   void storePiece() throws IOException {
     store = resources.addResource(PieceStore.open(directory, EventSink.DISABLED));
     hostIndex = store.openHost(1, Long.MAX_VALUE);
-    server = resources.addResource(new PieceServer(1));
+    server = resources.addResource(new PieceServer());
     connectToHost();
     new Random(1).nextBytes(piece);
     awaitResponse(sendRequest(Frame.Type.WRITE, false, 0, piece));
@@ -128,8 +128,7 @@ class PieceServiceTest implements FrameCodec.Listener {
     InetAddress address = InetAddress.getLoopbackAddress();
     var service = new PieceService(server, store, hostIndex);
     PieceServer.Listener listener =
-        server.openListener(
-            new InetSocketAddress(address, 0), server.getEventLoops(), host, service);
+        server.openListener(new InetSocketAddress(address, 0), 0, host, service);
     socket.connect(new InetSocketAddress(address, listener.port()));
     socket.setSoTimeout(30_000);
     codec.decodeBytes(

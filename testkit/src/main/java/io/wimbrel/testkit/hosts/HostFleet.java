@@ -1,7 +1,5 @@
 package io.wimbrel.testkit.hosts;
 
-import com.google.common.collect.ImmutableList;
-import io.netty.channel.EventLoop;
 import io.wimbrel.host.HostDirectory;
 import io.wimbrel.host.server.PieceServer;
 import io.wimbrel.host.store.HostIndex;
@@ -33,13 +31,6 @@ import java.util.Set;
 final class HostFleet implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
-  private static final int EVENT_LOOP_COUNT = 4;
-
-  /**
-   * Further hosts use half of the loops: a large fleet has small pieces, and fewer loops wake less
-   * often.
-   */
-  private static final int SMALL_FLEET_HOSTS = 64;
 
   private record RunningHost(
       HostSpec spec, HostRecord record, FaultyHost handler, PieceServer.Listener listener) {}
@@ -61,7 +52,7 @@ final class HostFleet implements AutoCloseable {
     this.events = events;
     meter = new TrafficMeter(events);
     directory = new HostDirectory(dataDirectory, events);
-    server = new PieceServer(EVENT_LOOP_COUNT);
+    server = new PieceServer();
   }
 
   /** Starts the hosts of the state file, if there is one. */
@@ -189,10 +180,7 @@ final class HostFleet implements AutoCloseable {
     HostListFile.checkProvider(spec.getProvider());
     long capacityBytes =
         spec.getCapacityBytes() > 0 ? spec.getCapacityBytes() : DEFAULT_CAPACITY_BYTES;
-    int hostCount = hostsByPort.size();
-    int loopCount = hostCount < SMALL_FLEET_HOSTS ? EVENT_LOOP_COUNT : EVENT_LOOP_COUNT / 2;
-    var eventLoop =
-        (EventLoop) ImmutableList.copyOf(server.getEventLoops()).get(hostCount % loopCount);
+
     PieceStore store = directory.getStore();
     var handler =
         new FaultyHost(
@@ -211,7 +199,10 @@ final class HostFleet implements AutoCloseable {
     InetAddress bindAddress = new Endpoint(hostName, 1).toBindAddress().getAddress();
     PieceServer.Listener listener =
         server.openListener(
-            new InetSocketAddress(bindAddress, spec.getPort()), eventLoop, identity, handler);
+            new InetSocketAddress(bindAddress, spec.getPort()),
+            hostsByPort.size(),
+            identity,
+            handler);
     HostRecord record =
         identity.toBuilder()
             .setAddress(hostName + ":" + listener.port())
