@@ -118,8 +118,10 @@ public final class HistoryChecker {
       if (event.message() instanceof ShardEntryApplied entry
           && integrity.registerEntry(event.process(), entry)) {
         ShardModel shard = model.getShard(entry.getShardId());
-        for (ShardChange change : entry.getChangesList()) {
-          handlers.forEach(handler -> handler.handleChange(shard, change, time));
+        for (ShardChange batch : entry.getChangesList()) {
+          for (ShardChange change : Replacement.splitCommits(batch)) {
+            handlers.forEach(handler -> handler.handleChange(shard, change, time));
+          }
         }
       }
       handlers.forEach(handler -> handler.handleEvent(event));

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.PiecesReplaced;
+import io.wimbrel.protocol.v1.ShardChange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -28,6 +29,31 @@ record Replacement(ChunkModel chunk, IntList newHostIds, long releasedMask) {
       replacements.add(new Replacement(chunk, IntArrayList.wrap(hostIds), releasedMask));
     }
     return replacements;
+  }
+
+  /**
+   * Returns one change for each commit in change. A batch can hold several commits of one chunk,
+   * and each must be checked against the result of the previous one.
+   */
+  static List<ShardChange> splitCommits(ShardChange change) {
+    PiecesReplaced batch = change.getPiecesReplaced();
+    if (batch.getChunkIdsCount() < 2) {
+      return List.of(change);
+    }
+    var changes = new ArrayList<ShardChange>();
+    int hostIndex = 0;
+    for (int index = 0; index < batch.getChunkIdsCount(); index++) {
+      int hostCount = Long.bitCount(batch.getPieceMasks(index));
+      var commit =
+          PiecesReplaced.newBuilder()
+              .addChunkIndexes(batch.getChunkIndexes(index))
+              .addChunkIds(batch.getChunkIds(index))
+              .addPieceMasks(batch.getPieceMasks(index))
+              .addAllHostIds(batch.getHostIdsList().subList(hostIndex, hostIndex + hostCount));
+      changes.add(ShardChange.newBuilder().setPiecesReplaced(commit).build());
+      hostIndex += hostCount;
+    }
+    return changes;
   }
 
   int countNewPieces() {

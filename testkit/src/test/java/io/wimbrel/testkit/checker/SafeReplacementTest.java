@@ -1,9 +1,12 @@
 package io.wimbrel.testkit.checker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.PiecesReplaced;
+import io.wimbrel.protocol.v1.ShardChange;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,5 +139,21 @@ final class SafeReplacementTest {
     history.addChunk(1, 30);
     history.commitOnline(1, 5, false);
     history.beginRepair(1, 25);
+  }
+
+  @Test
+  void checksEachCommitOfABatchAgainstThePreviousOne() {
+    history.addChunk(2, 25);
+    history.beginRepair(2, 25);
+    var batch = PiecesReplaced.newBuilder();
+    for (int piece : List.of(25, 26)) {
+      history.changePiece(HostPiecesChanged.Change.STORED, 2, piece, 50);
+      batch.addChunkIds(2).addChunkIndexes(2).addPieceMasks(1L << piece).addHostIds(50);
+    }
+    history.commitChange(ShardChange.newBuilder().setPiecesReplaced(batch));
+    assertThat(history.assertViolations(Rule.SAFE_REPLACEMENT).violations())
+        .singleElement()
+        .asString()
+        .contains("are both on host 50");
   }
 }
