@@ -16,6 +16,9 @@ public interface ChunkRepairer {
   CompletableFuture<RepairResult> repairChunk(
       RepairRequest request, Consumer<RepairCommit> stageListener);
 
-  /** Returns the most memory held while rebuilding rebuiltPieceCount pieces of a chunk. */
+  /**
+   * Returns the most memory that the download or the upload of a repair holds. Sources and rebuilt
+   * pieces coexist only during coding, which handles one chunk per processor.
+   */
   long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount);
 }

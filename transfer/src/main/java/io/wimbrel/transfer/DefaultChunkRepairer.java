@@ -26,6 +26,6 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   @Override
   public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return context.estimateMemoryBytes(
-        chunkLength, context.scheme().dataPieces() + rebuiltPieceCount + SPARE_PIECE_COUNT);
+        chunkLength, Math.max(context.scheme().dataPieces(), rebuiltPieceCount) + SPARE_PIECE_COUNT);
   }
 }
