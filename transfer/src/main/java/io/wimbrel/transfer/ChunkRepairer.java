@@ -21,4 +21,11 @@ public interface ChunkRepairer {
    * pieces coexist only during coding, which handles one chunk per processor.
    */
   long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount);
+
+  /**
+   * Returns how long recent sources took to send a piece on an idle link, by their reports, or 0.
+   */
+  default long getPieceTransferNanos() {
+    return 0;
+  }
 }

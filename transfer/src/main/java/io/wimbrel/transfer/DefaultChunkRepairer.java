@@ -24,8 +24,14 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   }
 
   @Override
+  public long getPieceTransferNanos() {
+    return context.hosts().getReportedReadNanos();
+  }
+
+  @Override
   public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return context.estimateMemoryBytes(
-        chunkLength, Math.max(context.scheme().dataPieces(), rebuiltPieceCount) + SPARE_PIECE_COUNT);
+        chunkLength,
+        Math.max(context.scheme().dataPieces(), rebuiltPieceCount) + SPARE_PIECE_COUNT);
   }
 }

@@ -13,15 +13,18 @@ final class RepairBudget {
   private static final int MIN_REPAIR_COUNT = 4;
   private static final int MAX_REPAIR_COUNT = 8000;
 
+  /**
+   * The depth of the queues.
+   *
+   * @param maxDownloadsPerHost the initial downloads per host, unless they exceed hostQueue
+   */
+  private record Depth(int maxDownloadsPerHost, Duration hostQueue, int durationFactor) {}
+
   /** A repair waits for its slowest source, so a link stays busy only with several in its queue. */
-  private static final int URGENT_DOWNLOADS_PER_HOST = 8;
+  private static final Depth URGENT_DEPTH = new Depth(16, Duration.ofSeconds(4), 3);
 
-  private static final int URGENT_DURATION_FACTOR = 3;
-
-  /** Fewer for other repairs, because a fault wastes the metadata read of each one in progress. */
-  private static final int DOWNLOADS_PER_HOST = 2;
-
-  private static final int DURATION_FACTOR = 2;
+  /** Less for other repairs, because a fault wastes the metadata read of each one in progress. */
+  private static final Depth OTHER_DEPTH = new Depth(2, Duration.ofSeconds(1), 2);
 
   /** Covers the batches of grants, requests and commits. */
   private static final double MIN_DURATION_NANOS = Duration.ofMillis(500).toNanos();
@@ -32,6 +35,7 @@ final class RepairBudget {
   private double meanServiceNanos;
   private double meanDurationNanos;
   private double hostShare;
+  private long pieceNanos;
 
   /** An exponentially decaying sum of the finished repairs' bytes, as of finishedNanos. */
   private double finishedBytes;
@@ -42,8 +46,12 @@ final class RepairBudget {
     finishedNanos = nowNanos;
   }
 
-  /** Sets the number of repairs per worker at which each host serves one download. */
-  void setHostShare(double repairCount) {
+  /**
+   * Sets the number of repairs per worker at which each host serves one download, and how long that
+   * takes; 0 if unknown.
+   */
+  void setHostShare(double repairCount, long pieceTransferNanos) {
+    pieceNanos = pieceTransferNanos;
     hostShare = repairCount;
   }
 
@@ -54,10 +62,13 @@ final class RepairBudget {
         bytesPerNano
             * Math.max(MIN_DURATION_NANOS, meanServiceNanos)
             / Math.max(1, meanRepairBytes);
-    double repairCount =
-        urgent
-            ? URGENT_DOWNLOADS_PER_HOST * hostShare + URGENT_DURATION_FACTOR * finishedCount
-            : DOWNLOADS_PER_HOST * hostShare + DURATION_FACTOR * finishedCount;
+    Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
+    double downloadsPerHost =
+        Math.clamp(
+            (double) depth.hostQueue().toNanos() / Math.max(1, pieceNanos),
+            1,
+            depth.maxDownloadsPerHost());
+    double repairCount = downloadsPerHost * hostShare + depth.durationFactor() * finishedCount;
     return Math.clamp((long) Math.ceil(repairCount), MIN_REPAIR_COUNT, MAX_REPAIR_COUNT);
   }
 

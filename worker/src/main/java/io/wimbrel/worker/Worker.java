@@ -86,7 +86,9 @@ public final class Worker {
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
-    budget.setHostShare((double) hostCount / workerCount / environment.config().dataPieces());
+    budget.setHostShare(
+        (double) hostCount / workerCount / environment.config().dataPieces(),
+        environment.operations().getPieceTransferNanos());
     if (executor.getActiveCount() == 0) {
       failures.expireFailures(nowNanos);
     }

@@ -174,6 +174,11 @@ public final class WorkerNode implements Node {
     }
 
     @Override
+    public long getPieceTransferNanos() {
+      return repairer.getPieceTransferNanos();
+    }
+
+    @Override
     public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
       return repairer.estimateRepairMemoryBytes(chunkLength, rebuiltPieceCount);
     }

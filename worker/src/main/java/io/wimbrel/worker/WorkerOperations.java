@@ -46,4 +46,9 @@ public interface WorkerOperations {
 
   /** As {@link io.wimbrel.transfer.ChunkRepairer#estimateRepairMemoryBytes}. */
   long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount);
+
+  /** As {@link io.wimbrel.transfer.ChunkRepairer#getPieceTransferNanos}. */
+  default long getPieceTransferNanos() {
+    return 0;
+  }
 }

@@ -54,7 +54,7 @@ public final class PieceServer implements AutoCloseable {
     this(
         EVENT_LOOP_COUNT,
         Math.clamp(Runtime.getRuntime().maxMemory() / 6, 16 << 20, 256 << 20),
-        Duration.ofSeconds(20));
+        Duration.ofSeconds(30));
   }
 
   /**

@@ -1,22 +1,16 @@
 package io.wimbrel.protocol.link;
 
-import java.util.concurrent.TimeUnit;
-
 /** The schedulers of both directions of one host's, worker's or gateway's network link. */
 public record Link(LinkScheduler inbound, LinkScheduler outbound) {
   private static final RateController.Settings HOST_SETTINGS =
-      new RateController.Settings(TimeUnit.MILLISECONDS.toNanos(40), 0, 1, 1 << 20);
+      new RateController.Settings(0, 1, 256 << 10);
 
   /**
-   * A client's link is rarely the bottleneck, so it starts without a limit. Its delay samples
-   * include the hosts' queues, so it reacts only to a longer delay that several transfers share.
+   * A client exchanges pieces with tens of hosts at once. Its delay samples include their queues,
+   * so it reacts only to a longer delay that several transfers share.
    */
   private static final RateController.Settings CLIENT_SETTINGS =
-      new RateController.Settings(
-          HOST_SETTINGS.targetDelayNanos(),
-          2 * HOST_SETTINGS.targetDelayNanos(),
-          (int) 4,
-          16L << 30);
+      new RateController.Settings(3 * RateController.TARGET_DELAY_NANOS, 4, 256 << 20);
 
   public static Link createHostLink(TaskTimer timer) {
     return new Link(

@@ -27,7 +27,6 @@ public final class LinkScheduler {
   private final FlowQueue queue = new FlowQueue();
   private long arrivalCount;
   private long inFlightBytes;
-  private long deliveryTimeNanos;
 
   /** A leaky bucket: grants fill it, and it drains at the controller's rate. */
   private double bucketBytes;
@@ -38,9 +37,8 @@ public final class LinkScheduler {
 
   LinkScheduler(RateController.Settings settings, TaskTimer timer) {
     this.timer = timer;
-    controller = new RateController(settings);
-    deliveryTimeNanos = timer.getTimeNanos();
-    bucketTimeNanos = deliveryTimeNanos;
+    bucketTimeNanos = timer.getTimeNanos();
+    controller = new RateController(settings, bucketTimeNanos);
   }
 
   /**
@@ -52,8 +50,7 @@ public final class LinkScheduler {
   public synchronized Flow openFlow(Priority priority, int totalBytes, Runnable grantListener) {
     long nowNanos = timer.getTimeNanos();
     if (queue.getFlows().isEmpty()) {
-      controller.resumeAfterIdle(nowNanos - deliveryTimeNanos);
-      deliveryTimeNanos = nowNanos;
+      controller.markIdle(nowNanos);
     }
     var flow = new Flow(this, priority, arrivalCount++, totalBytes, grantListener);
     flow.grantTimeNanos = nowNanos;
@@ -87,7 +84,7 @@ public final class LinkScheduler {
       return;
     }
     long nowNanos = timer.getTimeNanos();
-    deliveryTimeNanos = nowNanos;
+
     flow.progressTimeNanos = nowNanos;
     if (flow.deliveredBytes < flow.timedOffset && offset >= flow.timedOffset) {
       controller.recordLatency(nowNanos - flow.timedGrantNanos);

@@ -1,7 +1,5 @@
 package io.wimbrel.protocol.link;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * network's queue holds about the target delay. It measures capacity, latency and queueing delay
  * separately, and needs no configured bandwidth (journal/link-scheduling.md).
  *
- * <p>The least delay of an interval is the standing queue: a pause of one peer, or a loss on one
- * connection, delays only some samples. While a queue stands, the delivery rate is the capacity.
+ * <p>The delay corrects the rate at once. The capacity follows the delivery rate slowly, in
+ * <em>rounds</em>, because TCP delivers in bursts after a loss.
  */
 final class RateController {
   /**
@@ -18,204 +16,194 @@ final class RateController {
    *
    * @param peerDelayNanos delay up to this is attributed to the peers' links
    * @param minFlowCount a queue stands only if this many flows meet it
+   * @param initialWindowBytes the most bytes that enter an idle link before one has arrived
    */
-  record Settings(
-      long targetDelayNanos, long peerDelayNanos, int minFlowCount, long initialBytesPerSecond) {}
+  record Settings(long peerDelayNanos, int minFlowCount, int initialWindowBytes) {}
 
-  private static final double MIN_BYTES_PER_NANO = 1e3 / 1e9;
-  private static final double MAX_BYTES_PER_NANO = 100;
-  private static final double MIN_GAIN = 0.25;
-  private static final double START_GAIN = 2;
-  private static final double MAX_GAIN = 3;
-  private static final double SAMPLE_WEIGHT = 0.25;
-  private static final double NOISE_FACTOR = 1.25;
-  private static final double IDLE_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** Well below the buffers of common links, which would otherwise drop packets first. */
+  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+  private static final double MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+  private static final double ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+
+  /** The time in which the estimates follow a change, and in which probing doubles the rate. */
+  private static final double ADAPTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+  /** Rates are in bytes per nanosecond. */
+  private static final double MIN_CAPACITY = 1e3 / 1e9;
+
+  private static final double MAX_CAPACITY = 100;
+  private static final double MIN_GAIN = 0.5;
+  private static final double MAX_GAIN = 2;
+
+  /** A delay that outlasts a fall of the delivery rate to this fraction is external. */
+  private static final double EXTERNAL_RATE_FRACTION = 0.8;
 
   /**
    * An older capacity is reported as unknown, so that peers try a link again that once was slow.
    */
   private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private final long targetNanos;
   private final Settings settings;
-  private final double initialCapacity;
-
-  /** Rates are in bytes per nanosecond. */
-  private double capacity;
-
-  /** The capacity when a queue last stood; 0 if none has. Otherwise capacity is a lower bound. */
-  private double confirmedCapacity;
-
-  private double reportedCapacity;
-  private long measurementTimeNanos;
-  private double latencyNanos;
-  private long queueNanos;
+  private final QueueMeter queue;
+  private double capacity = MAX_CAPACITY;
+  private double latencyNanos = MIN_LATENCY_NANOS;
 
   /** How long the rate has limited the flows without building a queue. */
-  private long probingNanos;
+  private double probingNanos;
 
-  /** Delay that a lower rate does not remove: other traffic, or the peers' own queues. */
-  private long externalNanos;
+  /** An exponentially decaying sum of the delivered bytes, as of deliveryTimeNanos. */
+  private double recentBytes;
 
-  /** The delivery rate and the delay when the queue, above its target, last grew. */
-  private double congestedRate;
+  private long deliveryTimeNanos;
+  private boolean idle = true;
+  private boolean measured;
+
+  /** The capacity and the delay when the queue, above its target, last grew. */
+  private double congestedCapacity;
 
   private long congestedDelayNanos;
+  private double previousRate = MAX_CAPACITY;
 
-  private final Set<Flow> intervalFlows = new HashSet<>();
-  private boolean intervalOpen;
-  private long intervalStartNanos;
-  private long intervalBytes;
-  private long intervalDelayNanos;
-  private long intervalLatencyNanos = Long.MAX_VALUE;
-  private boolean intervalLimited;
+  /** Shorter than ADAPTATION_NANOS while the capacity rests on few rounds. */
+  private double adaptationNanos = ADAPTATION_NANOS;
 
-  RateController(Settings settings) {
-    targetNanos = settings.targetDelayNanos();
-    initialCapacity = settings.initialBytesPerSecond() / 1e9;
-    capacity = initialCapacity;
+  private double roundNanos;
+  private double roundQueuedNanos;
+  private long roundBytes;
+  private boolean roundLimited;
+
+  RateController(Settings settings, long nowNanos) {
     this.settings = settings;
+    queue = new QueueMeter(settings);
+    deliveryTimeNanos = nowNanos;
   }
 
   /** Returns the capacity, corrected so that the queue reaches its target within two latencies. */
   double getBytesPerNano() {
-    double gain = 1 + (targetNanos - queueNanos + probingNanos) / (2 * getLatencyNanos());
-    boolean starting = confirmedCapacity == 0 || START_GAIN * capacity < confirmedCapacity;
-    return capacity * Math.clamp(gain, starting ? START_GAIN : MIN_GAIN, MAX_GAIN);
+    double correction = (TARGET_DELAY_NANOS - queue.getQueueNanos()) / (2 * latencyNanos);
+    double probe = probingNanos / adaptationNanos;
+    return capacity * Math.clamp(1 + correction + probe * probe, MIN_GAIN, MAX_GAIN);
   }
 
   /** Returns the bytes that may enter an idle link at once. */
-  long getBurstBytes() {
-    return (long) (capacity * targetNanos / 2);
+  double getBurstBytes() {
+    return capacity * TARGET_DELAY_NANOS / 2;
   }
 
-  /** Returns the bound on bytes in flight, which limits the queue when the capacity falls. */
-  long getWindowBytes() {
-    return (long)
-        (2
-            * Math.max(capacity, getBytesPerNano())
-            * (getLatencyNanos() + targetNanos + probingNanos));
+  /** Returns the bound on bytes in flight, which limits the queue when the capacity has fallen. */
+  double getWindowBytes() {
+    return Math.min(
+        getProvenBytes() * Math.max(1, 2 * latencyNanos / ADAPTATION_NANOS),
+        2 * capacity * (latencyNanos + probingNanos));
   }
 
   int getSliceBytes() {
+    double byteCount = Math.min(capacity * TARGET_DELAY_NANOS / 2, getProvenBytes() / 16);
     return Math.clamp(
-        (long) (capacity * targetNanos / 4),
-        LinkScheduler.MIN_SLICE_BYTES,
-        LinkScheduler.MAX_SLICE_BYTES);
+        (long) byteCount, LinkScheduler.MIN_SLICE_BYTES, LinkScheduler.MAX_SLICE_BYTES);
   }
 
   /**
    * Returns the time without a delivery after which a flow waits for something else than this link.
    */
-  long getStallTimeoutNanos() {
-    return (long) (3 * (getLatencyNanos() + targetNanos));
+  double getStallTimeoutNanos() {
+    return 2 * latencyNanos;
   }
 
-  /** Returns the last measured capacity, or 0 if it is unknown. */
+  /** Returns the measured capacity, or 0 if it is unknown. */
   long getBytesPerSecond(long nowNanos) {
-    return nowNanos - measurementTimeNanos > EXPIRY_NANOS ? 0 : (long) (1e9 * reportedCapacity);
+    return !measured || nowNanos - deliveryTimeNanos > EXPIRY_NANOS ? 0 : (long) (1e9 * capacity);
   }
 
   /** Records that a flow could have used a higher rate. */
   void markLimited() {
-    intervalLimited = true;
+    roundLimited = true;
   }
 
-  /** Records the time from a grant until its delivery was known. */
+  /** Records that nothing is in flight, so the time until the next delivery measures no rate. */
+  void markIdle(long nowNanos) {
+    recentBytes *= Math.exp(-Math.max(0, nowNanos - deliveryTimeNanos) / ADAPTATION_NANOS);
+    deliveryTimeNanos = nowNanos;
+    idle = true;
+  }
+
+  /** Records the time from a grant until its delivery was known. Retransmissions inflate it. */
   void recordLatency(long sampleNanos) {
-    intervalLatencyNanos = Math.min(intervalLatencyNanos, sampleNanos);
-    if (latencyNanos == 0) {
-      latencyNanos = sampleNanos;
-    }
-  }
-
-  /** Records idleNanos without transfers, during which the capacity may have fallen. */
-  void resumeAfterIdle(long idleNanos) {
-    double decayed = capacity * Math.pow(0.5, idleNanos / IDLE_HALF_LIFE_NANOS);
-    capacity = Math.max(decayed, Math.min(capacity, initialCapacity));
-    queueNanos = 0;
-    congestedRate = 0;
-    intervalOpen = false;
+    double boundedNanos = Math.clamp((double) sampleNanos, MIN_LATENCY_NANOS, 2 * latencyNanos);
+    latencyNanos =
+        MovingAverage.addSample(
+            latencyNanos, boundedNanos, boundedNanos < latencyNanos ? 0.5 : 0.125);
   }
 
   /** Records that byteCount bytes of flow arrived after delayNanos in queues. */
   void recordDelivery(Flow flow, int byteCount, long delayNanos, long nowNanos) {
-    if (!intervalOpen) {
-      // The first slice meets no queue of this link's own making.
-      externalNanos = delayNanos;
-      startInterval(nowNanos);
+    long elapsedNanos = Math.max(0, nowNanos - deliveryTimeNanos);
+    deliveryTimeNanos += elapsedNanos;
+    recentBytes = recentBytes * Math.exp(-elapsedNanos / ADAPTATION_NANOS) + byteCount;
+    if (idle) {
+      idle = false;
+      queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
       return;
     }
-    externalNanos = Math.min(externalNanos, delayNanos);
-    intervalDelayNanos = Math.min(intervalDelayNanos, delayNanos);
-    intervalBytes += byteCount;
-    long elapsedNanos = Math.max(1, nowNanos - intervalStartNanos);
-    if (intervalFlows.size() < settings.minFlowCount()) {
-      intervalFlows.add(flow);
+    queue.recordDelay(flow, delayNanos, deliveryTimeNanos);
+    roundBytes += byteCount;
+    roundNanos += elapsedNanos;
+    if (queue.getQueueNanos() >= TARGET_DELAY_NANOS / 2) {
+      roundQueuedNanos += elapsedNanos;
+      probingNanos = 0;
+    } else if (roundLimited) {
+      probingNanos += elapsedNanos;
     }
-    boolean conclusive =
-        intervalFlows.size() == settings.minFlowCount() || getIntervalQueueNanos() == 0;
-    if (conclusive && (elapsedNanos >= targetNanos || intervalBytes >= capacity * targetNanos)) {
-      finishInterval(elapsedNanos, nowNanos);
-      startInterval(nowNanos);
+    if (roundNanos >= ROUND_NANOS) {
+      finishRound(roundBytes / roundNanos);
     }
   }
 
-  private long getIntervalQueueNanos() {
-    return Math.max(0, intervalDelayNanos - Math.max(externalNanos, settings.peerDelayNanos()));
+  private double getProvenBytes() {
+    return settings.initialWindowBytes() + 2 * recentBytes;
   }
 
-  private double getLatencyNanos() {
-    return Math.max(latencyNanos, targetNanos);
-  }
-
-  private void finishInterval(long elapsedNanos, long nowNanos) {
-    double rate = Math.min((double) intervalBytes / elapsedNanos, MAX_GAIN * capacity);
-    queueNanos = getIntervalQueueNanos();
-    if (intervalLatencyNanos != Long.MAX_VALUE) {
-      latencyNanos = MovingAverage.addSample(latencyNanos, intervalLatencyNanos, SAMPLE_WEIGHT);
+  private void finishRound(double rate) {
+    double weight = Math.min(0.5, roundNanos / adaptationNanos);
+    double average = MovingAverage.addSample(capacity, Math.min(rate, MAX_GAIN * capacity), weight);
+    adaptationNanos = Math.min(ADAPTATION_NANOS, adaptationNanos + roundNanos / 2);
+    if (roundQueuedNanos > roundNanos / 2) {
+      // While a queue stands, the delivery rate is the capacity. Two low rounds are no noise.
+      double sustainedRate = Math.max(rate, previousRate);
+      if (sustainedRate < capacity / 3) {
+        // TCP starts slowly, so the first rounds of a transfer understate a new capacity.
+        capacity = 1.5 * sustainedRate;
+        adaptationNanos = 2 * ROUND_NANOS;
+        measured = true;
+      } else {
+        capacity = average;
+      }
+    } else if (rate > capacity) {
+      // Two high rounds are no burst.
+      capacity = Math.max(Math.min(rate, previousRate), average);
     }
-    boolean busy = queueNanos >= targetNanos / 2;
-    probingNanos = busy || !intervalLimited ? 0 : probingNanos + elapsedNanos / 2;
-    if (busy || rate > capacity) {
-      // A much different rate is a new capacity, and not noise.
-      double previous = Math.clamp(capacity, rate / NOISE_FACTOR, MAX_GAIN * rate);
-      capacity =
-          MovingAverage.addSample(
-              previous, rate, Math.min(0.5, SAMPLE_WEIGHT * elapsedNanos / targetNanos));
-    }
-    detectExternalDelay(rate);
-    capacity = Math.clamp(capacity, MIN_BYTES_PER_NANO, MAX_BYTES_PER_NANO);
-    if (busy) {
-      confirmedCapacity = capacity;
-    }
-    reportedCapacity =
-        confirmedCapacity == 0 ? START_GAIN * capacity : Math.max(capacity, confirmedCapacity);
-    measurementTimeNanos = nowNanos;
-    intervalLatencyNanos = Long.MAX_VALUE;
-    intervalLimited = false;
+    detectExternalDelay(Math.max(rate, previousRate));
+    capacity = Math.clamp(capacity, MIN_CAPACITY, MAX_CAPACITY);
+    previousRate = rate;
+    roundNanos = 0;
+    roundQueuedNanos = 0;
+    roundBytes = 0;
+    roundLimited = false;
   }
 
   /** A link that drains its own queue delivers at its capacity, however slowly bytes enter it. */
   private void detectExternalDelay(double rate) {
-    if (queueNanos <= targetNanos) {
-      congestedRate = 0;
-    } else if (congestedRate == 0 || queueNanos > congestedDelayNanos + targetNanos / 2) {
-      congestedRate = Math.min(rate, capacity);
+    long queueNanos = queue.getQueueNanos();
+    if (queueNanos <= TARGET_DELAY_NANOS) {
+      congestedCapacity = 0;
+    } else if (congestedCapacity == 0 || queueNanos > congestedDelayNanos + TARGET_DELAY_NANOS) {
+      congestedCapacity = Math.min(rate, capacity);
       congestedDelayNanos = queueNanos;
-    } else if (capacity < congestedRate * 0.66) {
-      externalNanos = intervalDelayNanos;
-      queueNanos = 0;
-      capacity = congestedRate;
-      congestedRate = 0;
+    } else if (Math.max(rate, capacity) < EXTERNAL_RATE_FRACTION * congestedCapacity) {
+      queue.markQueueExternal();
+      capacity = congestedCapacity;
+      congestedCapacity = 0;
     }
-  }
-
-  private void startInterval(long nowNanos) {
-    intervalOpen = true;
-    intervalStartNanos = nowNanos;
-    intervalBytes = 0;
-    intervalFlows.clear();
-    intervalDelayNanos = Long.MAX_VALUE;
   }
 }

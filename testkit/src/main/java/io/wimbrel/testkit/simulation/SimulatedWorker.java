@@ -122,6 +122,11 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   }
 
   @Override
+  public long getPieceTransferNanos() {
+    return repairer.getPieceTransferNanos();
+  }
+
+  @Override
   public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return repairer.estimateRepairMemoryBytes(chunkLength, rebuiltPieceCount);
   }

@@ -52,6 +52,11 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
   }
 
   @Override
+  public long getPieceTransferNanos() {
+    return repairer.getPieceTransferNanos();
+  }
+
+  @Override
   public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return SimulatedHostClient.BYTE_SCALE
         * repairer.estimateRepairMemoryBytes(template.getLength(), rebuiltPieceCount);

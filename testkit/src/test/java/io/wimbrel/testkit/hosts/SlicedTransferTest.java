@@ -54,11 +54,16 @@ class SlicedTransferTest {
     try (var otherClient = new NettyHostClient(fixture.eventLoops, NetworkInterceptors.NONE)) {
       List<CompletableFuture<?>> earlier = startBacklog(otherClient, direction);
 
-      startTransfer(fixture.client, direction, URGENT_REPAIR).join();
+      CompletableFuture<?> urgent = startTransfer(fixture.client, direction, URGENT_REPAIR);
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> fixture.client.getTransferredBytes(urgent) > 0);
+      int initialBytes = earlier.stream().mapToInt(otherClient::getTransferredBytes).sum();
+      urgent.join();
 
       // An equal share for each connection would have moved a whole piece.
       assertThat(earlier.stream().mapToInt(otherClient::getTransferredBytes).sum())
-          .isLessThan(piece.length);
+          .isLessThan(initialBytes + piece.length / 2);
     }
   }
 

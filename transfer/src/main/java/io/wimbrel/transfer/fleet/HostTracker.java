@@ -76,6 +76,11 @@ public final class HostTracker {
     return (direction == Direction.READ ? reads : writes).getTypicalNanos(byteCount);
   }
 
+  /** Returns the mean duration of recent reads on idle links, by the hosts' reports, or 0. */
+  public long getReportedReadNanos() {
+    return reads.getReportedNanos();
+  }
+
   /** Returns false for a host that is not yet known. */
   public boolean isOffline(int hostId) {
     return offlineIds.contains(hostId);

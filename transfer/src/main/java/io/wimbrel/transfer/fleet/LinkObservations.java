@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.fleet;
 
+import io.wimbrel.protocol.link.MovingAverage;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,12 @@ public final class LinkObservations {
     private final DurationEstimate.FleetMean inline = new DurationEstimate.FleetMean(false);
     private final DurationEstimate.FleetMean sliced = new DurationEstimate.FleetMean(true);
     private final ReportError error = new ReportError(FLEET_SAMPLE_WEIGHT);
+
+    private volatile double reportedNanos;
+
+    long getReportedNanos() {
+      return (long) reportedNanos;
+    }
 
     long getTypicalNanos(int byteCount) {
       return (Frame.isSliced(byteCount) ? sliced : inline).getTypicalNanos(byteCount);
@@ -46,6 +53,13 @@ public final class LinkObservations {
 
   public void addRequestedBytes(int byteCount) {
     requestedBytes.addAndGet(byteCount);
+  }
+
+  /** Records the duration on an idle link that the host's report implies for a request. */
+  public void recordReportedNanos(long idleNanos) {
+    double mean =
+        MovingAverage.addSample(fleet.reportedNanos, (double) idleNanos, FLEET_SAMPLE_WEIGHT);
+    fleet.reportedNanos = mean;
   }
 
   /** Returns the error of all hosts' reports, which this process's own link or CPU may cause. */

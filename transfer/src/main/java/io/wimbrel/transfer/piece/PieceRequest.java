@@ -44,6 +44,9 @@ final class PieceRequest {
     this.startNanos = startNanos;
     link = host.getLink(direction);
     link.addRequestedBytes(byteCount);
+    if (hasReport()) {
+      link.recordReportedNanos(prediction.idleNanos());
+    }
     initialCost = link.getEstimate(byteCount).beginRequest(byteCount);
   }
 

@@ -1,0 +1,65 @@
+package io.wimbrel.protocol.link;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures the standing queue of a link, which is the least delay of an interval: a pause of one
+ * peer, or a loss on one connection, delays only some slices.
+ */
+final class QueueMeter {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private final RateController.Settings settings;
+  private final Set<Flow> intervalFlows = new HashSet<>();
+  private long intervalStartNanos;
+  private long intervalDelayNanos = Long.MAX_VALUE;
+  private long standingDelayNanos;
+
+  /** Delay that a lower rate does not remove: other traffic, or a change of the route. */
+  private long externalNanos;
+
+  QueueMeter(RateController.Settings settings) {
+    this.settings = settings;
+  }
+
+  long getQueueNanos() {
+    return computeOwnDelay(standingDelayNanos);
+  }
+
+  /** Records the first slice on an idle link, which meets no queue of this link's own making. */
+  void recordFirstDelay(long delayNanos, long nowNanos) {
+    standingDelayNanos = delayNanos;
+    markQueueExternal();
+    startInterval(nowNanos);
+  }
+
+  void markQueueExternal() {
+    externalNanos = standingDelayNanos;
+  }
+
+  void recordDelay(Flow flow, long delayNanos, long nowNanos) {
+    externalNanos = Math.min(externalNanos, delayNanos);
+    intervalDelayNanos = Math.min(intervalDelayNanos, delayNanos);
+    standingDelayNanos = Math.min(standingDelayNanos, delayNanos);
+    if (intervalFlows.size() < settings.minFlowCount()) {
+      intervalFlows.add(flow);
+    }
+    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS
+        && intervalFlows.size() == settings.minFlowCount()) {
+      standingDelayNanos = intervalDelayNanos;
+      startInterval(nowNanos);
+    }
+  }
+
+  private long computeOwnDelay(long delayNanos) {
+    return Math.max(0, delayNanos - Math.max(externalNanos, settings.peerDelayNanos()));
+  }
+
+  private void startInterval(long nowNanos) {
+    intervalStartNanos = nowNanos;
+    intervalDelayNanos = Long.MAX_VALUE;
+    intervalFlows.clear();
+  }
+}
