@@ -99,7 +99,7 @@ These are generated scenarios of 120 s with larger pieces and 152 to 600 chunks.
 - **4001.** A file was deleted 1.7 s into an 18 s download, and collection trashed its second chunk. [Reads from the trash](host-store.md#reads-from-the-trash) fix that.
 - **4002 and 4005 are not fixed.** A piece takes 5 to 10 s even on an idle host, clients request more than the limited hosts can send, and hosts serve clients first. Only 6 and 5 repairs committed, for 99 and 82 reads. Every failed read that the reports list is a `SlowDown` after 20 s without gateway memory. A third run of 4005, on ac3561e and alone on 4 cores, made 7.9 reads per repair. Reserving a share of each host's bandwidth for repair was not tried.
 - **4008** failed with the same `SlowDown`. No change addressed it, so its later pass proves nothing.
-- **4006 is a defect of the checker, which is not fixed.** In all eight reported reads, the file was deleted during the download, and then both host processes were killed. No piece was reachable, but the checker updates reachability only for committed chunks.
+- **4006 is a defect of the checker, [fixed later](distributed-faults.md#false-violations).** In all eight reported reads, the file was deleted during the download, and then both host processes were killed. No piece was reachable, but the checker updates reachability only for committed chunks.
 
 ## Ten machines
 
