@@ -68,7 +68,16 @@ public final class ChunkRules {
         ChunkLocations.setHostId(record, pieceIndex, hostId);
       }
     }
+    if (pieceMask != 0) {
+      updateSupersededMask(hosts, record, totalPieces);
+    }
     return pieceMask;
+  }
+
+  private static void updateSupersededMask(HostTable hosts, ChunkRecord.Builder record, int totalPieces) {
+    long recordedMask = new ChunkLocations(record).selectPieces(_ -> true);
+    record.setSupersededMask(
+        Long.bitCount(recordedMask) > totalPieces ? recordedMask & ~hosts.computeLiveMask(record.build()) : 0);
   }
 
   /** Returns whether the piece exists, and totalPieces others are live and not draining. */

@@ -18,15 +18,18 @@ public record ProviderRules(HostTable hosts, int totalPieces) {
   private static final int UNKNOWN_PROVIDER = 0;
 
   /**
-   * Returns the lowest cap that the recorded pieces meet. It includes pieces that are not live, so
-   * it changes only with the record or a host's provider.
+   * Returns the lowest cap that the recorded pieces meet, with and without the superseded ones, whose
+   * hosts may never return. It changes only with the record or a host's provider.
    */
-  public int computeRequiredCap(ChunkRecord record) {
-    return computeLowestCap(record, new ChunkLocations(record).selectPieces(_ -> true));
+  int computeRequiredCap(ChunkRecord record) {
+    int cap = computeLowestCap(record, getCurrentMask(record));
+    return record.getSupersededMask() == 0
+        ? cap
+        : Math.max(cap, computeLowestCap(record, getCurrentMask(record) | record.getSupersededMask()));
   }
 
   /** Returns the lowest cap that the pieces of pieceMask meet. */
-  int computeLowestCap(ChunkRecord record, long pieceMask) {
+  private int computeLowestCap(ChunkRecord record, long pieceMask) {
     Int2IntOpenHashMap pieceCounts = countPieces(record, pieceMask);
     int requiredCount =
         Math.min(totalPieces, Long.bitCount(pieceMask)) - pieceCounts.remove(UNKNOWN_PROVIDER);
@@ -62,17 +65,32 @@ public record ProviderRules(HostTable hosts, int totalPieces) {
     return cap;
   }
 
-  /** Returns the live pieces that each provider has beyond cap, or 0 if the live pieces meet it. */
+  /** Returns the pieces to move or release so that the chunk meets cap. */
   public long selectExcessPieces(ChunkRecord record, int cap) {
     long keptMask = computeKeptMask(record);
-    if (computeLowestCap(record, keptMask) <= cap) {
+    if (computeLowestCap(record, keptMask) <= cap && computeRequiredCap(record) <= cap) {
       return 0;
     }
-    var pieceCounts = new Int2IntOpenHashMap();
+    long liveExcessMask = selectExcess(record, keptMask, cap);
+    // A complete chunk that exceeds cap only by pieces that are not live releases those.
+    return liveExcessMask == 0 && Long.bitCount(keptMask) >= totalPieces
+        ? getCurrentMask(record) & ~keptMask
+        : liveExcessMask;
+  }
+
+  /** Returns whether the live pieces meet cap, or their present cap, without releasedMask. */
+  boolean keepsSpreadWithout(ChunkRecord record, long releasedMask, int cap) {
+    long keptMask = computeKeptMask(record);
+    return computeLowestCap(record, keptMask & ~releasedMask) <= Math.max(cap, computeLowestCap(record, keptMask));
+  }
+
+  /** Selects the lowest indexes: those below totalPieces can be copied without decoding. */
+  private long selectExcess(ChunkRecord record, long pieceMask, int cap) {
+    Int2IntOpenHashMap pieceCounts = countPieces(record, pieceMask);
     long excessMask = 0;
-    for (int pieceIndex : PieceMasks.toIndexes(keptMask)) {
+    for (int pieceIndex : PieceMasks.toIndexes(pieceMask)) {
       int providerId = getProviderId(record.getHostIds(pieceIndex));
-      if (providerId != UNKNOWN_PROVIDER && pieceCounts.addTo(providerId, 1) >= cap) {
+      if (providerId != UNKNOWN_PROVIDER && pieceCounts.addTo(providerId, -1) > cap) {
         excessMask |= 1L << pieceIndex;
       }
     }
@@ -88,6 +106,10 @@ public record ProviderRules(HostTable hosts, int totalPieces) {
     pieceCounts.remove(UNKNOWN_PROVIDER);
     return pieceCounts.get(getProviderId(targetHostId)) + 1
         < pieceCounts.get(getProviderId(sourceHostId));
+  }
+
+  private static long getCurrentMask(ChunkRecord record) {
+    return new ChunkLocations(record).selectPieces(_ -> true) & ~record.getSupersededMask();
   }
 
   private long computeKeptMask(ChunkRecord record) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Removes pieces from the records of chunks that have more than totalPieces live pieces. */
 public record SurplusPieces(Shard shard, int totalPieces) {
   /**
-   * Releases the host's pieces of those chunks that keep totalPieces live pieces without them, and
+   * Releases the host's pieces of those chunks that keep totalPieces live pieces and their spread over providers without them, and
    * returns their count. Collection can then delete them. Reads only records that have a surplus.
    */
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
@@ -27,11 +27,16 @@ public record SurplusPieces(Shard shard, int totalPieces) {
     }
     List<@Nullable ChunkRecord> records =
         shard.readChunks(ReadPurpose.GARBAGE_COLLECTION, candidates);
+    var providers = new ProviderRules(shard.getHostTable(), totalPieces);
+    int cap = shard.callLocked(health -> health.getProviderSpread().configuredCap());
     var commits = new ArrayList<RepairCommit>();
     for (int i = 0; i < candidates.length; i++) {
       ChunkRecord record = records.get(i);
-      if (record != null) {
-        long pieceMask = new ChunkLocations(record).selectPieces(holderId -> holderId == hostId);
+      if (record == null) {
+        continue;
+      }
+      long pieceMask = new ChunkLocations(record).selectPieces(holderId -> holderId == hostId);
+      if (providers.keepsSpreadWithout(record, pieceMask, cap)) {
         commits.add(
             RepairCommit.newBuilder()
                 .setAdoption(true)

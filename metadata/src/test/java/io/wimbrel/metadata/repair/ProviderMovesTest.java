@@ -1,5 +1,8 @@
 package io.wimbrel.metadata.repair;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.wimbrel.metadata.shard.SurplusPieces;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.health.ProviderSpread;
@@ -31,14 +34,14 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assignThreeProviders();
     fixture.updateHosts(status -> status.setOnline(false), 7, 8, 9, 10);
     fixture.putFile("a", 1, 1, 2, 3, 4, 5);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(5, 0, 1, false));
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 5, 0, 1, false));
     assertNothingWaits();
 
     fixture.updateHosts(status -> status.setOnline(true), 7, 8, 9, 10);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 1, 1, false));
-    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b11100);
-    assertThat(commitMove(2, 3, 7) + commitMove(3, 4, 8) + commitMove(4, 5, 9)).isEqualTo(3);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 0, 0, false));
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 1, 1, false));
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00111);
+    assertThat(commitMove(0, 1, 7) + commitMove(1, 2, 8) + commitMove(2, 3, 9)).isEqualTo(3);
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 0, 0, false));
     assertNothingWaits();
   }
 
@@ -49,8 +52,8 @@ class ProviderMovesTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setFull(true), 1, 2, 3, 4, 5, 6);
     assignProvider(2, 7);
 
-    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b10000);
-    assertThat(commitMove(4, 5, 7)).isEqualTo(1);
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00001);
+    assertThat(commitMove(0, 1, 7)).isEqualTo(1);
     assertNothingWaits();
     assertThat(fixture.getRepairReadCount()).isEqualTo(2);
   }
@@ -83,6 +86,45 @@ class ProviderMovesTest extends CoordinatorTestBase {
   }
 
   @Test
+  void returnedPieceCausesNoMove() {
+    assignThreeProviders();
+    fixture.putFile("a", 1, 1, 2, 7, 8, 9);
+    fixture.updateHosts(status -> status.setOnline(false), 1);
+    assertThat(commitMove(5, 0, 3)).isEqualTo(1);
+    fixture.updateHosts(status -> status.setOnline(true), 1);
+    assertNothingWaits();
+  }
+
+  @Test
+  void locationOnALostProviderDoesNotHideAMisplacedChunk() {
+    repairWithoutThirdProvider();
+    assignProvider(4, 11);
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00001);
+    assertThat(commitMove(0, 1, 11)).isEqualTo(1);
+    assertNothingWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void releasesTheExcessWhenTheProviderReturns(boolean secondHostOnline, int releasedIndex) {
+    repairWithoutThirdProvider();
+    fixture.updateHosts(status -> status.setOnline(true), 9, 10);
+    fixture.updateHosts(status -> status.setOnline(secondHostOnline), 2);
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(1L << releasedIndex);
+    assertThat(commitMove(releasedIndex, releasedIndex + 1, 0)).isEqualTo(1);
+    assertNothingWaits();
+  }
+
+  @Test
+  void collectionReleasesNoPieceThatTheSpreadNeeds() {
+    repairWithoutThirdProvider();
+    fixture.updateHosts(status -> status.setOnline(true).setFull(true), 9, 10);
+    var surplus = new SurplusPieces(fixture.shard, 5);
+    assertThat(surplus.releasePieces(9, new int[] {0}).join()).isZero();
+    assertThat(surplus.releasePieces(1, new int[] {0}).join()).isOne();
+  }
+
+  @Test
   void findsChunksStoredBeforeProvidersWereKnownAcrossARestart() {
     fixture.putFile("a", 1500, 1, 2, 3, 4, 5);
     assignThreeProviders();
@@ -94,7 +136,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     }
     reopenShard();
 
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 1500, 1500, false));
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 1500, 1500, false));
     assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(1500);
   }
 
@@ -118,7 +160,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setProviderId(status.getHostId()), hostIds);
     assertNothingWaits();
     fixture.shard.recountProviders();
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 0, 0, false));
+    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 0, 0, false));
     assertNothingWaits();
   }
 
@@ -145,7 +187,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setDraining(true), 1);
     var retry =
         RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
-    assertThat(retryRepair(retry, false).getDrainingMask()).isEqualTo(0b11001);
+    assertThat(retryRepair(retry, false).getDrainingMask()).isEqualTo(0b00111);
   }
 
   @Test
@@ -163,6 +205,14 @@ class ProviderMovesTest extends CoordinatorTestBase {
 
     assignProvider(4, 11);
     assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(2L * ProviderMoves.MAX_FAILURE_COUNT);
+  }
+
+  private void repairWithoutThirdProvider() {
+    assignThreeProviders();
+    fixture.putFile("a", 1, 1, 2, 7, 8, 9);
+    fixture.updateHosts(status -> status.setOnline(false), 9, 10);
+    assertThat(commitMove(5, 0, 3)).isEqualTo(1);
+    assertNothingWaits();
   }
 
   private void assignThreeProviders() {

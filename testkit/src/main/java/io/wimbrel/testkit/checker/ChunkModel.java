@@ -71,6 +71,7 @@ final class ChunkModel {
   /** The pieces whose committed host has a valid copy. */
   private long validMask;
 
+  private long supersededMask;
   private @Nullable Increase lastIncrease;
 
   ChunkModel(int shardId, long id, int totalPieces) {
@@ -151,10 +152,13 @@ final class ChunkModel {
     }
   }
 
+  void updateSupersededMask(SpreadModel spread) {
+    supersededMask = spread.computeSupersededMask(SpreadModel.toMask(listPieces()), this::isRecordedLive);
+  }
+
   void recountProviders(SpreadModel spread) {
     misplaced =
-        spread.isMisplaced(
-            Stream.of(locations).filter(Objects::nonNull).map(host -> host.status).toList());
+        spread.isMisplaced(SpreadModel.toMask(listPieces()), supersededMask, piece -> Objects.requireNonNull(locations[piece]).status);
   }
 
   /** Recounts every derived value from the pieces. */

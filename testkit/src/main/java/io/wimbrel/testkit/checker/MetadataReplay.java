@@ -116,6 +116,7 @@ final class MetadataReplay implements EventHandler {
         shard.chunksByHost.addPiece(hostId, chunk);
       }
     }
+    chunk.updateSupersededMask(shard.spread);
     chunk.recountProviders(shard.spread);
   }
 

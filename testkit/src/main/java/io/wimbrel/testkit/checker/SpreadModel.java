@@ -1,5 +1,9 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.codec.PieceMasks;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -22,13 +26,32 @@ public record SpreadModel(int cap, int totalPieces) {
         countProviders(hosts.stream().filter(HostStatuses::acceptsPieces));
     return IntStream.range(configuredCap, totalPieces)
         .mapToObj(candidate -> new SpreadModel(candidate, totalPieces))
-        .filter(model -> model.hasTargets(registered, accepting))
+        .filter(model -> !registered.isEmpty() && model.hasTargets(registered, accepting))
         .findFirst()
         .orElseGet(() -> new SpreadModel(totalPieces, totalPieces));
   }
 
-  /** Returns whether a chunk with pieces recorded on holders needs pieces beyond the cap. */
-  public boolean isMisplaced(Collection<HostStatus> holders) {
+  /** Returns the superseded pieces of a chunk just after a replacement. */
+  public long computeSupersededMask(long recordedMask, IntPredicate isLive) {
+    return Long.bitCount(recordedMask) <= totalPieces
+        ? 0
+        : toMask(IntStream.of(PieceMasks.toIndexes(recordedMask)).filter(isLive.negate()));
+  }
+
+  public static long toMask(IntStream pieceIndexes) {
+    return pieceIndexes.mapToLong(index -> 1L << index).sum();
+  }
+
+  /** Returns whether a chunk needs pieces beyond the cap, with or without its superseded ones. */
+  public boolean isMisplaced(long recordedMask, long supersededMask, IntFunction<HostStatus> getHolder) {
+    return cap < totalPieces
+        && LongStream.of(recordedMask, recordedMask & ~supersededMask)
+        .distinct()
+        .mapToObj(mask -> IntStream.of(PieceMasks.toIndexes(mask)).mapToObj(getHolder).toList())
+        .anyMatch(this::exceedsCap);
+  }
+
+  private boolean exceedsCap(Collection<HostStatus> holders) {
     return countExcess(countProviders(holders.stream()))
         > Math.max(0, holders.size() - totalPieces);
   }

@@ -40,11 +40,12 @@ final class FaultWorkload {
     maxFaultMs = time.drawChance(0.15) ? 70_000 : 8000;
   }
 
-  /** A seed that is a multiple of 4 has only host faults, and must meet the 2 s inversion limit. */
+  /** A seed that is a multiple of 4 has only host faults, and must meet the 2 s inversion limit. A multiple of 3 assigns providers after loading, and changes them. */
   static SimulationSummary runSeed(long seed, VirtualTime time, Path directory) {
     boolean processFaults = seed % 4 != 0;
     Map<String, Object> config = ConfigFiles.createErasureOverrides(3, 9, MIN_UPLOAD_PIECES, 7);
     config.put("shard_count", time.getRandom().nextInt(1, 4));
+    config.put("max_pieces_per_provider", 2);
     try (var cluster =
         new SimulatedCluster(
             time,
@@ -53,7 +54,7 @@ final class FaultWorkload {
             directory)) {
       var workload = new FaultWorkload(cluster);
       workload.loadCluster();
-      workload.injectFaults(processFaults);
+      workload.injectFaults(processFaults, seed % 3 == 0);
       return cluster.finishRun();
     }
   }
@@ -78,10 +79,14 @@ final class FaultWorkload {
     }
   }
 
-  private void injectFaults(boolean processFaults) {
+  private void injectFaults(boolean processFaults, boolean providers) {
     var actions =
         new ArrayList<Runnable>(
             List.of(this::writeFile, this::writeFile, this::reportPiece, this::changeHosts));
+    if (providers) {
+      relabelHosts(hostCount);
+      actions.add(() -> relabelHosts(time.getRandom().nextInt(1, 5)));
+    }
     if (processFaults) {
       cluster.setFaultProbability(time.drawElement(List.of(0.0, 0.003, 0.01, 0.05)));
       Stream.<Runnable>of(this::crashProcess, this::pauseProcess, this::partitionProcess)
@@ -145,6 +150,14 @@ final class FaultWorkload {
               .build();
       cluster.submitWrite(shard, replica -> replica.reportPieces(List.of(report)));
     }
+  }
+
+  private void relabelHosts(int count) {
+    int providerCount = time.getRandom().nextInt(1, 7);
+    cluster.group.commitHostChange(() ->
+        cluster.hosts.updateHosts(
+            cluster.hosts.drawHosts(count, _ -> true),
+            status -> status.setProviderId(1 + time.getRandom().nextInt(providerCount))));
   }
 
   private void changeHosts() {

@@ -1,5 +1,8 @@
 package io.wimbrel.testkit.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.wimbrel.testkit.checker.SpreadModel;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.repair.Healths;
@@ -32,6 +35,10 @@ final class HealthModel {
     final long[] knownSinceNanos;
 
     private long unreadableMask;
+    private long supersededMask;
+
+    /** The chunk was granted since its last replacement, so its shard may postpone its move. */
+    private boolean moveGranted;
 
     /** The health if the chunk is recoverable and needs repair; otherwise NONE. */
     int waitingHealth = Healths.NONE;
@@ -51,9 +58,14 @@ final class HealthModel {
   private final Long2ObjectLinkedOpenHashMap<ModelChunk> chunks =
       new Long2ObjectLinkedOpenHashMap<>();
   private final List<Set<ModelChunk>> degradedChunksByHealth = new ArrayList<>();
+
+  /** By shard and host. A shard decides which pieces are superseded by the events it has applied. */
+  private final Map<Long, Boolean> appliedOnlineFlags = new HashMap<>();
+
   private final VirtualTime time;
   private final ClusterConfig config;
   private final SimulatedHosts hosts;
+  private SpreadModel spread;
   private long repairedCount;
   private int minimumHealth = Healths.NONE;
 
@@ -61,6 +73,7 @@ final class HealthModel {
     this.time = time;
     this.config = config;
     this.hosts = hosts;
+    spread = new SpreadModel(config.maxPiecesPerProvider(), config.totalPieces());
     for (int health = 0; health <= config.totalPieces(); health++) {
       degradedChunksByHealth.add(new LinkedHashSet<>());
     }
@@ -88,12 +101,33 @@ final class HealthModel {
     return minimumHealth;
   }
 
+  int getProviderCap() {
+    return spread.cap();
+  }
+
+  void recordGrant(ModelChunk chunk) {
+    chunk.grantCount++;
+    chunk.moveGranted = true;
+    recountChunk(chunk);
+  }
+
+  /** Counts the recoverable misplaced chunks, those whose move failed included. */
+  long countMisplacedChunks() {
+    return chunks.values().stream()
+        .filter(chunk -> isMisplaced(chunk) && countLivePieces(chunk) >= config.dataPieces())
+        .count();
+  }
+
   void recountChunks() {
+    spread = SpreadModel.fromHosts(hosts.getStatuses(), config.maxPiecesPerProvider(), config.totalPieces());
     chunks.values().forEach(this::recountChunk);
   }
 
   /** Applies one change; the parts of its other cases are empty. */
   void applyChange(int shardId, ShardChange change) {
+    for (HostStatus status : change.getHostStatuses().getStatusesList()) {
+      appliedOnlineFlags.put(createKey(shardId, status.getHostId()), status.getOnline());
+    }
     ChunksAdded added = change.getChunksAdded();
     for (int i = 0; i < added.getChunkIndexesCount(); i++) {
       int offset = i * config.totalPieces();
@@ -123,6 +157,8 @@ final class HealthModel {
         chunk.hostIds[Long.numberOfTrailingZeros(mask)] = replaced.getHostIds(hostPosition++);
       }
       chunk.unreadableMask &= ~replaced.getPieceMasks(i);
+      chunk.supersededMask = spread.computeSupersededMask(getRecordedMask(chunk), index -> isReadable(chunk, index) && appliedOnlineFlags.getOrDefault(createKey(shardId, chunk.hostIds[index]), false));
+      chunk.moveGranted = false;
       recountChunk(chunk);
       advanceKnownTimes(chunk);
       repairedCount++;
@@ -162,17 +198,28 @@ final class HealthModel {
     }
   }
 
+  private static boolean isReadable(ModelChunk chunk, int pieceIndex) {
+    return (chunk.unreadableMask >>> pieceIndex & 1) == 0;
+  }
+
+  private int countLivePieces(ModelChunk chunk) {
+    return (int) IntStream.range(0, chunk.hostIds.length).filter(index -> isReadable(chunk, index) && hosts.getStatus(chunk.hostIds[index]).getOnline()).count();
+  }
+
+  private static long getRecordedMask(ModelChunk chunk) {
+    return SpreadModel.toMask(IntStream.range(0, chunk.hostIds.length).filter(index -> chunk.hostIds[index] != 0));
+  }
+
+  private boolean isMisplaced(ModelChunk chunk) {
+    return spread.isMisplaced(getRecordedMask(chunk), chunk.supersededMask, index -> hosts.getStatus(chunk.hostIds[index]));
+  }
+
   private void recountChunk(ModelChunk chunk) {
-    int health = 0;
-    boolean draining = false;
-    for (int pieceIndex = 0; pieceIndex < chunk.hostIds.length; pieceIndex++) {
-      HostStatus host = hosts.getStatus(chunk.hostIds[pieceIndex]);
-      health += host.getOnline() && (chunk.unreadableMask >>> pieceIndex & 1) == 0 ? 1 : 0;
-      draining |= host.getDraining();
-    }
+    int health = countLivePieces(chunk);
+    boolean draining = IntStream.of(chunk.hostIds).anyMatch(hostId -> hosts.getStatus(hostId).getDraining());
     minimumHealth = Math.min(minimumHealth, health);
     boolean degraded =
-        health >= config.dataPieces() && (health <= config.repairThreshold() || draining);
+        health >= config.dataPieces() && (health <= config.repairThreshold() || draining || (!chunk.moveGranted && isMisplaced(chunk)));
     setWaitingHealth(chunk, degraded ? Math.min(health, config.totalPieces()) : Healths.NONE);
   }
 
@@ -198,7 +245,7 @@ final class HealthModel {
     chunk.changedNanos = time.getTimeNanos();
   }
 
-  private static long createKey(int shardId, int chunkIndex) {
-    return (long) shardId << 32 | chunkIndex;
+  private static long createKey(int shardId, int index) {
+    return (long) shardId << 32 | index;
   }
 }

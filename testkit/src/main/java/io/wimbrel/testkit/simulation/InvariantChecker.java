@@ -130,7 +130,7 @@ final class InvariantChecker implements EventSink {
         if (chunk.waitingHealth != health && chunk.waitingHealth != Healths.NONE) {
           recordInversion(time.getTimeNanos() - chunk.changedNanos, health, chunk);
         }
-        chunk.grantCount++;
+        model.recordGrant(chunk);
         chunksByGrantId.put(event.getGrantIds(i), chunk);
       }
       queuedCount--;

@@ -1,5 +1,16 @@
 package io.wimbrel.testkit.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashSet;
+import java.util.function.Predicate;
+import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -58,31 +69,23 @@ final class RandomRepairer implements ChunkRepairer {
       return new RepairResult(RepairResult.Outcome.UPLOAD_FAILED, commit.build(), 0, 0, 0, 0, 1, 0);
     }
     long targetMask =
-        cluster.config.toErasureScheme().getAllPiecesMask()
-            & (~request.liveMask() | request.drainingMask());
+        RepairTargets.selectIndexes(
+            request.admission(), cluster.config.totalPieces(), request.liveMask(), record.getUnreadableMask());
     int storedCount =
         time.drawChance(cluster.getFaultProbability())
             ? Long.signum(targetMask)
             : Long.bitCount(targetMask);
-    for (int hostId :
-        cluster.hosts.drawHosts(
-            storedCount,
-            host ->
-                HostStatuses.acceptsPieces(host)
-                    && !record.getHostIdsList().contains(host.getHostId()))) {
-      int pieceIndex = Long.numberOfTrailingZeros(targetMask);
-      targetMask &= targetMask - 1;
-      commit.addReplacements(
-          PieceReplacement.newBuilder()
-              .setPiece(SimulatedHosts.createPiece(pieceIndex, hostId))
-              .setReplacedHostId(record.getHostIds(pieceIndex)));
+    commit.addAllReplacements(drawReplacements(request, targetMask).stream().limit(storedCount).toList());
+    boolean complete = commit.getReplacementsCount() == Long.bitCount(targetMask);
+    if (complete) {
+      commit.addAllReplacements(RepairTargets.createReleases(record, request.drainingMask() & ~targetMask));
     }
     RepairResult.Outcome incomplete =
         commit.getReplacementsCount() == 0
             ? RepairResult.Outcome.BLOCKED
             : RepairResult.Outcome.PARTIAL;
     return new RepairResult(
-        targetMask == 0 ? RepairResult.Outcome.COMPLETE : incomplete,
+        complete ? RepairResult.Outcome.COMPLETE : incomplete,
         commit.build(),
         0,
         0,
@@ -90,6 +93,38 @@ final class RandomRepairer implements ChunkRepairer {
         commit.getReplacementsCount(),
         0,
         0);
+  }
+
+  /** Gives hosts to the pieces that are not live first, as production placement does. */
+  private List<PieceReplacement> drawReplacements(RepairRequest request, long targetMask) {
+    var locations = new ChunkLocations(request.record());
+    var usedHostIds = new HashSet<>(request.record().getHostIdsList());
+    Multiset<Integer> providerIds = HashMultiset.create();
+    for (int pieceIndex : PieceMasks.toIndexes(request.liveMask() & ~request.drainingMask())) {
+      providerIds.add(cluster.hosts.getStatus(locations.getHostId(pieceIndex)).getProviderId());
+    }
+    Predicate<HostStatus> isEligible =
+        host -> HostStatuses.acceptsPieces(host) && !usedHostIds.contains(host.getHostId());
+    Predicate<HostStatus> isBelowCap =
+        host -> host.getProviderId() == 0 || providerIds.count(host.getProviderId()) < cluster.model.getProviderCap();
+    var replacements = new ArrayList<PieceReplacement>();
+    for (int pieceIndex :
+        Ints.concat(PieceMasks.toIndexes(targetMask & ~request.liveMask()), PieceMasks.toIndexes(targetMask & request.liveMask()))) {
+      int sourceHostId = locations.getHostId(pieceIndex);
+      boolean misplaced =
+          PieceMasks.containsIndex(request.liveMask(), pieceIndex) && !cluster.hosts.getStatus(sourceHostId).getDraining();
+      List<Integer> hostIds = cluster.hosts.drawHosts(1, isEligible.and(isBelowCap));
+      for (int hostId : hostIds.isEmpty() && !misplaced ? cluster.hosts.drawHosts(1, isEligible) : hostIds) {
+        usedHostIds.add(hostId);
+        providerIds.add(cluster.hosts.getStatus(hostId).getProviderId());
+        replacements.add(
+            PieceReplacement.newBuilder()
+                .setPiece(SimulatedHosts.createPiece(pieceIndex, hostId))
+                .setReplacedHostId(sourceHostId)
+                .build());
+      }
+    }
+    return replacements;
   }
 
   @Override

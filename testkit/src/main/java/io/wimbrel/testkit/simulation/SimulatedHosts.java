@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
+import java.util.Collections;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,6 +38,10 @@ final class SimulatedHosts {
   /** Returns the host's status; host 0, which stands for no piece, is offline. */
   HostStatus getStatus(int hostId) {
     return statusesById.get(hostId);
+  }
+
+  List<HostStatus> getStatuses() {
+    return Collections.unmodifiableList(statusesById);
   }
 
   /** Returns when the host's online or draining flag last changed. */

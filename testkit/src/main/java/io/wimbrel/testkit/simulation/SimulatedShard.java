@@ -92,6 +92,10 @@ final class SimulatedShard extends SimulatedProcess implements AutoCloseable {
     Proposal proposal = proposals.poll();
     if (proposal != null) {
       proposal.result().complete(proposal.applier().get());
+      boolean stale = true;
+      while (stale) {
+        stale = replica.recountProviders();
+      }
     }
   }
 
