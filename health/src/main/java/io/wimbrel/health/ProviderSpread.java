@@ -10,4 +10,8 @@ package io.wimbrel.health;
  * @param stale the counts do not yet reflect a change of providers
  */
 public record ProviderSpread(
-    int configuredCap, int attainableCap, long misplacedCount, long concentratedCount, boolean stale) {}
+    int configuredCap,
+    int attainableCap,
+    long misplacedCount,
+    long concentratedCount,
+    boolean stale) {}

@@ -310,7 +310,8 @@ public final class ShardHealth implements AutoCloseable {
   }
 
   public synchronized ProviderSpread getProviderSpread() {
-    return new ProviderSpread(options.maxPiecesPerProvider(),
+    return new ProviderSpread(
+        options.maxPiecesPerProvider(),
         misplaced.getAttainableCap(),
         requiredCaps.countChunksAbove(misplaced.getAttainableCap()),
         requiredCaps.countChunksAbove(options.maxPiecesPerProvider()),

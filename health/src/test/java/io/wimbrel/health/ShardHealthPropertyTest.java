@@ -78,7 +78,8 @@ class ShardHealthPropertyTest {
         health.getSurplusPieceCount());
     int cap = Math.max(ReferenceModel.PROVIDER_CAP, model.attainableCap);
     assertEquals(
-        new ProviderSpread(ReferenceModel.PROVIDER_CAP,
+        new ProviderSpread(
+            ReferenceModel.PROVIDER_CAP,
             cap,
             model.countChunksAboveCap(cap),
             model.countChunksAboveCap(ReferenceModel.PROVIDER_CAP),

@@ -74,10 +74,13 @@ public final class ChunkRules {
     return pieceMask;
   }
 
-  private static void updateSupersededMask(HostTable hosts, ChunkRecord.Builder record, int totalPieces) {
+  private static void updateSupersededMask(
+      HostTable hosts, ChunkRecord.Builder record, int totalPieces) {
     long recordedMask = new ChunkLocations(record).selectPieces(_ -> true);
     record.setSupersededMask(
-        Long.bitCount(recordedMask) > totalPieces ? recordedMask & ~hosts.computeLiveMask(record.build()) : 0);
+        Long.bitCount(recordedMask) > totalPieces
+            ? recordedMask & ~hosts.computeLiveMask(record.build())
+            : 0);
   }
 
   /** Returns whether the piece exists, and totalPieces others are live and not draining. */

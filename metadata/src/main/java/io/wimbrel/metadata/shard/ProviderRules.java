@@ -18,14 +18,15 @@ public record ProviderRules(HostTable hosts, int totalPieces) {
   private static final int UNKNOWN_PROVIDER = 0;
 
   /**
-   * Returns the lowest cap that the recorded pieces meet, with and without the superseded ones, whose
-   * hosts may never return. It changes only with the record or a host's provider.
+   * Returns the lowest cap that the recorded pieces meet, with and without the superseded ones,
+   * whose hosts may never return. It changes only with the record or a host's provider.
    */
   int computeRequiredCap(ChunkRecord record) {
     int cap = computeLowestCap(record, getCurrentMask(record));
     return record.getSupersededMask() == 0
         ? cap
-        : Math.max(cap, computeLowestCap(record, getCurrentMask(record) | record.getSupersededMask()));
+        : Math.max(
+            cap, computeLowestCap(record, getCurrentMask(record) | record.getSupersededMask()));
   }
 
   /** Returns the lowest cap that the pieces of pieceMask meet. */
@@ -81,7 +82,8 @@ public record ProviderRules(HostTable hosts, int totalPieces) {
   /** Returns whether the live pieces meet cap, or their present cap, without releasedMask. */
   boolean keepsSpreadWithout(ChunkRecord record, long releasedMask, int cap) {
     long keptMask = computeKeptMask(record);
-    return computeLowestCap(record, keptMask & ~releasedMask) <= Math.max(cap, computeLowestCap(record, keptMask));
+    return computeLowestCap(record, keptMask & ~releasedMask)
+        <= Math.max(cap, computeLowestCap(record, keptMask));
   }
 
   /** Selects the lowest indexes: those below totalPieces can be copied without decoding. */

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Removes pieces from the records of chunks that have more than totalPieces live pieces. */
 public record SurplusPieces(Shard shard, int totalPieces) {
   /**
-   * Releases the host's pieces of those chunks that keep totalPieces live pieces and their spread over providers without them, and
-   * returns their count. Collection can then delete them. Reads only records that have a surplus.
+   * Releases the host's pieces of those chunks that keep totalPieces live pieces and their spread
+   * over providers without them, and returns their count. Collection can then delete them. Reads
+   * only records that have a surplus.
    */
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
     int[] candidates =

@@ -1,11 +1,9 @@
 package io.wimbrel.metadata.repair;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.wimbrel.metadata.shard.SurplusPieces;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.health.ProviderSpread;
+import io.wimbrel.metadata.shard.SurplusPieces;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A chunk has five pieces, and max_pieces_per_provider is 2. */
 class ProviderMovesTest extends CoordinatorTestBase {

@@ -153,12 +153,16 @@ final class ChunkModel {
   }
 
   void updateSupersededMask(SpreadModel spread) {
-    supersededMask = spread.computeSupersededMask(SpreadModel.toMask(listPieces()), this::isRecordedLive);
+    supersededMask =
+        spread.computeSupersededMask(SpreadModel.toMask(listPieces()), this::isRecordedLive);
   }
 
   void recountProviders(SpreadModel spread) {
     misplaced =
-        spread.isMisplaced(SpreadModel.toMask(listPieces()), supersededMask, piece -> Objects.requireNonNull(locations[piece]).status);
+        spread.isMisplaced(
+            SpreadModel.toMask(listPieces()),
+            supersededMask,
+            piece -> Objects.requireNonNull(locations[piece]).status);
   }
 
   /** Recounts every derived value from the pieces. */

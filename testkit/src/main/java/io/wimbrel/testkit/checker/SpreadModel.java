@@ -1,15 +1,15 @@
 package io.wimbrel.testkit.checker;
 
-import io.wimbrel.codec.PieceMasks;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.Collection;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,12 +43,13 @@ public record SpreadModel(int cap, int totalPieces) {
   }
 
   /** Returns whether a chunk needs pieces beyond the cap, with or without its superseded ones. */
-  public boolean isMisplaced(long recordedMask, long supersededMask, IntFunction<HostStatus> getHolder) {
+  public boolean isMisplaced(
+      long recordedMask, long supersededMask, IntFunction<HostStatus> getHolder) {
     return cap < totalPieces
         && LongStream.of(recordedMask, recordedMask & ~supersededMask)
-        .distinct()
-        .mapToObj(mask -> IntStream.of(PieceMasks.toIndexes(mask)).mapToObj(getHolder).toList())
-        .anyMatch(this::exceedsCap);
+            .distinct()
+            .mapToObj(mask -> IntStream.of(PieceMasks.toIndexes(mask)).mapToObj(getHolder).toList())
+            .anyMatch(this::exceedsCap);
   }
 
   private boolean exceedsCap(Collection<HostStatus> holders) {

@@ -40,7 +40,10 @@ final class FaultWorkload {
     maxFaultMs = time.drawChance(0.15) ? 70_000 : 8000;
   }
 
-  /** A seed that is a multiple of 4 has only host faults, and must meet the 2 s inversion limit. A multiple of 3 assigns providers after loading, and changes them. */
+  /**
+   * A seed that is a multiple of 4 has only host faults, and must meet the 2 s inversion limit. A
+   * multiple of 3 assigns providers after loading, and changes them.
+   */
   static SimulationSummary runSeed(long seed, VirtualTime time, Path directory) {
     boolean processFaults = seed % 4 != 0;
     Map<String, Object> config = ConfigFiles.createErasureOverrides(3, 9, MIN_UPLOAD_PIECES, 7);

@@ -1,8 +1,5 @@
 package io.wimbrel.testkit.simulation;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.wimbrel.testkit.checker.SpreadModel;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.repair.Healths;
@@ -11,12 +8,15 @@ import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PiecesMarked;
 import io.wimbrel.protocol.v1.PiecesReplaced;
 import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.testkit.checker.SpreadModel;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +59,9 @@ final class HealthModel {
       new Long2ObjectLinkedOpenHashMap<>();
   private final List<Set<ModelChunk>> degradedChunksByHealth = new ArrayList<>();
 
-  /** By shard and host. A shard decides which pieces are superseded by the events it has applied. */
+  /**
+   * By shard and host. A shard decides which pieces are superseded by the events it has applied.
+   */
   private final Map<Long, Boolean> appliedOnlineFlags = new HashMap<>();
 
   private final VirtualTime time;
@@ -119,7 +121,9 @@ final class HealthModel {
   }
 
   void recountChunks() {
-    spread = SpreadModel.fromHosts(hosts.getStatuses(), config.maxPiecesPerProvider(), config.totalPieces());
+    spread =
+        SpreadModel.fromHosts(
+            hosts.getStatuses(), config.maxPiecesPerProvider(), config.totalPieces());
     chunks.values().forEach(this::recountChunk);
   }
 
@@ -157,7 +161,13 @@ final class HealthModel {
         chunk.hostIds[Long.numberOfTrailingZeros(mask)] = replaced.getHostIds(hostPosition++);
       }
       chunk.unreadableMask &= ~replaced.getPieceMasks(i);
-      chunk.supersededMask = spread.computeSupersededMask(getRecordedMask(chunk), index -> isReadable(chunk, index) && appliedOnlineFlags.getOrDefault(createKey(shardId, chunk.hostIds[index]), false));
+      chunk.supersededMask =
+          spread.computeSupersededMask(
+              getRecordedMask(chunk),
+              index ->
+                  isReadable(chunk, index)
+                      && appliedOnlineFlags.getOrDefault(
+                          createKey(shardId, chunk.hostIds[index]), false));
       chunk.moveGranted = false;
       recountChunk(chunk);
       advanceKnownTimes(chunk);
@@ -203,23 +213,35 @@ final class HealthModel {
   }
 
   private int countLivePieces(ModelChunk chunk) {
-    return (int) IntStream.range(0, chunk.hostIds.length).filter(index -> isReadable(chunk, index) && hosts.getStatus(chunk.hostIds[index]).getOnline()).count();
+    return (int)
+        IntStream.range(0, chunk.hostIds.length)
+            .filter(index ->
+                isReadable(chunk, index) && hosts.getStatus(chunk.hostIds[index]).getOnline())
+            .count();
   }
 
   private static long getRecordedMask(ModelChunk chunk) {
-    return SpreadModel.toMask(IntStream.range(0, chunk.hostIds.length).filter(index -> chunk.hostIds[index] != 0));
+    return SpreadModel.toMask(
+        IntStream.range(0, chunk.hostIds.length).filter(index -> chunk.hostIds[index] != 0));
   }
 
   private boolean isMisplaced(ModelChunk chunk) {
-    return spread.isMisplaced(getRecordedMask(chunk), chunk.supersededMask, index -> hosts.getStatus(chunk.hostIds[index]));
+    return spread.isMisplaced(
+        getRecordedMask(chunk),
+        chunk.supersededMask,
+        index -> hosts.getStatus(chunk.hostIds[index]));
   }
 
   private void recountChunk(ModelChunk chunk) {
     int health = countLivePieces(chunk);
-    boolean draining = IntStream.of(chunk.hostIds).anyMatch(hostId -> hosts.getStatus(hostId).getDraining());
+    boolean draining =
+        IntStream.of(chunk.hostIds).anyMatch(hostId -> hosts.getStatus(hostId).getDraining());
     minimumHealth = Math.min(minimumHealth, health);
     boolean degraded =
-        health >= config.dataPieces() && (health <= config.repairThreshold() || draining || (!chunk.moveGranted && isMisplaced(chunk)));
+        health >= config.dataPieces()
+            && (health <= config.repairThreshold()
+                || draining
+                || (!chunk.moveGranted && isMisplaced(chunk)));
     setWaitingHealth(chunk, degraded ? Math.min(health, config.totalPieces()) : Healths.NONE);
   }
 

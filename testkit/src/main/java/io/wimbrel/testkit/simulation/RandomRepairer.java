@@ -5,22 +5,22 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.protocol.v1.HostStatus;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashSet;
-import java.util.function.Predicate;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Repairs that move no bytes, take a random time, and fail with the cluster's fault probability.
@@ -70,15 +70,20 @@ final class RandomRepairer implements ChunkRepairer {
     }
     long targetMask =
         RepairTargets.selectIndexes(
-            request.admission(), cluster.config.totalPieces(), request.liveMask(), record.getUnreadableMask());
+            request.admission(),
+            cluster.config.totalPieces(),
+            request.liveMask(),
+            record.getUnreadableMask());
     int storedCount =
         time.drawChance(cluster.getFaultProbability())
             ? Long.signum(targetMask)
             : Long.bitCount(targetMask);
-    commit.addAllReplacements(drawReplacements(request, targetMask).stream().limit(storedCount).toList());
+    commit.addAllReplacements(
+        drawReplacements(request, targetMask).stream().limit(storedCount).toList());
     boolean complete = commit.getReplacementsCount() == Long.bitCount(targetMask);
     if (complete) {
-      commit.addAllReplacements(RepairTargets.createReleases(record, request.drainingMask() & ~targetMask));
+      commit.addAllReplacements(
+          RepairTargets.createReleases(record, request.drainingMask() & ~targetMask));
     }
     RepairResult.Outcome incomplete =
         commit.getReplacementsCount() == 0
@@ -106,15 +111,21 @@ final class RandomRepairer implements ChunkRepairer {
     Predicate<HostStatus> isEligible =
         host -> HostStatuses.acceptsPieces(host) && !usedHostIds.contains(host.getHostId());
     Predicate<HostStatus> isBelowCap =
-        host -> host.getProviderId() == 0 || providerIds.count(host.getProviderId()) < cluster.model.getProviderCap();
+        host ->
+            host.getProviderId() == 0
+                || providerIds.count(host.getProviderId()) < cluster.model.getProviderCap();
     var replacements = new ArrayList<PieceReplacement>();
     for (int pieceIndex :
-        Ints.concat(PieceMasks.toIndexes(targetMask & ~request.liveMask()), PieceMasks.toIndexes(targetMask & request.liveMask()))) {
+        Ints.concat(
+            PieceMasks.toIndexes(targetMask & ~request.liveMask()),
+            PieceMasks.toIndexes(targetMask & request.liveMask()))) {
       int sourceHostId = locations.getHostId(pieceIndex);
       boolean misplaced =
-          PieceMasks.containsIndex(request.liveMask(), pieceIndex) && !cluster.hosts.getStatus(sourceHostId).getDraining();
+          PieceMasks.containsIndex(request.liveMask(), pieceIndex)
+              && !cluster.hosts.getStatus(sourceHostId).getDraining();
       List<Integer> hostIds = cluster.hosts.drawHosts(1, isEligible.and(isBelowCap));
-      for (int hostId : hostIds.isEmpty() && !misplaced ? cluster.hosts.drawHosts(1, isEligible) : hostIds) {
+      for (int hostId :
+          hostIds.isEmpty() && !misplaced ? cluster.hosts.drawHosts(1, isEligible) : hostIds) {
         usedHostIds.add(hostId);
         providerIds.add(cluster.hosts.getStatus(hostId).getProviderId());
         replacements.add(

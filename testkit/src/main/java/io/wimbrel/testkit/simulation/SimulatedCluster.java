@@ -165,7 +165,8 @@ final class SimulatedCluster implements AutoCloseable {
 
   private boolean isDrained() {
     List<SchedulerStatus> leaders = listLeaderStatuses();
-    return model.countDegradedChunks() == 0 && model.countMisplacedChunks() == 0
+    return model.countDegradedChunks() == 0
+        && model.countMisplacedChunks() == 0
         && leaders.size() == 1
         && leaders.stream()
             .allMatch(status ->

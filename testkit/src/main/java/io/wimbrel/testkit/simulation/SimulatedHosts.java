@@ -1,10 +1,10 @@
 package io.wimbrel.testkit.simulation;
 
-import java.util.Collections;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.StoredPiece;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
