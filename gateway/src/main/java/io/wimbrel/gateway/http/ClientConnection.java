@@ -113,8 +113,14 @@ public final class ClientConnection {
    * overloaded gateway would spend its bandwidth on requests whose clients have timed out.
    */
   public <T> T awaitResult(CompletableFuture<T> future) {
+    return awaitResult(future, () -> {});
+  }
+
+  /** Also runs periodicAction about once per second of waiting. */
+  public <T> T awaitResult(CompletableFuture<T> future, Runnable periodicAction) {
     checkConnected();
     while (!future.isDone()) {
+      periodicAction.run();
       Rpcs.await(
           future
               .thenApply(_ -> true)

@@ -43,10 +43,11 @@ final class ChunkUploads {
     return Math.clamp((32 << 20) / chunkBytes, 2, 32);
   }
 
-  CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length) {
+  /** Runs periodicAction while it waits for working memory. */
+  CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length, Runnable periodicAction) {
     Bucket bucket = requester.bucket();
     MemoryBudget.Reservation reservation =
-        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
+        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false, periodicAction);
     try {
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, length);

@@ -85,9 +85,14 @@ public final class MemoryBudget {
    *     clients have held the memory for waitTimeout
    */
   Reservation reserveBytes(Requester requester, long bytes, boolean started) {
+    return reserveBytes(requester, bytes, started, () -> {});
+  }
+
+  /** Also runs periodicAction while it waits. */
+  Reservation reserveBytes(Requester requester, long bytes, boolean started, Runnable periodicAction) {
     Reservation reservation = requestMemory(new Reservation(requester, bytes, started));
     try {
-      requester.connection().awaitResult(reservation.granted);
+      requester.connection().awaitResult(reservation.granted, periodicAction);
       return reservation;
     } catch (RuntimeException e) {
       reservation.close();

@@ -71,7 +71,7 @@ final class WritePipeline {
 
   private CompletableFuture<NewChunk> startWrite(int length, boolean started) throws IOException {
     MemoryBudget.Reservation memory =
-        budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started);
+        budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started, this::commitChunksIfDue);
     try {
       byte[] buffer = uploads.getBuffers().acquireBuffer(length);
       int offset = 0;
@@ -85,7 +85,7 @@ final class WritePipeline {
               ? digestUpdated.thenRunAsync(update)
               : digestUpdated.thenRun(update);
       return uploads
-          .startWrite(requester, buffer, length)
+          .startWrite(requester, buffer, length, this::commitChunksIfDue)
           .thenCombine(digestUpdated, (chunk, _) -> chunk)
           .whenComplete((_, _) -> {
             uploads.getBuffers().recycleBuffer(buffer);
@@ -99,13 +99,20 @@ final class WritePipeline {
 
   /** Collects finished writes in order, and waits until at most maxInFlight remain. */
   private void collectWrites(int maxInFlight) {
-    while (!writes.isEmpty() && (writes.size() > maxInFlight || writes.getFirst().isDone())) {
+    while (writes.size() > maxInFlight) {
+      requester.connection().awaitResult(writes.getFirst(), this::commitChunksIfDue);
+      collectFinishedWrites();
+    }
+  }
+
+  private void collectFinishedWrites() {
+    while (!writes.isEmpty() && writes.getFirst().isDone()) {
       uncommittedChunks.add(Rpcs.await(writes.removeFirst()));
     }
   }
 
   private void commitChunksIfDue() {
-    collectWrites(Integer.MAX_VALUE);
+    collectFinishedWrites();
     if (uncommittedChunks.size() >= MAX_UNCOMMITTED_CHUNKS
         || (!uncommittedChunks.isEmpty()
             && System.nanoTime() - lastCommitNanos > MAX_COMMIT_DELAY.toNanos())) {
