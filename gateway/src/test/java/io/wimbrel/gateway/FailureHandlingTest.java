@@ -66,14 +66,17 @@ class FailureHandlingTest {
 
   @Test
   void commitsStoredChunksWhileLaterWriteIsSlow() throws IOException {
-    try (var upload = new RawRequest(gateway.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "1280"))) {
+    try (var upload =
+        new RawRequest(gateway.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "1280"))) {
       gateway.chunks.remainingWrites.set(2);
       upload.sendBody(new byte[640]);
       Awaitility.await().until(() -> gateway.chunks.remainingWrites.get() == 1);
       gateway.chunks.writeBarrier = new CompletableFuture<>();
       upload.sendBody(new byte[640]);
 
-      Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> gateway.namespace.getCalledMethods().contains("AppendChunks"));
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> gateway.namespace.getCalledMethods().contains("AppendChunks"));
       gateway.chunks.writeBarrier.complete(null);
 
       assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");

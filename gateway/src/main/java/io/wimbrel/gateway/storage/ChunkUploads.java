@@ -44,10 +44,12 @@ final class ChunkUploads {
   }
 
   /** Runs periodicAction while it waits for working memory. */
-  CompletableFuture<NewChunk> startWrite(Requester requester, byte[] plaintext, int length, Runnable periodicAction) {
+  CompletableFuture<NewChunk> startWrite(
+      Requester requester, byte[] plaintext, int length, Runnable periodicAction) {
     Bucket bucket = requester.bucket();
     MemoryBudget.Reservation reservation =
-        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false, periodicAction);
+        workingMemory.reserveBytes(
+            requester, writer.estimateWriteMemoryBytes(length), false, periodicAction);
     try {
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, length);

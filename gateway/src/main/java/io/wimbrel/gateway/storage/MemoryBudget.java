@@ -89,7 +89,8 @@ public final class MemoryBudget {
   }
 
   /** Also runs periodicAction while it waits. */
-  Reservation reserveBytes(Requester requester, long bytes, boolean started, Runnable periodicAction) {
+  Reservation reserveBytes(
+      Requester requester, long bytes, boolean started, Runnable periodicAction) {
     Reservation reservation = requestMemory(new Reservation(requester, bytes, started));
     try {
       requester.connection().awaitResult(reservation.granted, periodicAction);

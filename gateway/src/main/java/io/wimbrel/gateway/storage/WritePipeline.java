@@ -71,7 +71,8 @@ final class WritePipeline {
 
   private CompletableFuture<NewChunk> startWrite(int length, boolean started) throws IOException {
     MemoryBudget.Reservation memory =
-        budget.reserveBytes(requester, uploads.getBuffers().getCapacity(length), started, this::commitChunksIfDue);
+        budget.reserveBytes(
+            requester, uploads.getBuffers().getCapacity(length), started, this::commitChunksIfDue);
     try {
       byte[] buffer = uploads.getBuffers().acquireBuffer(length);
       int offset = 0;
