@@ -1,5 +1,7 @@
 # Sharing a gateway's memory
 
+[Download admission](download-admission.md) later replaced the default budget, the abort of stalled downloads and the limit of 1,024 records.
+
 ## Problem
 
 A large transfer holds a 7.5 MiB chunk while it waits for its client. The budget served requests in arrival order, so 34 stalled uploads of one subscriber filled the default 256 MiB until the 75 s idle timeout, and every other large transfer failed with `SlowDown`. The same subscriber could take all 4,096 request slots.
