@@ -1,5 +1,8 @@
 package io.wimbrel.benchmarks.repair;
 
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.codec.PieceMasks;
+import com.google.common.primitives.Ints;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -41,8 +44,7 @@ final class RebuiltPieceChecker {
       List<FileChunk> repaired = listChunks(file);
       for (int position = 0; position < repaired.size(); position++) {
         ChunkRecord record = repaired.get(position).getRecord();
-        for (int index = 0; index < record.getHostIdsCount(); index++) {
-          if (degraded.get(position).getRecord().getHostIds(index) == 0) {
+        for (int index : PieceMasks.toIndexes(computeRebuiltMask(degraded.get(position).getRecord(), record))) {
             pieces.add(
                 PieceReport.newBuilder()
                     .setChunkIndex(repaired.get(position).getChunkIndex())
@@ -50,7 +52,6 @@ final class RebuiltPieceChecker {
                     .setPieceIndex(index)
                     .setHostId(record.getHostIds(index))
                     .build());
-          }
         }
       }
     });
@@ -91,23 +92,28 @@ final class RebuiltPieceChecker {
   /** Returns records of exactly data_pieces locations that together name every rebuilt piece. */
   private List<ChunkRecord> selectSources(ChunkRecord degraded, ChunkRecord repaired) {
     int dataPieces = client.getConfig().dataPieces();
-    int totalPieces = repaired.getHostIdsCount();
-    List<Integer> rebuiltFirst =
-        IntStream.range(0, totalPieces)
-            .boxed()
-            .sorted(Comparator.comparing(index -> degraded.getHostIds(index) != 0))
-            .toList();
+    long rebuiltMask = computeRebuiltMask(degraded, repaired);
+    int[] rebuiltFirst =
+        Ints.concat(
+            PieceMasks.toIndexes(rebuiltMask),
+            PieceMasks.toIndexes(computeRecordedMask(repaired) & ~rebuiltMask));
     List<ChunkRecord> records = new ArrayList<>();
-    for (int start = 0;
-        start < Collections.frequency(degraded.getHostIdsList(), 0);
-        start += dataPieces) {
+    for (int start = 0; start < Long.bitCount(rebuiltMask); start += dataPieces) {
       ChunkRecord.Builder record = repaired.toBuilder();
-      for (int position = start + dataPieces; position < start + totalPieces; position++) {
-        record.setHostIds(rebuiltFirst.get(position % totalPieces), 0);
+      for (int position = start + dataPieces; position < start + rebuiltFirst.length; position++) {
+        record.setHostIds(rebuiltFirst[position % rebuiltFirst.length], 0);
       }
       records.add(record.build());
     }
     return records;
+  }
+
+  private static long computeRebuiltMask(ChunkRecord degraded, ChunkRecord repaired) {
+    return computeRecordedMask(repaired) & ~computeRecordedMask(degraded);
+  }
+
+  private static long computeRecordedMask(ChunkRecord record) {
+    return new ChunkLocations(record).selectPieces(_ -> true);
   }
 
   private List<FileChunk> listChunks(StoredFile file) {

@@ -1,5 +1,8 @@
 package io.wimbrel.benchmarks.scheduler;
 
+import io.wimbrel.protocol.chunk.RepairTargets;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.codec.ErasureScheme;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -78,9 +81,10 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
               "chunk %016x holds real data, which a control-plane worker cannot repair"
                   .formatted(record.getChunkId())));
     }
-    int[] hostIds = new int[totalPieces];
-    Arrays.setAll(hostIds, record::getHostIds);
-    long pieceMask = (~request.liveMask() | request.drainingMask()) & ((1L << totalPieces) - 1);
+    var locations = new ChunkLocations(record);
+    int[] hostIds = Arrays.copyOf(locations.toHostIds(), ErasureScheme.computeMaxPieces(totalPieces));
+    long pieceMask =
+        RepairTargets.selectIndexes(request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
     var commit =
         RepairCommit.newBuilder()
             .setChunkIndex(request.chunkIndex())
@@ -90,7 +94,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
       commit.addReplacements(
           PieceReplacement.newBuilder()
               .setPiece(piece)
-              .setReplacedHostId(record.getHostIds(piece.getPieceIndex())));
+              .setReplacedHostId(locations.getHostId(piece.getPieceIndex())));
     }
     return CompletableFuture.completedFuture(
         new RepairResult(RepairResult.Outcome.COMPLETE, commit.build(), 0, 0, 0, 0, 0, 0));

@@ -86,13 +86,14 @@ class ReturnedPiecesTest extends ShardFixture {
   }
 
   @Test
-  void reusesTheIndexesOfRemovedHostsAndUnreadablePieces() {
+  void reusesTheIndexesOfRemovedOrQuarantinedHostsAndUnreadablePieces() {
+    shard.updateHosts(status -> status.setQuarantined(true), 6);
     shard.updateHosts(status -> status.setRemoved(true), 3);
     shard.reportPiece(shard.getFile("a").getChunks(0), 4, false);
 
-    repairChunk(7, 8);
+    repairChunk(7, 8, 9);
 
-    assertThat(shard.getHostIds("a")).containsExactly(1, 2, 7, 4, 8, 6);
+    assertThat(shard.getHostIds("a")).containsExactly(1, 2, 7, 4, 8, 9);
   }
 
   @Test
