@@ -1,7 +1,5 @@
 package io.wimbrel.benchmarks.returns;
 
-import io.wimbrel.metadata.repair.AbsenceTimer;
-
 /** What a repair does with the pieces of offline hosts. */
 public enum ReturnPolicy {
   /** Erases their locations. */
@@ -13,9 +11,9 @@ public enum ReturnPolicy {
   /** Rebuilds the same indexes, and keeps the old locations beside the new ones. */
   SECOND_LOCATION(40, Integer.MAX_VALUE),
   /** Production: builds other indexes, and keeps the old ones. */
-  NEW_INDEXES(ChunkPopulation.SCHEME.getMaxPieces(), AbsenceTimer.RETURN_TIMEOUT.toMinutes()),
-  NEW_INDEXES_MAX_35(35, AbsenceTimer.RETURN_TIMEOUT.toMinutes()),
-  NEW_INDEXES_MAX_62(62, AbsenceTimer.RETURN_TIMEOUT.toMinutes()),
+  NEW_INDEXES(ChunkPopulation.SCHEME.getMaxPieces(), 6 * 60),
+  NEW_INDEXES_MAX_35(35, 6 * 60),
+  NEW_INDEXES_MAX_62(62, 6 * 60),
   NEW_INDEXES_TIMEOUT_1H(40, 60),
   NEW_INDEXES_TIMEOUT_24H(40, 24 * 60),
   NEW_INDEXES_NO_TIMEOUT(40, Integer.MAX_VALUE);

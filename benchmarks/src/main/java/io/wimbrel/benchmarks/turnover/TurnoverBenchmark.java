@@ -74,6 +74,7 @@ public final class TurnoverBenchmark {
         new ClusterOptions()
             .withHostCount(hostCount)
             .withConfig("piece_bytes", PIECE_BYTES)
+            .withConfig("repair_threshold", 25)
             .withConfig("shard_count", 1)
             .withConfig("host_expiry_s", 60)
             .withConfig("gc_interval_s", 70)

@@ -7,10 +7,7 @@ import java.util.ArrayDeque;
  * Finds the host events that are so old that a host which went offline in one is not expected to
  * return. Statuses carry no time, so ages count from when this process saw them. Thread-safe.
  */
-public final class AbsenceTimer {
-  /** See journal/returned-pieces.md for the cost of shorter and longer timeouts. */
-  public static final Duration RETURN_TIMEOUT = Duration.ofHours(6);
-
+final class AbsenceTimer {
   private static final int SAMPLES_PER_TIMEOUT = 64;
 
   private record Sample(long timeNanos, long eventSequence) {}

@@ -77,7 +77,7 @@ class ReturnedPiecesTest extends ShardFixture {
   @Test
   void reusesTheIndexOfAHostAfterTheReturnTimeout() {
     shard.setOnline(false, 1);
-    timeNanos += TimeUnit.HOURS.toNanos(6);
+    timeNanos += TimeUnit.SECONDS.toNanos(TestShard.CONFIG.hostReturnTimeoutS());
     shard.setOnline(false, 2);
 
     repairChunk(7, 8);

@@ -29,6 +29,7 @@ public record ClusterConfig(
     String s3CertificateFile,
     String s3PrivateKeyFile,
     boolean maintenanceEnabled,
+    int hostReturnTimeoutS,
     int hostExpiryS,
     int gcIntervalS,
     int trashRetentionS,
@@ -63,6 +64,7 @@ public record ClusterConfig(
           "s3_certificate_file and s3_private_key_file must be set together, but were '%s' and '%s'"
               .formatted(s3CertificateFile, s3PrivateKeyFile));
     }
+    checkRange("host_return_timeout_s", hostReturnTimeoutS, 0, Integer.MAX_VALUE);
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
     checkRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);

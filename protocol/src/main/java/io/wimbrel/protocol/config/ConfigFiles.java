@@ -23,7 +23,7 @@ public final class ConfigFiles {
         "total_pieces": 30,
         "min_upload_pieces": 20,
         "piece_bytes": 786432,
-        "repair_threshold": 25,
+        "repair_threshold": 27,
         "max_pieces_per_provider": 5,
         "worker_memory_mib": 1024,
         "gateway_memory_mib": 0,
@@ -31,6 +31,7 @@ public final class ConfigFiles {
         "s3_certificate_file": "",
         "s3_private_key_file": "",
         "maintenance_enabled": true,
+        "host_return_timeout_s": 21600,
         "host_expiry_s": 604800,
         "gc_interval_s": 3600,
         "trash_retention_s": 604800,
@@ -89,7 +90,10 @@ public final class ConfigFiles {
   }
 
   private static ObjectNode mergeDefaults(ObjectNode overrides) {
-    return ((ObjectNode) Json.MAPPER.readTree(DEFAULTS)).setAll(overrides);
+    var values = (ObjectNode) Json.MAPPER.readTree(DEFAULTS);
+    int maxThreshold = overrides.path("total_pieces").asInt(Integer.MAX_VALUE) - 1;
+    values.put("repair_threshold", Math.min(values.get("repair_threshold").asInt(), maxThreshold));
+    return values.setAll(overrides);
   }
 
   private static ClusterConfig convertValues(ObjectNode values, String errorPrefix) {

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.config;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +16,15 @@ class ConfigFilesTest {
   @TempDir Path directory;
 
   @Test
+  void defaultThresholdStaysBelowTotalPieces() {
+    assertThat(ConfigFiles.createStandaloneConfig(Map.of("total_pieces", 26)).repairThreshold()).isEqualTo(25);
+  }
+
+  @Test
   void readsFileWithByteOrderMarkAndCrlf() throws IOException {
     ClusterConfig config = readConfig("\uFEFF{\r\n\"metadata_nodes\": [\"a:1\"]\r\n}\r\n");
     assertThat(config.metadataNodes()).containsExactly(new Endpoint("a", 1));
-    assertThat(config.repairThreshold()).isEqualTo(25);
+    assertThat(config.repairThreshold()).isEqualTo(27);
     assertThat(config.credentialsDirectory())
         .isEqualTo(directory.resolve("credentials").toString());
   }

@@ -60,6 +60,7 @@ public final class Demo {
     var options =
         new ClusterOptions()
             .withShortLifetime()
+            .withConfig("repair_threshold", scenario.getRepairThreshold())
             .withHosts(new HostPlanner(scenario.hosts()).planHosts(scenario.createRandom("hosts")));
     printLine(
         "Starting 3 metadata nodes, 2 schedulers, 2 workers, 1 gateway and %d hosts in %s",

@@ -30,7 +30,7 @@ public final class NamespacePlanner {
             .drawHealths(
                 namespace.chunks(),
                 scenario.erasure().totalPieces(),
-                scenario.repairThreshold(),
+                scenario.getRepairThreshold(),
                 random);
     int largeFileCount = requireNonNullElse(namespace.largestDirectoryFiles(), 0);
     int[] fileCounts =

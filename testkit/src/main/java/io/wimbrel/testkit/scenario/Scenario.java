@@ -28,7 +28,7 @@ public record Scenario(
     Long seed,
     Erasure erasure,
     Integer pieceBytes,
-    Integer repairThreshold,
+    @Nullable Integer repairThreshold,
     Cluster cluster,
     Map<String, Object> config,
     Hosts hosts,
@@ -213,13 +213,9 @@ public record Scenario(
     readBackChunks =
         requireRange(
             "read_back_chunks", requireNonNullElse(readBackChunks, 100_000), 0, Integer.MAX_VALUE);
-    int defaultThreshold = (erasure.dataPieces() + 3 * erasure.totalPieces()) / 4;
-    repairThreshold =
-        requireRange(
-            "repair_threshold",
-            requireNonNullElse(repairThreshold, defaultThreshold),
-            erasure.dataPieces(),
-            erasure.totalPieces() - 1);
+    if (repairThreshold != null) {
+      checkRange("repair_threshold", repairThreshold, erasure.dataPieces(), erasure.totalPieces() - 1);
+    }
 
     initialHealth.checkGroups(erasure.totalPieces(), namespace.chunks());
     checkRange(
@@ -257,6 +253,15 @@ public record Scenario(
     return Json.convertValue(content, Scenario.class);
   }
 
+  int getRepairThreshold() {
+    return requireNonNullElse(repairThreshold, (erasure.dataPieces() + 3 * erasure.totalPieces()) / 4);
+  }
+
+  /** Returns this scenario with the threshold of an existing cluster, unless it sets its own. */
+  Scenario withDefaultThreshold(int threshold) {
+    return new Scenario(name, seed, erasure, pieceBytes, requireNonNullElse(repairThreshold, threshold), cluster, config, hosts, namespace, initialHealth, traffic, churn, events, durationS, readBackChunks);
+  }
+
   int getProcessCount(Role role) {
     return countProcesses(cluster, hosts, role);
   }
@@ -278,7 +283,7 @@ public record Scenario(
             erasure.dataPieces(),
             erasure.totalPieces(),
             erasure.minUploadPieces(),
-            repairThreshold));
+            getRepairThreshold()));
     overrides.put("piece_bytes", pieceBytes);
     if (cluster.workerMemoryMib() != null) {
       overrides.put("worker_memory_mib", cluster.workerMemoryMib());

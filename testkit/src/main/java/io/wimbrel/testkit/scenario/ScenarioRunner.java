@@ -81,11 +81,12 @@ public final class ScenarioRunner {
    * only the requests and responses of its clients.
    */
   public static ObjectNode runExternal(
-      Scenario scenario,
+      Scenario requestedScenario,
       ClusterConfig config,
       List<URI> gateways,
       Path outputDirectory,
       Consumer<String> log) {
+    Scenario scenario = requestedScenario.withDefaultThreshold(config.repairThreshold());
     checkConfig(scenario, config);
     if (!scenario.events().isEmpty() || scenario.churn() != null) {
       log.accept(
@@ -120,11 +121,12 @@ public final class ScenarioRunner {
    * report.
    */
   public static ObjectNode runDistributed(
-      Scenario scenario,
+      Scenario requestedScenario,
       ClusterConfig config,
       Endpoint address,
       Path outputDirectory,
       Consumer<String> log) {
+    Scenario scenario = requestedScenario.withDefaultThreshold(config.repairThreshold());
     checkConfig(scenario, config);
     scenario.events().forEach(ScenarioEvent::checkDistributed);
     var output = new ScenarioOutput(outputDirectory);

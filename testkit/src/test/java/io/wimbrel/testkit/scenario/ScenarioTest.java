@@ -66,7 +66,8 @@ class ScenarioTest {
             Files.writeString(directory.resolve("a.json"), "\uFEFF" + MINIMAL + "\r\n"));
 
     assertThat(scenario.erasure()).isEqualTo(new Scenario.Erasure(10, 30, 20));
-    assertThat(scenario.repairThreshold()).isEqualTo(25);
+    assertThat(scenario.getRepairThreshold()).isEqualTo(25);
+    assertThat(scenario.withDefaultThreshold(27).withDefaultThreshold(28).getRepairThreshold()).isEqualTo(27);
     assertThat(scenario.getProcessCount(Role.METADATA)).isEqualTo(3);
   }
 
