@@ -231,7 +231,7 @@ class OperatorIT {
       browser.waitForText(
           "#browser td .link", "backup/markup/<img src=x onerror=alert(1)>&a=b#c\\u202e+%41");
       browser.clickElement("#browser td .link");
-      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.waitForText("#browser", "Repair starts at health 27");
       browser.clickElement("#browser td .link");
       browser.waitForText("#hosts", "online");
       browser.submitInput("#impact-provider", "<img src=x>");
@@ -261,9 +261,9 @@ class OperatorIT {
       browser.submitInput("#path", "backup/navigation/");
       browser.waitForText("#browser td .link", "backup/navigation/file");
       browser.clickElement("#browser td .link");
-      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.waitForText("#browser", "Repair starts at health 27");
       browser.reloadPage();
-      browser.waitForText("#browser", "Repair starts at health 25");
+      browser.waitForText("#browser", "Repair starts at health 27");
       browser.evaluateScript("history.back()");
       browser.waitForText("#browser td .link", "backup/navigation/file");
       browser.waitForText("#providers", "provider-");

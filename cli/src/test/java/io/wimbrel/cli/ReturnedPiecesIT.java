@@ -21,7 +21,8 @@ class ReturnedPiecesIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
-  void countsKeepsReadsAndDrainsReturnedPieces(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+  void countsKeepsReadsAndDrainsReturnedPieces(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
     var options =
         new ClusterOptions()
             .withShortLifetime()
@@ -35,7 +36,9 @@ class ReturnedPiecesIT {
       List<Integer> absentHostIds = awaitLivePieces(cluster, 30).subList(0, 10);
       cluster.getHosts().injectFault(absentHostIds, HostFault.Action.OFFLINE);
       Waits.waitUntil(
-          "the outage is detected", TIMEOUT, () -> cluster.getClient().hasAppliedOutage(absentHostIds));
+          "the outage is detected",
+          TIMEOUT,
+          () -> cluster.getClient().hasAppliedOutage(absentHostIds));
       awaitLivePieces(cluster, 30);
 
       cluster.getHosts().injectFault(absentHostIds, HostFault.Action.CLEAR);
@@ -43,8 +46,11 @@ class ReturnedPiecesIT {
       JsonNode chunk = runCommand(cluster, "health", "backup/file", "--json").at("/chunks/0");
       assertThat(chunk.get("health").asInt()).isEqualTo(30);
       assertThat(chunk.get("surplus").asInt()).isEqualTo(10);
-      assertThat(runCommand(cluster, "status", "--json").get("surplus_pieces").asInt()).isEqualTo(10);
-      assertThat(runCommand(cluster, "gc", "--grace-s=0", "--json").get("referenced_pieces").asInt()).isEqualTo(40);
+      assertThat(runCommand(cluster, "status", "--json").get("surplus_pieces").asInt())
+          .isEqualTo(10);
+      assertThat(
+              runCommand(cluster, "gc", "--grace-s=0", "--json").get("referenced_pieces").asInt())
+          .isEqualTo(40);
 
       // Every host holds a piece, so the drain has no target.
       CommandResult.runOnCluster(cluster, "host", "drain", hostIds.getFirst()).assertSuccess();
@@ -60,12 +66,17 @@ class ReturnedPiecesIT {
   /** Returns the recorded host ids by piece index. */
   private static List<Integer> awaitLivePieces(LocalCluster cluster, int expectedCount) {
     Waits.waitUntil(
-        expectedCount + " pieces are live", TIMEOUT, () -> getChunk(cluster).getHealth() == expectedCount);
+        expectedCount + " pieces are live",
+        TIMEOUT,
+        () -> getChunk(cluster).getHealth() == expectedCount);
     return getChunk(cluster).getRecord().getHostIdsList();
   }
 
   private static FileChunk getChunk(LocalCluster cluster) {
-    return cluster.getClient().getPathHealth(cluster.getDefaultBucket().subscriber(), "file").getChunks(0);
+    return cluster
+        .getClient()
+        .getPathHealth(cluster.getDefaultBucket().subscriber(), "file")
+        .getChunks(0);
   }
 
   private static JsonNode runCommand(LocalCluster cluster, Object... arguments) {

@@ -33,7 +33,8 @@ import java.util.function.Consumer;
 public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   static final int SHARD_ID = 1;
   static final byte[] MASTER_KEY = new byte[32];
-  static final ClusterConfig CONFIG = ConfigFiles.createStandaloneConfig(Map.of("repair_threshold", 25));
+  static final ClusterConfig CONFIG =
+      ConfigFiles.createStandaloneConfig(Map.of("repair_threshold", 25));
 
   final InMemoryHosts hosts = new InMemoryHosts();
   final Set<Integer> suspectHostIds = ConcurrentHashMap.newKeySet();

@@ -1,9 +1,9 @@
 package io.wimbrel.benchmarks.repair;
 
-import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.codec.PieceMasks;
 import com.google.common.primitives.Ints;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.FileChunk;
@@ -17,12 +17,9 @@ import io.wimbrel.transfer.ChunkReader;
 import io.wimbrel.transfer.Transfers;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Reads files from records that force every rebuilt piece into the decoding. */
 final class RebuiltPieceChecker {
@@ -44,14 +41,15 @@ final class RebuiltPieceChecker {
       List<FileChunk> repaired = listChunks(file);
       for (int position = 0; position < repaired.size(); position++) {
         ChunkRecord record = repaired.get(position).getRecord();
-        for (int index : PieceMasks.toIndexes(computeRebuiltMask(degraded.get(position).getRecord(), record))) {
-            pieces.add(
-                PieceReport.newBuilder()
-                    .setChunkIndex(repaired.get(position).getChunkIndex())
-                    .setChunkId(record.getChunkId())
-                    .setPieceIndex(index)
-                    .setHostId(record.getHostIds(index))
-                    .build());
+        for (int index :
+            PieceMasks.toIndexes(computeRebuiltMask(degraded.get(position).getRecord(), record))) {
+          pieces.add(
+              PieceReport.newBuilder()
+                  .setChunkIndex(repaired.get(position).getChunkIndex())
+                  .setChunkId(record.getChunkId())
+                  .setPieceIndex(index)
+                  .setHostId(record.getHostIds(index))
+                  .build());
         }
       }
     });

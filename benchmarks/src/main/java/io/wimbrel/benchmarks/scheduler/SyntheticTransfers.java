@@ -1,10 +1,10 @@
 package io.wimbrel.benchmarks.scheduler;
 
-import io.wimbrel.protocol.chunk.RepairTargets;
-import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.codec.ErasureScheme;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -82,9 +82,11 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
                   .formatted(record.getChunkId())));
     }
     var locations = new ChunkLocations(record);
-    int[] hostIds = Arrays.copyOf(locations.toHostIds(), ErasureScheme.computeMaxPieces(totalPieces));
+    int[] hostIds =
+        Arrays.copyOf(locations.toHostIds(), ErasureScheme.computeMaxPieces(totalPieces));
     long pieceMask =
-        RepairTargets.selectIndexes(request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
+        RepairTargets.selectIndexes(
+            request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
     var commit =
         RepairCommit.newBuilder()
             .setChunkIndex(request.chunkIndex())

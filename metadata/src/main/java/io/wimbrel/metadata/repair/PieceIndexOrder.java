@@ -62,7 +62,10 @@ public record PieceIndexOrder(
     if (unreadable && HostStatuses.acceptsPieces(host)) {
       return OVERWRITABLE_RANK;
     }
-    if (unreadable || host.getQuarantined() || host.getRemoved() || host.getEventSequence() <= lostSequence) {
+    if (unreadable
+        || host.getQuarantined()
+        || host.getRemoved()
+        || host.getEventSequence() <= lostSequence) {
       return pieceIndex < dataPieces ? LOST_DATA_RANK : LOST_RANK + host.getEventSequence();
     }
     return host.getEventSequence();

@@ -87,7 +87,9 @@ public final class RepairCoordinator {
     this.sourceChecker = sourceChecker;
     lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
     clientActivity = new ClientActivity(clock.getAsLong());
-    absenceTimer = new AbsenceTimer(Duration.ofSeconds(Math.min(config.hostReturnTimeoutS(), config.hostExpiryS())));
+    absenceTimer =
+        new AbsenceTimer(
+            Duration.ofSeconds(Math.min(config.hostReturnTimeoutS(), config.hostExpiryS())));
     shard.addListener(new Listener());
   }
 

@@ -1,12 +1,12 @@
 package io.wimbrel.protocol.config;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +17,8 @@ class ConfigFilesTest {
 
   @Test
   void defaultThresholdStaysBelowTotalPieces() {
-    assertThat(ConfigFiles.createStandaloneConfig(Map.of("total_pieces", 26)).repairThreshold()).isEqualTo(25);
+    assertThat(ConfigFiles.createStandaloneConfig(Map.of("total_pieces", 26)).repairThreshold())
+        .isEqualTo(25);
   }
 
   @Test

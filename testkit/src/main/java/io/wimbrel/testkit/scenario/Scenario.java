@@ -214,7 +214,8 @@ public record Scenario(
         requireRange(
             "read_back_chunks", requireNonNullElse(readBackChunks, 100_000), 0, Integer.MAX_VALUE);
     if (repairThreshold != null) {
-      checkRange("repair_threshold", repairThreshold, erasure.dataPieces(), erasure.totalPieces() - 1);
+      checkRange(
+          "repair_threshold", repairThreshold, erasure.dataPieces(), erasure.totalPieces() - 1);
     }
 
     initialHealth.checkGroups(erasure.totalPieces(), namespace.chunks());
@@ -254,12 +255,28 @@ public record Scenario(
   }
 
   int getRepairThreshold() {
-    return requireNonNullElse(repairThreshold, (erasure.dataPieces() + 3 * erasure.totalPieces()) / 4);
+    return requireNonNullElse(
+        repairThreshold, (erasure.dataPieces() + 3 * erasure.totalPieces()) / 4);
   }
 
   /** Returns this scenario with the threshold of an existing cluster, unless it sets its own. */
   Scenario withDefaultThreshold(int threshold) {
-    return new Scenario(name, seed, erasure, pieceBytes, requireNonNullElse(repairThreshold, threshold), cluster, config, hosts, namespace, initialHealth, traffic, churn, events, durationS, readBackChunks);
+    return new Scenario(
+        name,
+        seed,
+        erasure,
+        pieceBytes,
+        requireNonNullElse(repairThreshold, threshold),
+        cluster,
+        config,
+        hosts,
+        namespace,
+        initialHealth,
+        traffic,
+        churn,
+        events,
+        durationS,
+        readBackChunks);
   }
 
   int getProcessCount(Role role) {

@@ -96,7 +96,10 @@ public final class LinkSimulation implements EvidenceReporter {
   public static LinkSimulationResult runOutage(LinkSimulationOptions options, Path directory) {
     try (var cluster =
         new SimulatedCluster(
-            new VirtualTime(options.seed()), Map.of("repair_threshold", 25), Duration.ofSeconds(2), directory)) {
+            new VirtualTime(options.seed()),
+            Map.of("repair_threshold", 25),
+            Duration.ofSeconds(2),
+            directory)) {
       var simulation = new LinkSimulation(options, cluster);
       simulation.loadCluster();
       return simulation.measureOutage();

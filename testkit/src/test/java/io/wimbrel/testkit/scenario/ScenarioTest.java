@@ -67,7 +67,8 @@ class ScenarioTest {
 
     assertThat(scenario.erasure()).isEqualTo(new Scenario.Erasure(10, 30, 20));
     assertThat(scenario.getRepairThreshold()).isEqualTo(25);
-    assertThat(scenario.withDefaultThreshold(27).withDefaultThreshold(28).getRepairThreshold()).isEqualTo(27);
+    assertThat(scenario.withDefaultThreshold(27).withDefaultThreshold(28).getRepairThreshold())
+        .isEqualTo(27);
     assertThat(scenario.getProcessCount(Role.METADATA)).isEqualTo(3);
   }
 
