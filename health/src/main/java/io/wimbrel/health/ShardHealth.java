@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  *
  * <p>Health can exceed totalPieces. Histograms and scheduling count such a chunk at totalPieces.
  */
-public final class ShardHealth implements AutoCloseable {
+public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** The minimum over no chunks; greater than every health. */
   public static final int NO_HEALTH = 63;
 
@@ -236,10 +236,7 @@ public final class ShardHealth implements AutoCloseable {
     enforceProviderCap();
   }
 
-  /**
-   * Makes a misplaced chunk without a draining host need no move, until its required cap is set or
-   * {@link #resumeMoves}. That is local, like a mark. Returns false if the chunk needs no move.
-   */
+  @Override
   public synchronized boolean postponeMove(int chunkIndex) {
     if (!misplaced.needsMove(chunkIndex)) {
       return false;
@@ -249,12 +246,13 @@ public final class ShardHealth implements AutoCloseable {
     return true;
   }
 
-  /** Postpones the moves of all misplaced chunks, future ones included. */
+  @Override
   public synchronized void postponeAllMoves() {
     misplaced.postponeAll();
     enforceProviderCap();
   }
 
+  @Override
   public synchronized void resumeMoves() {
     if (misplaced.resumeAll()) {
       restoreMovingFlags();
@@ -304,11 +302,12 @@ public final class ShardHealth implements AutoCloseable {
     return requiredCaps.getCap(chunkIndex);
   }
 
-  /** Returns whether the chunk is misplaced, also while its move is postponed. */
+  @Override
   public synchronized boolean isMisplaced(int chunkIndex) {
     return requiredCaps.getCap(chunkIndex) > misplaced.getAttainableCap();
   }
 
+  @Override
   public synchronized ProviderSpread getProviderSpread() {
     return new ProviderSpread(
         options.maxPiecesPerProvider(),
@@ -333,10 +332,7 @@ public final class ShardHealth implements AutoCloseable {
     }
   }
 
-  /**
-   * Marks and returns up to maxCount schedulable chunks with health at most maxHealth, least
-   * healthy first.
-   */
+  @Override
   public synchronized List<ChunkHealth> popWorstChunks(int maxCount, int maxHealth) {
     var popped = new ArrayList<>(unavailable.listSchedulableChunks(maxCount, maxHealth));
     popped.forEach(chunk -> exclusions.setMarked(chunk.chunkIndex(), true));
@@ -351,7 +347,7 @@ public final class ShardHealth implements AutoCloseable {
     return popped;
   }
 
-  /** Sets or clears a chunk's queued-or-started mark. Ignores an absent chunk. */
+  @Override
   public synchronized void setMarked(int chunkIndex, boolean marked) {
     exclusions.setMarked(chunkIndex, marked);
   }
@@ -360,57 +356,53 @@ public final class ShardHealth implements AutoCloseable {
     return exclusions.isMarked(chunkIndex);
   }
 
-  /** Clears every mark, and every {@link #setReadable} flag. Forced unavailability stays. */
+  @Override
   public synchronized void clearMarks() {
     exclusions.clearMarks();
     unavailable.clearReadable();
   }
 
-  /**
-   * States whether a chunk with fewer than dataPieces live pieces can be read from offline hosts.
-   * Such a chunk needs repair, at its true health. Ignores other chunks. Like a mark, the flag is
-   * local to this instance.
-   */
+  @Override
   public synchronized void setReadable(int chunkIndex, boolean readable) {
     unavailable.setReadable(chunkIndex, readable);
   }
 
-  /** Lists the chunks that need repair only because of {@link #setReadable}. */
+  @Override
   public synchronized List<ChunkHealth> listReadableChunks() {
     return unavailable.listReadableChunks();
   }
 
-  /** Lists all chunks with fewer than dataPieces live pieces, least healthy first. */
+  @Override
   public synchronized int[] listUnavailableIndexes() {
     return unavailable.listChunkIndexes();
   }
 
-  /** Makes a chunk unavailable whatever its health, or reverts that. Ignores an absent chunk. */
+  @Override
   public synchronized void setForcedUnavailable(int chunkIndex, boolean unavailable) {
     exclusions.setForcedUnavailable(chunkIndex, unavailable);
   }
 
-  /** Returns whether the chunk exists and needs repair, marked or not. */
+  @Override
   public synchronized boolean needsRepair(int chunkIndex) {
     return unavailable.isReadable(chunkIndex)
         || (chunks.needsRepair(chunks.getState(chunkIndex))
             && !exclusions.isForcedUnavailable(chunkIndex));
   }
 
-  /** Returns the health by which a chunk that needs repair is ordered, or {@link #NO_HEALTH}. */
+  @Override
   public synchronized int getRepairHealth(int chunkIndex) {
     return needsRepair(chunkIndex)
         ? Math.min(chunks.getChunkHealth(chunkIndex), options.totalPieces())
         : NO_HEALTH;
   }
 
-  /** Returns the lowest health of a schedulable chunk, or {@link #NO_HEALTH}. */
+  @Override
   public synchronized int getSchedulableMinimum() {
     List<ChunkHealth> readable = unavailable.listSchedulableChunks(1, NO_HEALTH);
     return readable.isEmpty() ? tree.getSchedulableMinimum() : readable.getFirst().health();
   }
 
-  /** Returns the lowest health of a chunk that needs repair, or {@link #NO_HEALTH}. */
+  @Override
   public synchronized int getMinimumIncludingMarked() {
     long[] histogram = getRepairHistogram();
     for (int health = 0; health < histogram.length; health++) {
@@ -421,17 +413,17 @@ public final class ShardHealth implements AutoCloseable {
     return NO_HEALTH;
   }
 
-  /** Returns the chunk count by health, totalPieces + 1 entries. */
+  @Override
   public synchronized long[] getHistogram() {
     return chunks.getHistogram(false);
   }
 
-  /** Counts the live pieces that chunks have beyond totalPieces. */
+  @Override
   public synchronized long getSurplusPieceCount() {
     return chunks.countSurplusPieces();
   }
 
-  /** Returns the count by health of the chunks that need repair, marked or not. */
+  @Override
   public synchronized long[] getRepairHistogram() {
     long[] histogram = chunks.getHistogram(true);
     unavailable.listReadableChunks().forEach(chunk -> histogram[chunk.health()]++);
@@ -443,7 +435,7 @@ public final class ShardHealth implements AutoCloseable {
     return histogram;
   }
 
-  /** Counts chunks that have fewer than dataPieces live pieces or are forced unavailable. */
+  @Override
   public synchronized long getUnavailableCount() {
     return Arrays.stream(getHistogram(), 0, options.dataPieces()).sum()
         + exclusions.listRecoverableForcedChunks().size();
@@ -454,7 +446,7 @@ public final class ShardHealth implements AutoCloseable {
     return ChunkStates.getHealth(computeState(pieces));
   }
 
-  /** Returns the chunk's health, or {@link #NO_HEALTH} if it is absent. */
+  @Override
   public synchronized int getChunkHealth(int chunkIndex) {
     return chunks.getChunkHealth(chunkIndex);
   }
@@ -504,15 +496,12 @@ public final class ShardHealth implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Lists, ascending from fromChunkIndex inclusive, up to maxCount chunks that have a piece
-   * recorded on the host, live or not.
-   */
+  @Override
   public synchronized int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount) {
     return index.listChunks(HostStates.getListKeys(hostId), fromChunkIndex, maxCount);
   }
 
-  /** Returns, for each chunk, how many of the hosts hold a piece of it that is not unreadable. */
+  @Override
   public synchronized int[] countReadablePieces(int[] hostIds, int[] chunkIndexes) {
     var listKeys = new LongArrayList();
     for (int hostId : hostIds) {
@@ -522,7 +511,7 @@ public final class ShardHealth implements AutoCloseable {
     return index.countContainingLists(listKeys, chunkIndexes);
   }
 
-  /** Counts the pieces recorded on the host, live or not, by reading its lists. */
+  @Override
   public synchronized long countHostPieces(int hostId) {
     return index.countChunks(HostStates.getListKeys(hostId));
   }

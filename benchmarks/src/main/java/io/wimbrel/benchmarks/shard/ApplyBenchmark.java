@@ -2,7 +2,7 @@ package io.wimbrel.benchmarks.shard;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.HealthView;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
@@ -96,8 +96,7 @@ public final class ApplyBenchmark {
       benchmark.measureLargeFile();
       boolean verified =
           benchmark.replica.checkShard().getMismatchCount() == 0
-              && benchmark.replica.callLocked(ShardHealth::getHistogram)[TOTAL_PIECES]
-                  == chunkCount;
+              && benchmark.replica.callLocked(HealthView::getHistogram)[TOTAL_PIECES] == chunkCount;
       System.out.println("verified: " + verified);
     } finally {
       DurableFiles.deleteTree(directory);

@@ -2,7 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
-import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
@@ -81,7 +81,7 @@ final class UnavailableSweep {
   }
 
   private void examineChunks(int[] stepIndexes) {
-    HostTable hosts = shard.getHostTable();
+    HostStatusTable hosts = shard.getHostTable();
     servingHosts.values().removeIf(status -> !status.equals(hosts.getStatus(status.getHostId())));
     Map<Integer, HostChunks> chunksByHost = new HashMap<>();
     Set<Integer> readableIndexes = new LinkedHashSet<>();
@@ -115,7 +115,7 @@ final class UnavailableSweep {
   }
 
   private void updateFlags(int[] stepIndexes, Set<Integer> readableIndexes) {
-    shard.callLocked(health -> {
+    shard.updateSchedule(health -> {
       IntStream.of(stepIndexes).forEach(chunkIndex -> health.setReadable(chunkIndex, false));
       int freeCount =
           shard.isLeader() ? MAX_READABLE_CHUNKS - health.listReadableChunks().size() : 0;

@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.repair;
 
-import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.health.HealthView;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 final class AcceptingHosts {
   private final IntOpenHashSet hostIds = new IntOpenHashSet();
 
-  AcceptingHosts(HostTable hosts) {
+  AcceptingHosts(HostStatusTable hosts) {
     for (HostStatus status : hosts.getStatuses()) {
       if (HostStatuses.acceptsPieces(status)) {
         hostIds.add(status.getHostId());
@@ -46,7 +46,7 @@ final class AcceptingHosts {
    * consults the host piece index, so a blocked chunk costs no record read however often it is
    * tried.
    */
-  int[] findBlockedChunks(ShardHealth health, IntStream chunkIndexes, int totalPieces) {
+  int[] findBlockedChunks(HealthView health, IntStream chunkIndexes, int totalPieces) {
     // Such a chunk would be complete, so its drain releases pieces and needs no target.
     if (hostIds.size() >= totalPieces) {
       return new int[0];

@@ -1,6 +1,6 @@
 package io.wimbrel.metadata.repair;
 
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.protocol.repair.Healths;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.time.Duration;
@@ -57,7 +57,7 @@ final class BlockedChunks {
   }
 
   /** Suspends a chunk that needs repair, until its health changes or {@link #resumeAll}. */
-  void suspendChunk(ShardHealth health, int chunkIndex) {
+  void suspendChunk(RepairSchedule health, int chunkIndex) {
     if (!blocked.get(chunkIndex)) {
       blocked.set(chunkIndex);
       blockedCount++;
@@ -70,7 +70,7 @@ final class BlockedChunks {
   }
 
   /** As {@link #suspendChunk}, but at most until the retry timer fires. */
-  void suspendChunkUntilRetry(ShardHealth health, int chunkIndex, long nowNanos) {
+  void suspendChunkUntilRetry(RepairSchedule health, int chunkIndex, long nowNanos) {
     if (timed.isEmpty()) {
       retryTimerStartNanos = nowNanos;
     }
@@ -79,7 +79,7 @@ final class BlockedChunks {
   }
 
   /** Makes every blocked chunk schedulable. They stay in the blocked minimum. */
-  void resumeAll(ShardHealth health) {
+  void resumeAll(RepairSchedule health) {
     resumeChunks(health, suspended);
   }
 
@@ -88,7 +88,7 @@ final class BlockedChunks {
   }
 
   /** Removes a chunk that made progress, needs no repair or was deleted. */
-  void removeChunk(ShardHealth health, int chunkIndex) {
+  void removeChunk(RepairSchedule health, int chunkIndex) {
     if (isBlocked(chunkIndex)) {
       resumeChunk(health, chunkIndex);
       blocked.clear(chunkIndex);
@@ -103,7 +103,7 @@ final class BlockedChunks {
   }
 
   /** Fires the retry timer and recomputes the minimum, when they are due. */
-  void refreshState(ShardHealth health, long nowNanos) {
+  void refreshState(RepairSchedule health, long nowNanos) {
     if (!timed.isEmpty() && nowNanos - retryTimerStartNanos >= retryDelayNanos) {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
       resumeChunks(health, timed);
@@ -117,7 +117,7 @@ final class BlockedChunks {
     }
   }
 
-  private void scanChunks(ShardHealth health) {
+  private void scanChunks(RepairSchedule health) {
     minimum = Healths.NONE;
     for (int index = blocked.nextSetBit(0); index >= 0; index = blocked.nextSetBit(index + 1)) {
       int chunkHealth = RepairHealths.getWaitingHealth(health, index);
@@ -135,13 +135,13 @@ final class BlockedChunks {
     }
   }
 
-  private void resumeChunks(ShardHealth health, BitSet chunks) {
+  private void resumeChunks(RepairSchedule health, BitSet chunks) {
     for (int index = chunks.nextSetBit(0); index >= 0; index = chunks.nextSetBit(index + 1)) {
       resumeChunk(health, index);
     }
   }
 
-  private void resumeChunk(ShardHealth health, int chunkIndex) {
+  private void resumeChunk(RepairSchedule health, int chunkIndex) {
     suspended.clear(chunkIndex);
     timed.clear(chunkIndex);
     health.setMarked(chunkIndex, marks.containsChunk(chunkIndex));

@@ -1,6 +1,6 @@
 package io.wimbrel.metadata.repair;
 
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -29,7 +29,7 @@ final class FailedAttempts {
   }
 
   /** Records an attempt that committed no piece of a chunk that still needs repair. */
-  void recordFailure(ShardHealth health, RepairAttempt attempt, long nowNanos) {
+  void recordFailure(RepairSchedule health, RepairAttempt attempt, long nowNanos) {
     int chunkIndex = attempt.getCommit().getChunkIndex();
     if (attempt.getChecksumMismatch()) {
       if (countMismatch(chunkIndex) >= MAX_MISMATCH_COUNT) {
@@ -41,7 +41,7 @@ final class FailedAttempts {
     }
   }
 
-  void recordCommit(ShardHealth health, int chunkIndex) {
+  void recordCommit(RepairSchedule health, int chunkIndex) {
     reassignments.recordCommit();
     removeChunk(health, chunkIndex);
   }
@@ -51,7 +51,7 @@ final class FailedAttempts {
   }
 
   /** Forgets a chunk that made progress or was deleted. */
-  void removeChunk(ShardHealth health, int chunkIndex) {
+  void removeChunk(RepairSchedule health, int chunkIndex) {
     reassignments.removeChunk(chunkIndex);
     mismatchCounts.remove(chunkIndex);
     blocked.removeChunk(health, chunkIndex);
@@ -59,13 +59,13 @@ final class FailedAttempts {
   }
 
   /** Reverts forced unavailability; the next leader gathers its own evidence. */
-  void clearUndecodableChunks(ShardHealth health) {
+  void clearUndecodableChunks(RepairSchedule health) {
     for (int chunkIndex : undecodableChunks.stream().toArray()) {
       setUndecodable(health, chunkIndex, false);
     }
   }
 
-  private void setUndecodable(ShardHealth health, int chunkIndex, boolean undecodable) {
+  private void setUndecodable(RepairSchedule health, int chunkIndex, boolean undecodable) {
     if (undecodableChunks.get(chunkIndex) == undecodable) {
       return;
     }

@@ -1,7 +1,7 @@
 package io.wimbrel.metadata.repair;
 
-import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.ProviderRules;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -32,7 +32,8 @@ final class ProviderMoves {
   }
 
   /** Returns the pieces beyond cap. A chunk at risk moves none, which would delay its repair. */
-  static long selectPieces(ClusterConfig config, HostTable hosts, ChunkRecord record, int cap) {
+  static long selectPieces(
+      ClusterConfig config, HostStatusTable hosts, ChunkRecord record, int cap) {
     return hosts.computeHealth(record)
             < Math.min(config.minUploadPieces(), config.repairThreshold() + 1)
         ? 0
@@ -45,7 +46,11 @@ final class ProviderMoves {
    * @param record the record that the repair used
    */
   boolean tryPostponeMove(
-      ShardHealth health, HostTable hosts, int chunkIndex, ChunkRecord record, long nowNanos) {
+      RepairSchedule health,
+      HostStatusTable hosts,
+      int chunkIndex,
+      ChunkRecord record,
+      long nowNanos) {
     if (!health.needsRepair(chunkIndex)
         || health.getChunkHealth(chunkIndex) <= config.repairThreshold()
         || hosts.computeDrainingMask(record) != 0
@@ -67,7 +72,7 @@ final class ProviderMoves {
   }
 
   /** Resumes the postponed moves when the retry delay has passed. */
-  void refreshState(ShardHealth health, long nowNanos) {
+  void refreshState(RepairSchedule health, long nowNanos) {
     if (failureCount > 0 && nowNanos - firstFailureNanos >= retryDelayNanos) {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
       resumeMoves(health);
@@ -77,7 +82,7 @@ final class ProviderMoves {
     }
   }
 
-  void resumeMoves(ShardHealth health) {
+  void resumeMoves(RepairSchedule health) {
     failureCount = 0;
     health.resumeMoves();
   }

@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.shard.ChunkRules;
-import io.wimbrel.metadata.shard.HostTable;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
 import io.wimbrel.metadata.store.ReadPurpose;
@@ -65,9 +65,8 @@ public final class RepairCoordinator {
   private final LongSupplier clock;
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
-  private final ClientActivity clientActivity;
   private final AbsenceTimer absenceTimer;
-  private AcceptingHosts acceptingHosts = new AcceptingHosts(HostTable.EMPTY);
+  private AcceptingHosts acceptingHosts = new AcceptingHosts(HostStatusTable.EMPTY);
   private volatile int providerCap;
   private boolean hostsChanged;
   private long lastCommitNanos;
@@ -86,7 +85,6 @@ public final class RepairCoordinator {
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
     lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
-    clientActivity = new ClientActivity(clock.getAsLong());
     absenceTimer =
         new AbsenceTimer(
             Duration.ofSeconds(Math.min(config.hostReturnTimeoutS(), config.hostExpiryS())));
@@ -94,7 +92,7 @@ public final class RepairCoordinator {
   }
 
   public PollShardResponse pollShard(PollShardRequest request) {
-    return shard.callLocked(health -> {
+    return shard.updateSchedule(health -> {
       Leadership current = requireLeadership(health);
       current.moves().refreshState(health, clock.getAsLong());
       return request.getTerm() == 0
@@ -111,7 +109,7 @@ public final class RepairCoordinator {
    * succeeds.
    */
   int[] listHostsToCheck() {
-    return shard.callLocked(health -> {
+    return shard.updateSchedule(health -> {
       requireLeadership(health);
       return acceptingHosts.getCount() <= CapacityCheck.MAX_HOST_COUNT
               && clock.getAsLong() - lastCommitNanos >= CAPACITY_EVIDENCE_NANOS
@@ -133,30 +131,28 @@ public final class RepairCoordinator {
     }
     // The store is read without the lock, so that a slow read delays neither apply nor polls.
     int[] readIndexes =
-        shard.callLocked(health -> selectChunksToRead(health, request, fullHostIds));
+        shard.updateSchedule(health -> selectChunksToRead(health, request, fullHostIds));
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
     var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
     for (int i = 0; i < readIndexes.length; i++) {
       recordsByIndex.put(readIndexes[i], records.get(i));
     }
     List<BegunRepair.Builder> repairs =
-        shard.callLocked(health -> {
+        shard.updateSchedule(health -> {
           Leadership current = requireLeadership(health);
           return request.getChunkIndexesList().stream()
               .map(index ->
                   admitRepair(health, current, index, recordsByIndex.get(index.intValue())))
               .toList();
         });
-    HostTable hosts = shard.getHostTable();
+    HostStatusTable hosts = shard.getHostTable();
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
-    response.setClientsReading(
-        clientActivity.sampleReads(shard.getFileReadCount(), clock.getAsLong()));
     repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
     return response.build();
   }
 
   private int[] selectChunksToRead(
-      ShardHealth health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
+      RepairSchedule health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
     BlockedChunks blocked = requireLeadership(health).blocked();
     var indexes = new IntArrayList();
     for (int i = 0; i < request.getChunkIndexesCount(); i++) {
@@ -186,7 +182,7 @@ public final class RepairCoordinator {
   }
 
   private BegunRepair.Builder admitRepair(
-      ShardHealth health, Leadership current, int chunkIndex, @Nullable ChunkRecord record) {
+      RepairSchedule health, Leadership current, int chunkIndex, @Nullable ChunkRecord record) {
     var repair =
         BegunRepair.newBuilder().setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
     if (repair.getHealth() == Healths.NONE) {
@@ -198,7 +194,7 @@ public final class RepairCoordinator {
     return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
   }
 
-  private BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostTable hosts) {
+  private BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostStatusTable hosts) {
     ChunkRecord record = repair.getRecord();
     repair
         .setLiveMask(hosts.computeLiveMask(record))
@@ -224,7 +220,7 @@ public final class RepairCoordinator {
   public BeginRepairsResponse retryRepairs(
       RetryRepairsRequest request, Predicate<ChunkRecord> sourcesReachable) {
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
-    return shard.callLocked(health -> {
+    return shard.updateSchedule(health -> {
       Leadership current = requireLeadership(health);
       // A chunk that depends on offline hosts is unavailable again until they serve another read.
       request.getRetriesList().forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
@@ -253,7 +249,7 @@ public final class RepairCoordinator {
     });
   }
 
-  private void postponeFailedMove(ShardHealth health, Leadership current, RepairRetry retry) {
+  private void postponeFailedMove(RepairSchedule health, Leadership current, RepairRetry retry) {
     int chunkIndex = retry.getChunkIndex();
     if ((retry.getReassignable() || current.blocked().isBlocked(chunkIndex))
         && current
@@ -270,7 +266,7 @@ public final class RepairCoordinator {
       RepairRetry retry,
       FailedAttempts failures,
       Predicate<ChunkRecord> sourcesReachable) {
-    HostTable hosts = shard.getHostTable();
+    HostStatusTable hosts = shard.getHostTable();
     ChunkRecord record = retry.getRecord();
     for (PieceReport report : retry.getReportsList()) {
       record = ChunkRules.applyReport(hosts, record, report);
@@ -296,7 +292,7 @@ public final class RepairCoordinator {
   /** Replicates the attempts that change a record; the others cost no log entry and no read. */
   public CompletableFuture<CommitRepairsResponse> commitRepairs(CommitRepairsRequest received) {
     CommitRepairsRequest request =
-        shard.callLocked(health -> removeObsoleteReplacements(health, received));
+        shard.updateSchedule(health -> removeObsoleteReplacements(health, received));
     List<RepairCommit> commits =
         request.getAttemptsList().stream()
             .map(RepairAttempt::getCommit)
@@ -307,12 +303,12 @@ public final class RepairCoordinator {
             ? CompletableFuture.completedFuture(List.of())
             : shard.commitRepairs(commits);
     return committed.thenApply(
-        results -> shard.callLocked(health -> finishAttempts(health, request, results)));
+        results -> shard.updateSchedule(health -> finishAttempts(health, request, results)));
   }
 
   /** No replacement applies to a chunk whose pieces are all live, so its record is not read. */
   private CommitRepairsRequest removeObsoleteReplacements(
-      ShardHealth health, CommitRepairsRequest request) {
+      RepairSchedule health, CommitRepairsRequest request) {
     CommitRepairsRequest.Builder builder = request.toBuilder();
     for (int i = 0; i < request.getAttemptsCount(); i++) {
       int chunkIndex = request.getAttempts(i).getCommit().getChunkIndex();
@@ -327,7 +323,7 @@ public final class RepairCoordinator {
   }
 
   private CommitRepairsResponse finishAttempts(
-      ShardHealth health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
+      RepairSchedule health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
     Leadership current = requireLeadership(health);
     FailedAttempts failures = current.failures();
     var response = CommitRepairsResponse.newBuilder();
@@ -357,7 +353,7 @@ public final class RepairCoordinator {
   /** Returns those of the chunks that are blocked. */
   public ChunkIndexes getBlockedChunks(ChunkIndexes chunks) {
     List<Integer> blockedIndexes =
-        shard.callLocked(health ->
+        shard.updateSchedule(health ->
             chunks.getChunkIndexesList().stream()
                 .filter(requireLeadership(health).blocked()::isBlocked)
                 .toList());
@@ -365,7 +361,7 @@ public final class RepairCoordinator {
   }
 
   /** Returns the leader's state, updated for host events since the last call. */
-  private Leadership requireLeadership(ShardHealth health) {
+  private Leadership requireLeadership(RepairSchedule health) {
     Leadership current = leadership;
     if (current == null || !shard.isLeader()) {
       throw Status.UNAVAILABLE
@@ -435,10 +431,10 @@ public final class RepairCoordinator {
       updateLeadership((_, current) -> current.blocked().invalidateMinimum());
     }
 
-    private void updateLeadership(BiConsumer<ShardHealth, Leadership> update) {
+    private void updateLeadership(BiConsumer<RepairSchedule, Leadership> update) {
       Leadership current = leadership;
       if (current != null) {
-        shard.callLocked(health -> {
+        shard.updateSchedule(health -> {
           update.accept(health, current);
           return current;
         });

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.repair;
 
+import io.wimbrel.health.HealthView;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.protocol.repair.Healths;
 
@@ -8,7 +9,7 @@ final class RepairHealths {
   private RepairHealths() {}
 
   /** Returns the chunk's health if it exists, is recoverable and needs repair; otherwise NONE. */
-  static int getWaitingHealth(ShardHealth health, int chunkIndex) {
+  static int getWaitingHealth(HealthView health, int chunkIndex) {
     return chunkIndex >= 0 ? convertMinimum(health.getRepairHealth(chunkIndex)) : Healths.NONE;
   }
 

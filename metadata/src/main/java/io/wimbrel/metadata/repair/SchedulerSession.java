@@ -2,6 +2,7 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.wimbrel.health.ChunkHealth;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.protocol.v1.MarkedChunks;
 import io.wimbrel.protocol.v1.PollShardRequest;
@@ -31,7 +32,7 @@ final class SchedulerSession {
   }
 
   PollShardResponse handlePoll(
-      ShardHealth health, PollShardRequest request, long hostEventSequence, long nowNanos) {
+      RepairSchedule health, PollShardRequest request, long hostEventSequence, long nowNanos) {
     boolean sameTerm = request.getTerm() == schedulerTerm;
     if (request.getTerm() < schedulerTerm || (sameTerm && request.getSequence() < sequence)) {
       throw Status.ABORTED
@@ -71,7 +72,7 @@ final class SchedulerSession {
     return lastResponse;
   }
 
-  private void releaseMarks(ShardHealth health, List<Long> markIds) {
+  private void releaseMarks(RepairSchedule health, List<Long> markIds) {
     for (long markId : markIds) {
       int chunkIndex = marks.getChunkIndex(markId);
       if (chunkIndex != ChunkMarks.NO_CHUNK) {
@@ -81,7 +82,7 @@ final class SchedulerSession {
     }
   }
 
-  private MarkedChunks findChangedChunks(ShardHealth health, MarkedChunks queued) {
+  private MarkedChunks findChangedChunks(RepairSchedule health, MarkedChunks queued) {
     var changed = MarkedChunks.newBuilder();
     for (int i = 0; i < queued.getMarkIdsCount(); i++) {
       int chunkHealth =
@@ -93,7 +94,7 @@ final class SchedulerSession {
     return changed.build();
   }
 
-  private MarkedChunks markWorstChunks(ShardHealth health, int maxCount, int maxHealth) {
+  private MarkedChunks markWorstChunks(RepairSchedule health, int maxCount, int maxHealth) {
     var refill = MarkedChunks.newBuilder();
     for (ChunkHealth chunk :
         health.popWorstChunks(maxCount, Math.min(maxHealth, ShardHealth.NO_HEALTH - 1))) {
@@ -105,7 +106,7 @@ final class SchedulerSession {
     return refill.build();
   }
 
-  private ShardReport createReport(ShardHealth health, long hostEventSequence) {
+  private ShardReport createReport(RepairSchedule health, long hostEventSequence) {
     return ShardReport.newBuilder()
         .setSchedulableMinimum(RepairHealths.convertMinimum(health.getSchedulableMinimum()))
         .setOverallMinimum(RepairHealths.convertMinimum(health.getMinimumIncludingMarked()))

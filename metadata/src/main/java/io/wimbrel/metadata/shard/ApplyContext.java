@@ -41,10 +41,10 @@ final class ApplyContext {
   private final ArrayDeque<Consumer<ShardHealth>> healthUpdates = new ArrayDeque<>();
 
   /** The host statuses as of the current command. */
-  HostTable hosts;
+  HostStatusTable hosts;
 
   /** The host statuses that cached health reflects. Any thread may read it. */
-  volatile HostTable publishedHosts;
+  volatile HostStatusTable publishedHosts;
 
   /** The min_upload_pieces of the current command. */
   int minUploadPieces;

@@ -24,7 +24,8 @@ public final class ChunkRules {
   }
 
   /** Returns record with the piece's marks set by report, if the piece is still on that host. */
-  public static ChunkRecord applyReport(HostTable hosts, ChunkRecord record, PieceReport report) {
+  public static ChunkRecord applyReport(
+      HostStatusTable hosts, ChunkRecord record, PieceReport report) {
     int pieceIndex = report.getPieceIndex();
     if (report.getHostId() == ChunkLocations.NO_HOST
         || new ChunkLocations(record).getHostId(pieceIndex) != report.getHostId()) {
@@ -49,7 +50,7 @@ public final class ChunkRules {
    * @param maxPieces the exclusive upper bound of piece indexes
    */
   static long replacePieces(
-      HostTable hosts,
+      HostStatusTable hosts,
       ChunkRecord.Builder record,
       List<PieceReplacement> replacements,
       int totalPieces,
@@ -75,7 +76,7 @@ public final class ChunkRules {
   }
 
   private static void updateSupersededMask(
-      HostTable hosts, ChunkRecord.Builder record, int totalPieces) {
+      HostStatusTable hosts, ChunkRecord.Builder record, int totalPieces) {
     long recordedMask = new ChunkLocations(record).selectPieces(_ -> true);
     record.setSupersededMask(
         Long.bitCount(recordedMask) > totalPieces
@@ -85,7 +86,7 @@ public final class ChunkRules {
 
   /** Returns whether the piece exists, and totalPieces others are live and not draining. */
   private static boolean isSurplus(
-      HostTable hosts, ChunkRecord.Builder builder, int pieceIndex, int totalPieces) {
+      HostStatusTable hosts, ChunkRecord.Builder builder, int pieceIndex, int totalPieces) {
     ChunkRecord record = builder.build();
     long keptMask = hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record);
     return new ChunkLocations(record).getHostId(pieceIndex) != ChunkLocations.NO_HOST
@@ -93,7 +94,10 @@ public final class ChunkRules {
   }
 
   private static boolean isReplaceable(
-      HostTable hosts, ChunkRecord.Builder record, PieceReplacement replacement, int totalPieces) {
+      HostStatusTable hosts,
+      ChunkRecord.Builder record,
+      PieceReplacement replacement,
+      int totalPieces) {
     StoredPiece piece = replacement.getPiece();
     int pieceIndex = piece.getPieceIndex();
     int replacedHostId = replacement.getReplacedHostId();
@@ -103,7 +107,7 @@ public final class ChunkRules {
     if (replacedHostId != ChunkLocations.NO_HOST
         && hosts.isPieceLive(record, pieceIndex)
         && (piece.getHostId() == replacedHostId
-            || !(HostTable.isDraining(hosts.getStatus(replacedHostId))
+            || !(HostStatusTable.isDraining(hosts.getStatus(replacedHostId))
                 || new ProviderRules(hosts, totalPieces)
                     .improvesSpread(record.build(), replacedHostId, piece.getHostId())))) {
       return false;

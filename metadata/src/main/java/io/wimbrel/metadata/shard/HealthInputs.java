@@ -24,9 +24,9 @@ final class HealthInputs {
         .map(status ->
             new HostState(
                 status.getHostId(),
-                HostTable.isReachable(status),
+                HostStatusTable.isReachable(status),
                 status.getQuarantined(),
-                HostTable.isDraining(status)))
+                HostStatusTable.isDraining(status)))
         .toList();
   }
 }

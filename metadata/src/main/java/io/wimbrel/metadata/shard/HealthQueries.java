@@ -158,7 +158,7 @@ final class HealthQueries {
     for (int hostId : request.getHostIdsList()) {
       if (stateMachine.callLocked(
           health ->
-              !HostTable.isReachable(stateMachine.getHostTable().getStatus(hostId))
+              !HostStatusTable.isReachable(stateMachine.getHostTable().getStatus(hostId))
                   && health.countHostPieces(hostId) == 0)) {
         emptyHosts.addHostIds(hostId);
       }

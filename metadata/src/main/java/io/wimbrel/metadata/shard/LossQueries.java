@@ -54,7 +54,7 @@ final class LossQueries {
   private final int dataPieces;
 
   /** The host table as it would be with every host online. */
-  private HostTable returnedHosts = HostTable.EMPTY;
+  private HostStatusTable returnedHosts = HostStatusTable.EMPTY;
 
   LossQueries(ShardStateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -199,7 +199,7 @@ final class LossQueries {
   }
 
   private ChunkDeficit computeDeficit(ChunkRecord record) {
-    HostTable hosts = stateMachine.getHostTable();
+    HostStatusTable hosts = stateMachine.getHostTable();
     if (returnedHosts.getEventSequence() != hosts.getEventSequence()) {
       returnedHosts =
           hosts.withStatuses(

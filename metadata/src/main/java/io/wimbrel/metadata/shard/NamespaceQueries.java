@@ -30,7 +30,7 @@ final class NamespaceQueries {
 
   private NamespaceQueries() {}
 
-  static GetFileResponse getFile(ShardRows rows, HostTable hosts, GetFileRequest request) {
+  static GetFileResponse getFile(ShardRows rows, HostStatusTable hosts, GetFileRequest request) {
     RejectedRequestException.requireRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
     FileRow file = rows.findFile(request.getHeader().getSubscriberId(), request.getKey());
     if (file == null) {
@@ -46,7 +46,7 @@ final class NamespaceQueries {
   /** Returns, in file order, up to maxChunks selected chunks that end after startOffset. */
   static List<FileChunk> readFileChunks(
       ShardRows rows,
-      HostTable hosts,
+      HostStatusTable hosts,
       FileRow file,
       long startOffset,
       int maxChunks,

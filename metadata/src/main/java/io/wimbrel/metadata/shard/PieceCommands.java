@@ -128,7 +128,7 @@ final class PieceCommands {
   }
 
   void updateHostStatuses(UpdateHostStatuses command) {
-    HostTable previous = context.hosts;
+    HostStatusTable previous = context.hosts;
     long eventSequence = command.getEventSequence();
     if (eventSequence <= previous.getEventSequence()) {
       return;
@@ -149,7 +149,7 @@ final class PieceCommands {
     for (int hostId : command.getExpiredHostIdsList()) {
       context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.HOSTS, hostId));
     }
-    HostTable hosts =
+    HostStatusTable hosts =
         previous
             .withStatuses(eventSequence, statuses)
             .withoutHosts(command.getExpiredHostIdsList());
@@ -166,7 +166,7 @@ final class PieceCommands {
     }
   }
 
-  private void updateProviders(HostTable previous, UpdateHostStatuses command) {
+  private void updateProviders(HostStatusTable previous, UpdateHostStatuses command) {
     List<Integer> relabelledHostIds =
         command.getStatusesList().stream()
             .filter(status ->

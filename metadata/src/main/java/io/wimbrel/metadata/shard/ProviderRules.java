@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
  * that many pieces per provider, it has totalPieces or all of its pieces. Surplus pieces therefore
  * never cause a move. See journal/provider-spread.md.
  */
-public record ProviderRules(HostTable hosts, int totalPieces) {
+public record ProviderRules(HostStatusTable hosts, int totalPieces) {
   /** The provider of a host without a provider_id. No cap applies to it. */
   private static final int UNKNOWN_PROVIDER = 0;
 

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.HealthView;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -53,21 +54,24 @@ public interface Shard {
    * Runs action under the shard's reentrant lock, which delays apply. Do not retain the argument:
    * loading a snapshot replaces it.
    */
-  <T extends @Nullable Object> T callLocked(Function<ShardHealth, T> action);
+  <T extends @Nullable Object> T callLocked(Function<HealthView, T> action);
+
+  /** As {@link #callLocked}, with access to the leader's scheduling flags. */
+  <T extends @Nullable Object> T updateSchedule(Function<RepairSchedule, T> action);
 
   default long countChunks() {
     return callLocked(health -> Arrays.stream(health.getHistogram()).sum());
   }
 
   default long countUnavailableChunks() {
-    return callLocked(ShardHealth::getUnavailableCount);
+    return callLocked(HealthView::getUnavailableCount);
   }
 
   /** Under the lock, this is the log index that cached health reflects. */
   long getAppliedIndex();
 
   /** Returns the applied host statuses and their event sequence. Needs no lock. */
-  HostTable getHostTable();
+  HostStatusTable getHostTable();
 
   /** Returns one record per index, null where there is none, in one store call. Needs no lock. */
   List<@Nullable ChunkRecord> readChunks(ReadPurpose purpose, int[] chunkIndexes);
@@ -85,9 +89,6 @@ public interface Shard {
 
   /** Returns the applied epoch that piece writes must carry. Needs no lock. */
   long getWriteEpoch();
-
-  /** Returns how many file requests of clients this replica has answered. Needs no lock. */
-  long getFileReadCount();
 
   /** Starts a higher write epoch and returns it. Epochs are not consecutive. */
   CompletableFuture<Long> advanceWriteEpoch();

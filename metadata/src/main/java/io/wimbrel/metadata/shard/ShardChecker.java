@@ -98,7 +98,7 @@ final class ShardChecker {
 
   /** Scans ranges of the chunk table on other threads, while this one reads the file tables. */
   private void recountChunksAndFiles(IndexCheck indexCheck) {
-    HostTable hosts = providers.hosts();
+    HostStatusTable hosts = providers.hosts();
     int threadCount = Math.min(1 + chunkHealth.length / CHUNKS_PER_THREAD, MAX_THREAD_COUNT);
     // Closing the executor waits for its tasks, so none outlives the snapshot.
     try (var executor =
@@ -125,7 +125,7 @@ final class ShardChecker {
     }
   }
 
-  private void recountChunks(int firstChunkIndex, HostTable hosts, IndexCheck indexCheck) {
+  private void recountChunks(int firstChunkIndex, HostStatusTable hosts, IndexCheck indexCheck) {
     // The last range has no end, so that it finds records beyond the allocated indexes.
     int endIndex =
         firstChunkIndex + CHUNKS_PER_TASK > chunkHealth.length

@@ -3,7 +3,8 @@ package io.wimbrel.metadata.shard;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.wimbrel.health.ShardHealth;
+import io.wimbrel.health.HealthView;
+import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.shard.v1.CommitRepairs;
 import io.wimbrel.metadata.shard.v1.ExpireUpload;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
@@ -49,7 +50,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,6 @@ public final class ShardReplica implements Shard {
   private static final Duration SINGLE_PUT_IDLE_TIMEOUT = Duration.ofDays(1);
   private static final int MAX_EXPIRIES_PER_CALL = 1000;
 
-  private final AtomicLong fileReadCount = new AtomicLong();
   private final AtomicInteger clusterFeatureLevel = new AtomicInteger(FeatureLevels.LEVEL_1);
   private final ShardStateMachine stateMachine;
   private final ReplicatedLog<ShardResult> log;
@@ -125,8 +124,13 @@ public final class ShardReplica implements Shard {
   }
 
   @Override
-  public <T extends @Nullable Object> T callLocked(Function<ShardHealth, T> action) {
-    return stateMachine.callLocked(action);
+  public <T extends @Nullable Object> T callLocked(Function<HealthView, T> action) {
+    return stateMachine.callLocked(action::apply);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T updateSchedule(Function<RepairSchedule, T> action) {
+    return stateMachine.callLocked(action::apply);
   }
 
   @Override
@@ -135,22 +139,16 @@ public final class ShardReplica implements Shard {
   }
 
   @Override
-  public HostTable getHostTable() {
+  public HostStatusTable getHostTable() {
     return stateMachine.getHostTable();
   }
 
   CompletableFuture<GetFileResponse> getFile(GetFileRequest request) {
     return awaitReadIndex()
-        .thenApply(_ -> {
-          fileReadCount.incrementAndGet();
-          return stateMachine.queryRows(
-              ReadPurpose.CLIENT, rows -> NamespaceQueries.getFile(rows, getHostTable(), request));
-        });
-  }
-
-  @Override
-  public long getFileReadCount() {
-    return fileReadCount.get();
+        .thenApply(_ ->
+            stateMachine.queryRows(
+                ReadPurpose.CLIENT,
+                rows -> NamespaceQueries.getFile(rows, getHostTable(), request)));
   }
 
   @Override
@@ -401,7 +399,7 @@ public final class ShardReplica implements Shard {
 
   /** The writer's view of the hosts may be ahead of this shard's, so catch up before judging it. */
   private CompletableFuture<Void> synchronizeHostsOf(Stream<StoredPiece> pieces) {
-    HostTable hosts = getHostTable();
+    HostStatusTable hosts = getHostTable();
     List<StoredPiece> unmatched = pieces.filter(piece -> !hosts.isConfirmedLive(piece)).toList();
     if (unmatched.isEmpty()) {
       return CompletableFuture.completedFuture(null);

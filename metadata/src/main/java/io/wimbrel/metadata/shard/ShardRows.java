@@ -76,10 +76,10 @@ record ShardRows(StoreReader reader, ReadPurpose purpose) {
         findRow(ShardKeys.COUNTERS, ShardCounters.parser()), ShardCounters.getDefaultInstance());
   }
 
-  HostTable readHostTable() {
+  HostStatusTable readHostTable() {
     List<HostStatus> statuses = new ArrayList<>();
     forEachRow(ShardKeys.HOSTS, HostStatus.parser(), (_, status) -> statuses.add(status));
-    return HostTable.EMPTY.withStatuses(readCounters().getHostEventSequence(), statuses);
+    return HostStatusTable.EMPTY.withStatuses(readCounters().getHostEventSequence(), statuses);
   }
 
   @Nullable FileRow findFile(int subscriberId, String key) {

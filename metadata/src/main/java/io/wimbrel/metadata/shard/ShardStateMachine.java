@@ -292,7 +292,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     return deletedChunkCount > 0;
   }
 
-  HostTable getHostTable() {
+  HostStatusTable getHostTable() {
     return context.publishedHosts;
   }
 

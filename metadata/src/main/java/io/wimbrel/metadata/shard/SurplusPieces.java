@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.health.HealthView;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
@@ -54,7 +55,7 @@ public record SurplusPieces(Shard shard, int totalPieces) {
             results -> results.stream().mapToInt(Shard.RepairResult::replacedPieceCount).sum());
   }
 
-  private boolean hasSurplus(ShardHealth health, int chunkIndex) {
+  private boolean hasSurplus(HealthView health, int chunkIndex) {
     int livePieceCount = health.getChunkHealth(chunkIndex);
     return livePieceCount > totalPieces && livePieceCount != ShardHealth.NO_HEALTH;
   }

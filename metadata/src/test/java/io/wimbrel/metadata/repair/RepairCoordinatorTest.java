@@ -76,7 +76,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
   }
 
   private void setFirstChunkReadable() {
-    fixture.shard.callLocked(health -> {
+    fixture.shard.updateSchedule(health -> {
       health.setReadable(0, true);
       return true;
     });
@@ -136,15 +136,6 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
     assertThat(beginRepair(3, 5, 6).hasRecord()).isTrue();
     commitAttempt(createReplacement(3, 4));
     assertThat(coordinator.listHostsToCheck()).isEmpty();
-  }
-
-  @Test
-  void onlyReadsBetweenCloseSamplesCountAsClientActivity() {
-    var activity = new ClientActivity(0);
-    assertThat(activity.sampleReads(5, 0)).isFalse();
-    assertThat(activity.sampleReads(5, 1000)).isFalse();
-    assertThat(activity.sampleReads(6, 2000)).isTrue();
-    assertThat(activity.sampleReads(7, Duration.ofMinutes(1).toNanos())).isFalse();
   }
 
   @Test

@@ -12,7 +12,7 @@ class HealthQueriesTest extends ShardFixture {
   void reportsUndecodableChunkAsUnavailable() {
     shard.putChunk("undecodable", 1, 2, 3, 4);
     shard.putChunk("intact", 1, 2, 3, 4);
-    shard.replica.callLocked(health -> {
+    shard.stateMachine.callLocked(health -> {
       health.setForcedUnavailable(0, true);
       return null;
     });

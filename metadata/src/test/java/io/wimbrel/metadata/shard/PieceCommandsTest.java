@@ -103,7 +103,7 @@ class PieceCommandsTest extends ShardFixture {
   @Test
   void showsChunkAsDegradedUntilItsRepairCommits() {
     FileChunk chunk = shard.putChunk("a", 1, 2, 3, 4, 5);
-    shard.replica.callLocked(health -> health.popWorstChunks(1, 5));
+    shard.stateMachine.callLocked(health -> health.popWorstChunks(1, 5));
     assertThat(shard.getStatus().getHealthHistogramList())
         .containsExactly(0L, 0L, 0L, 0L, 0L, 1L, 0L);
     assertThat(shard.getHealth("")).isEqualTo(5);

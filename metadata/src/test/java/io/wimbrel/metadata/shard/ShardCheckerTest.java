@@ -52,7 +52,7 @@ class ShardCheckerTest extends ShardFixture {
   }
 
   private void moveIndexedPiece(int oldHostId, int newHostId) {
-    shard.replica.callLocked(health -> {
+    shard.stateMachine.callLocked(health -> {
       int totalPieces = health.getHistogram().length - 1;
       return health.updateChunk(
           0,
@@ -62,7 +62,7 @@ class ShardCheckerTest extends ShardFixture {
   }
 
   private void setCachedHostState(boolean online) {
-    shard.replica.callLocked(health -> {
+    shard.stateMachine.callLocked(health -> {
       health.updateHosts(List.of(new HostState(1, online, false, false)));
       return null;
     });

@@ -32,7 +32,11 @@ class UploadCommandsTest extends ShardFixture {
     assertThatThrownBy(() -> shard.completeUpload("d/a", "u", 1))
         .hasMessageContaining("3 live pieces");
     int chunkIndex =
-        shard.replica.callLocked(health -> health.popWorstChunks(1, 3)).getFirst().chunkIndex();
+        shard
+            .stateMachine
+            .callLocked(health -> health.popWorstChunks(1, 3))
+            .getFirst()
+            .chunkIndex();
     ChunkRecord record =
         shard.replica.readChunks(ReadPurpose.REPAIR, new int[] {chunkIndex}).getFirst();
     shard.commitRepair(

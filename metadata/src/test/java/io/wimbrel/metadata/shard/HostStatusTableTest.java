@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class HostTableTest {
+class HostStatusTableTest {
   @Test
   void distinguishesHostsThatShareACacheSlot() {
     int stride = 1 << 20;
     var online = HostStatus.newBuilder().setOnline(true);
-    HostTable hosts =
-        HostTable.EMPTY.withStatuses(
+    HostStatusTable hosts =
+        HostStatusTable.EMPTY.withStatuses(
             1,
             List.of(
                 online.clone().setHostId(stride).setBootId(1).build(),
@@ -37,7 +37,7 @@ class HostTableTest {
     assertThat(hosts.computeDrainingMask(record)).isEqualTo(0b00100);
     assertThat(pieces).map(hosts::matchesBootId).containsExactly(false, true, true, true, false);
     assertThat(pieces).map(hosts::isConfirmedLive).containsExactly(false, true, true, false, false);
-    assertThat(pieces).noneMatch(HostTable.EMPTY::matchesBootId);
+    assertThat(pieces).noneMatch(HostStatusTable.EMPTY::matchesBootId);
     assertThat(hosts.isConfirmedLive(pieces.get(1).toBuilder().setBootId(2).build())).isFalse();
   }
 }

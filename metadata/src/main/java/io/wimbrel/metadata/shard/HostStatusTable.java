@@ -15,8 +15,8 @@ import java.util.Collections;
 import java.util.List;
 
 /** The host statuses that a shard has applied, and the definition of a live piece. Immutable. */
-public final class HostTable {
-  public static final HostTable EMPTY = new HostTable(0, new Int2ObjectOpenHashMap<>());
+public final class HostStatusTable {
+  public static final HostStatusTable EMPTY = new HostStatusTable(0, new Int2ObjectOpenHashMap<>());
 
   private static final int LIVE = 1;
   private static final int REACHABLE = 2;
@@ -31,7 +31,7 @@ public final class HostTable {
    */
   private final long[] slots;
 
-  private HostTable(long eventSequence, Int2ObjectOpenHashMap<HostStatus> statuses) {
+  private HostStatusTable(long eventSequence, Int2ObjectOpenHashMap<HostStatus> statuses) {
     this.eventSequence = eventSequence;
     this.statuses = statuses;
     slots = new long[2 * HashCommon.nextPowerOfTwo(2 * statuses.size() + 1)];
@@ -43,14 +43,14 @@ public final class HostTable {
   }
 
   /** Returns a copy with the changed statuses, at newEventSequence. */
-  public HostTable withStatuses(long newEventSequence, List<HostStatus> changedStatuses) {
+  public HostStatusTable withStatuses(long newEventSequence, List<HostStatus> changedStatuses) {
     Int2ObjectOpenHashMap<HostStatus> copy = statuses.clone();
     changedStatuses.forEach(status -> copy.put(status.getHostId(), status));
-    return new HostTable(newEventSequence, copy);
+    return new HostStatusTable(newEventSequence, copy);
   }
 
   /** Returns a table without the statuses of hostIds. */
-  HostTable withoutHosts(List<Integer> hostIds) {
+  HostStatusTable withoutHosts(List<Integer> hostIds) {
     if (hostIds.isEmpty()) {
       return this;
     }
@@ -58,7 +58,7 @@ public final class HostTable {
     for (int hostId : hostIds) {
       copy.remove(hostId);
     }
-    return new HostTable(eventSequence, copy);
+    return new HostStatusTable(eventSequence, copy);
   }
 
   /** Returns the command that brings this table up to date with snapshot. */

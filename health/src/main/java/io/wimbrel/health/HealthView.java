@@ -1,0 +1,59 @@
+package io.wimbrel.health;
+
+import java.util.List;
+
+/** Read-only access to a {@link ShardHealth}, which defines the terms used here. */
+public interface HealthView {
+  /** Returns the chunk's health, or {@link ShardHealth#NO_HEALTH} if it is absent. */
+  int getChunkHealth(int chunkIndex);
+
+  /** Returns whether the chunk exists and needs repair, marked or not. */
+  boolean needsRepair(int chunkIndex);
+
+  /**
+   * Returns the health by which a chunk that needs repair is ordered, or {@link
+   * ShardHealth#NO_HEALTH}.
+   */
+  int getRepairHealth(int chunkIndex);
+
+  /** Returns whether the chunk is misplaced, also while its move is postponed. */
+  boolean isMisplaced(int chunkIndex);
+
+  /** Returns the lowest health of a schedulable chunk, or {@link ShardHealth#NO_HEALTH}. */
+  int getSchedulableMinimum();
+
+  /** Returns the lowest health of a chunk that needs repair, or {@link ShardHealth#NO_HEALTH}. */
+  int getMinimumIncludingMarked();
+
+  /** Returns the chunk count by health, totalPieces + 1 entries. */
+  long[] getHistogram();
+
+  /** Returns the count by health of the chunks that need repair, marked or not. */
+  long[] getRepairHistogram();
+
+  /** Counts chunks that have fewer than dataPieces live pieces or are forced unavailable. */
+  long getUnavailableCount();
+
+  /** Counts the live pieces that chunks have beyond totalPieces. */
+  long getSurplusPieceCount();
+
+  ProviderSpread getProviderSpread();
+
+  /** Lists the chunks that need repair only because of {@link #setReadable}. */
+  List<ChunkHealth> listReadableChunks();
+
+  /** Lists all chunks with fewer than dataPieces live pieces, least healthy first. */
+  int[] listUnavailableIndexes();
+
+  /**
+   * Lists, ascending from fromChunkIndex inclusive, up to maxCount chunks that have a piece
+   * recorded on the host, live or not.
+   */
+  int[] listHostChunks(int hostId, int fromChunkIndex, int maxCount);
+
+  /** Counts the pieces recorded on the host, live or not, by reading its lists. */
+  long countHostPieces(int hostId);
+
+  /** Returns, for each chunk, how many of the hosts hold a piece of it that is not unreadable. */
+  int[] countReadablePieces(int[] hostIds, int[] chunkIndexes);
+}

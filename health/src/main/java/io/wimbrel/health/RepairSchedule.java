@@ -1,0 +1,42 @@
+package io.wimbrel.health;
+
+import java.util.List;
+
+/**
+ * The flags by which a leader selects chunks for repair. They change neither health nor any
+ * replicated state.
+ */
+public interface RepairSchedule extends HealthView {
+  /**
+   * Marks and returns up to maxCount schedulable chunks with health at most maxHealth, least
+   * healthy first.
+   */
+  List<ChunkHealth> popWorstChunks(int maxCount, int maxHealth);
+
+  /** Sets or clears a chunk's queued-or-started mark. Ignores an absent chunk. */
+  void setMarked(int chunkIndex, boolean marked);
+
+  /** Clears every mark, and every {@link #setReadable} flag. Forced unavailability stays. */
+  void clearMarks();
+
+  /**
+   * States whether a chunk with fewer than dataPieces live pieces can be read from offline hosts.
+   * Such a chunk needs repair, at its true health. Ignores other chunks. Like a mark, the flag is
+   * local to this instance.
+   */
+  void setReadable(int chunkIndex, boolean readable);
+
+  /** Makes a chunk unavailable whatever its health, or reverts that. Ignores an absent chunk. */
+  void setForcedUnavailable(int chunkIndex, boolean unavailable);
+
+  /**
+   * Makes a misplaced chunk without a draining host need no move, until its required cap is set or
+   * {@link #resumeMoves}. That is local, like a mark. Returns false if the chunk needs no move.
+   */
+  boolean postponeMove(int chunkIndex);
+
+  /** Postpones the moves of all misplaced chunks, future ones included. */
+  void postponeAllMoves();
+
+  void resumeMoves();
+}
