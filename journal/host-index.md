@@ -25,18 +25,18 @@ With ranges, a crash, a damaged index and an old log are one case: scan what is 
 
 ## Measured
 
-The machine was shared and overloaded. Disk time is the model's, and does not depend on that.
+One run each, on a shared and overloaded machine. Disk time is the model's, and does not depend on that.
 
-| | Before | Maintenance share 4% | 3.5% (chosen) |
-| --- | --- | --- | --- |
-| Start with a full last segment: disk time; elapsed | 14,900 s | 2.7; 4.4 s | 2.7; 3.9 s |
-| Start after the workload, elapsed | | 2.8 s | 2.0 s |
-| Disk time other than writes | 74% of 120 s | 5.003% of 200 s | 4.6% of 200 s |
-| Longest write delay: disk time; elapsed | 9,704; 9,971 ms | 48; 67 ms | 56; 105 ms |
-| 99th percentile, elapsed | 9,969 ms | 20 ms | 20 ms |
-| Collection | 3,750 pieces in 120 s | 60,000 in 73 s | 60,000 in 86 s |
+| | Before | Maintenance share 4% | 3.5% | 3.5%, state changes not delayed (chosen) |
+| --- | --- | --- | --- | --- |
+| Start with a full last segment: disk time; elapsed | 14,900 s | 2.7; 4.4 s | 2.7; 3.9 s | 2.7; 3.7 s |
+| Start after the workload, elapsed | | 2.8 s | 2.0 s | 2.7 s |
+| Disk time other than writes | 74% of 120 s | 5.003% of 200 s | 4.6% of 200 s | 4.7% of 200 s |
+| Longest write delay: disk time; elapsed | 9,704; 9,971 ms | 48; 67 ms | 56; 105 ms | 37; 41 ms |
+| 99th percentile, elapsed | 9,969 ms | 20 ms | 20 ms | 19 ms |
+| Collection | 3,750 pieces in 120 s | 60,000 in 73 s | 60,000 in 86 s | 60,000 in 6 s |
 
-4% missed the 5% target, because the token bucket's burst of 2 s adds 1% to a run of 200 s. A compaction step either reads or writes 3 MiB; doing both would take about 80 ms. The limit has a price: compaction copies at most about 140 GB a day (calculated). When it lags, the worst segment holds more garbage and is cheaper to compact. On a nearly full file system it runs without the limit.
+4% missed the 5% target, because the token bucket's burst of 2 s adds 1% to a run of 200 s. Delaying state changes only made shards wait, so they now run at once and compaction pauses afterwards. The share therefore holds over minutes, not during the seconds of a collection. A compaction step either reads or writes 3 MiB; doing both would take about 80 ms. The limit has a price: compaction copies at most about 140 GB a day (calculated). When it lags, the worst segment holds more garbage and is cheaper to compact. On a nearly full file system it runs without the limit.
 
 The first start on an old log still takes 4.1 h of disk time. Serving during that scan was not built: an incomplete inventory would mark intact pieces as lost.
 

@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A directory of backup files, each named after the UTC time at which it was started. */
 public record BackupDirectory(Path path) {
@@ -51,6 +52,16 @@ public record BackupDirectory(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list backup_directory " + path, e);
     }
+  }
+
+  /** Returns a time before which no backup here started, or empty if there is no backup. */
+  public Optional<Instant> findOldestStartTime() throws IOException {
+    // In this order, a backup that completes meanwhile is not missed.
+    boolean writing = Files.exists(getPartialFile());
+    return listBackups().stream()
+        .findFirst()
+        .map(BackupDirectory::getStartTime)
+        .or(() -> writing ? Optional.of(Instant.EPOCH) : Optional.empty());
   }
 
   Path getBackupFile(Instant startTime) {

@@ -33,7 +33,7 @@ final class HostReconciliation {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** Bounds how long a host holds a slot. The next attempt does the remaining work. */
-  private static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
 
   /** Nine times the pieces of a full-size host. Bounds the CPU time that a listing can use. */
   private static final long MAX_UNREFERENCED_COUNT = 1 << 24;
@@ -243,6 +243,10 @@ final class HostReconciliation {
                     dryRun,
                     REQUEST_TIMEOUT));
     report.setTrashedPieces(trashed.getCount()).setTrashedBytes(trashed.getSum());
+    if (pass.earlyExpiry != null) {
+      pass.earlyExpiry.expireTrash(host, trash, deadline, report);
+      return;
+    }
     Duration retention = Duration.ofSeconds(pass.context.config().trashRetentionS());
     var deleted =
         changeEntries(

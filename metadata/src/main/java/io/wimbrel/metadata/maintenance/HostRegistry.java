@@ -3,7 +3,9 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,12 @@ interface HostRegistry {
 
   /** Asks the shard's leader for its chunk count. */
   CompletableFuture<Long> countChunks(int shardId);
+
+  /**
+   * Returns an upper bound of the age of the oldest retained metadata backup, or empty if there is
+   * none.
+   */
+  Optional<Duration> fetchOldestBackupAge();
 
   static boolean isReachable(HostRecord host) {
     return host.getStatus().getOnline() && !host.getStatus().getRemoved();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,14 @@ final class InventoryPass {
       Mode mode, long fenceEpoch, long maxPieces, int maxReferenceCount, double maxSpillFraction) {
     static final Options RECONCILE =
         new Options(Mode.RECONCILE, 0, 0, MAX_REFERENCE_COUNT, MAX_SPILL_FRACTION);
+
+    private static final long MIN_DEFAULT_CAP = 100_000;
+
+    /** A maxPieces of 0 selects the default. */
+    static Options createFullPass(Shard shard, Mode mode, long fenceEpoch, long maxPieces) {
+      long cap = maxPieces > 0 ? maxPieces : Math.max(MIN_DEFAULT_CAP, shard.countChunks());
+      return new Options(mode, fenceEpoch, cap, MAX_REFERENCE_COUNT, MAX_SPILL_FRACTION);
+    }
   }
 
   final MaintenanceContext context;
@@ -48,6 +57,7 @@ final class InventoryPass {
   final PieceBudget trashBudget;
   final PieceBudget deletionBudget;
   final AdoptableChunks adoptableChunks;
+  final @Nullable EarlyExpiry earlyExpiry;
   private final ReconciliationSchedule schedule;
   private final Supplier<Long> committedFence;
 
@@ -64,6 +74,17 @@ final class InventoryPass {
       ReconciliationSchedule schedule,
       Options options,
       List<HostRecord> hosts) {
+    this(context, shard, schedule, options, hosts, null);
+  }
+
+  InventoryPass(
+      MaintenanceContext context,
+      Shard shard,
+      ReconciliationSchedule schedule,
+      Options options,
+      List<HostRecord> hosts,
+      @Nullable EarlyExpiry earlyExpiry) {
+    this.earlyExpiry = earlyExpiry;
     this.context = context;
     this.shard = shard;
     this.schedule = schedule;

@@ -4,19 +4,26 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.transfer.host.InventoryClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +60,7 @@ public final class Maintenance implements AutoCloseable {
     var context =
         new MaintenanceContext(
             node.config(),
-            new RemoteHostRegistry(view, node.metadata()),
+            new RemoteHostRegistry(view, node.metadata(), node.transport()),
             client,
             new PieceChecker(client, codecs, executor),
             alerts,
@@ -99,6 +106,11 @@ public final class Maintenance implements AutoCloseable {
       }
 
       @Override
+      public void getOldestBackup(Empty request, StreamObserver<OldestBackup> response) {
+        Rpcs.respond(response, () -> CompletableFuture.completedFuture(findOldestBackup()));
+      }
+
+      @Override
       public void listClearedHosts(ShardRequest request, StreamObserver<ShardHosts> response) {
         Rpcs.respond(
             response,
@@ -120,7 +132,26 @@ public final class Maintenance implements AutoCloseable {
     executor.shutdownNow();
   }
 
+  private OldestBackup findOldestBackup() {
+    var backup = OldestBackup.newBuilder();
+    var directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    try {
+      directory
+          .findOldestStartTime()
+          .ifPresent(
+              time -> backup.setAgeS(Duration.between(time, Instant.now()).abs().toSeconds() + 1));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list backup_directory " + directory.path(), e);
+    }
+    return backup.build();
+  }
+
   private void startTasks() {
+    tasks.add(
+        PeriodicTask.start(
+            "space-reclamation",
+            STEP_DELAY,
+            () -> inventories.forEach(ShardInventory::reclaimSpace)));
     tasks.add(
         PeriodicTask.start(
             "reconciliation",

@@ -172,6 +172,17 @@ final class ReconciliationSchedule {
         && entry.completedSequence >= entry.requiredSequence;
   }
 
+  /** Returns whether each of the hosts was reconciled in this term, or is overdue. */
+  synchronized boolean hasReconciledOnce(List<HostRecord> hosts) {
+    return hosts.stream()
+        .map(this::getEntry)
+        .allMatch(entry -> entry.completedSequence > 0 || entry.isOverdue());
+  }
+
+  synchronized boolean isStarted(HostRecord host) {
+    return getEntry(host).started;
+  }
+
   synchronized boolean hasListedLoss(int hostId) {
     return getEntry(hostId).lastOutcome == Outcome.LISTED_LOSS;
   }

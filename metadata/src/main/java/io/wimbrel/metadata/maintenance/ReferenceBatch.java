@@ -35,7 +35,11 @@ final class ReferenceBatch implements AutoCloseable {
     var batch = new ReferenceBatch(candidates);
     var statuses = pass.shard.getHostTable();
     long maxSpilledCount = pass.computeMaxSpillBytes() / HostReferences.REFERENCE_BYTES;
+    EarlyExpiry earlyExpiry = pass.earlyExpiry;
     try {
+      if (earlyExpiry != null) {
+        earlyExpiry.startScan();
+      }
       pass.shard.scanChunks(
           purpose,
           0,
@@ -52,8 +56,14 @@ final class ReferenceBatch implements AutoCloseable {
             }
             pass.adoptableChunks.offerChunk(
                 chunkIndex, record.getChunkId(), statuses.computeHealth(record));
+            if (earlyExpiry != null) {
+              earlyExpiry.addChunk(record.getChunkId());
+            }
             return true;
           });
+      if (earlyExpiry != null) {
+        earlyExpiry.finishScan();
+      }
       return batch;
     } catch (RuntimeException e) {
       batch.close();

@@ -2,21 +2,31 @@ package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.rpc.NodeResponses;
+import io.wimbrel.protocol.rpc.RpcTransport;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches the cluster group and other shards by RPC. */
-record RemoteHostRegistry(ClusterView view, MetadataClient metadata) implements HostRegistry {
+record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTransport transport)
+    implements HostRegistry {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
   @Override
@@ -41,6 +51,27 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata) implements 
             ShardRequest.newBuilder().setShardId(shardId).build(),
             QUERY_TIMEOUT)
         .thenApply(hosts -> Set.copyOf(hosts.getHostIdsList()));
+  }
+
+  @Override
+  public Optional<Duration> fetchOldestBackupAge() {
+    List<Endpoint> nodes = metadata.getPlacement().nodes();
+    Collection<OldestBackup> answers =
+        NodeResponses.callNodes(
+                transport,
+                nodes,
+                MaintenanceServiceGrpc.getGetOldestBackupMethod(),
+                Empty.getDefaultInstance(),
+                QUERY_TIMEOUT)
+            .responses()
+            .values();
+    // A node that does not answer may hold a backup of any age.
+    return answers.size() < nodes.size()
+        ? Optional.of(Duration.between(Instant.EPOCH, Instant.now()))
+        : answers.stream()
+            .filter(OldestBackup::hasAgeS)
+            .map(backup -> Duration.ofSeconds(backup.getAgeS()))
+            .max(Comparator.naturalOrder());
   }
 
   @Override

@@ -28,7 +28,7 @@ final class ShardInventory implements ShardListener {
   private static final Logger LOG = LoggerFactory.getLogger(ShardInventory.class);
 
   /** Gateways cache the write epoch for 10 s, and a transfer may take most of the rest. */
-  private static final Duration FENCE_GRACE = Duration.ofSeconds(60);
+  static final Duration FENCE_GRACE = Duration.ofSeconds(60);
 
   /** Shorter than gc_interval_s, so that frequent leader changes cannot prevent collection. */
   private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(10);
@@ -36,16 +36,16 @@ final class ShardInventory implements ShardListener {
   private static final Duration MIN_SEARCH_INTERVAL = Duration.ofSeconds(10);
 
   /** A scan or search is followed by a pause of this multiple of its duration. */
-  private static final int PAUSE_FACTOR = 4;
+  static final int PAUSE_FACTOR = 4;
 
   /** Up to this many hosts, point reads through the host index replace a table scan. */
   private static final int MAX_INDEXED_HOST_COUNT = 16;
 
-  private static final long MIN_DEFAULT_CAP = 100_000;
-
   /** What a leader forgets when its term ends. Only schedule is shared between threads. */
   private final class TermState {
     final ReconciliationSchedule schedule = new ReconciliationSchedule(clockNanos);
+    final SpaceReclamation reclamation =
+        new SpaceReclamation(context, shard, schedule, earlyExpiryAlert, clockNanos);
     long scanTimeNanos = clockNanos.getAsLong();
     long searchTimeNanos = scanTimeNanos;
     long collectTimeNanos =
@@ -63,6 +63,7 @@ final class ShardInventory implements ShardListener {
   private final MaintenanceContext context;
   private final Shard shard;
   private final LongSupplier clockNanos;
+  private final EarlyExpiryAlert earlyExpiryAlert;
   private final Object passLock = new Object();
   private volatile TermState term;
 
@@ -70,6 +71,7 @@ final class ShardInventory implements ShardListener {
     this.context = context;
     this.shard = shard;
     this.clockNanos = clockNanos;
+    earlyExpiryAlert = new EarlyExpiryAlert(context, getAlertSubject(), clockNanos);
     term = new TermState();
   }
 
@@ -213,6 +215,14 @@ final class ShardInventory implements ShardListener {
     }
   }
 
+  /** Frees space on the hosts that are low on it, and waits for none. Call it from one thread. */
+  void reclaimSpace() {
+    earlyExpiryAlert.clearIfDue();
+    if (shard.isLeader()) {
+      term.reclamation.runStep();
+    }
+  }
+
   /** Runs an operator's pass over all hosts, and blocks until it ends. Thread-safe. */
   InventoryReport runRequestedPass(InventoryPassRequest request) {
     InventoryPass.checkLeadership(shard);
@@ -251,18 +261,10 @@ final class ShardInventory implements ShardListener {
   }
 
   private InventoryReport runFullPass(Mode mode, long fenceEpoch, long maxPieces) {
-    long cap = maxPieces > 0 ? maxPieces : Math.max(MIN_DEFAULT_CAP, shard.countChunks());
     List<HostRecord> hosts = new ArrayList<>(context.cluster().listReachableHosts());
     // A random order spreads the cap over all hosts.
     Collections.shuffle(hosts);
-    var options =
-        new InventoryPass.Options(
-            mode,
-            fenceEpoch,
-            cap,
-            InventoryPass.MAX_REFERENCE_COUNT,
-            InventoryPass.MAX_SPILL_FRACTION);
-    return runPass(options, hosts);
+    return runPass(InventoryPass.Options.createFullPass(shard, mode, fenceEpoch, maxPieces), hosts);
   }
 
   /** Scans the chunk table, and blocks until every host has completed or failed. Thread-safe. */

@@ -18,9 +18,11 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -59,6 +61,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +111,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   volatile RequestInterceptor interceptor = (_, _, _) -> null;
 
+  Optional<Duration> oldestBackupAge = Optional.empty();
+  Priority writePriority = Priority.CLIENT;
   Shard shard;
   ShardInventory inventory;
 
@@ -173,8 +178,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   void addHosts(int count) {
-    for (HostRecord host :
-        control.addHosts(Collections.nCopies(count, HostSpec.getDefaultInstance()))) {
+    addHosts(count, HostSpec.getDefaultInstance());
+  }
+
+  void addHosts(int count, HostSpec spec) {
+    for (HostRecord host : control.addHosts(Collections.nCopies(count, spec))) {
       var record = host.toBuilder();
       record
           .getStatusBuilder()
@@ -183,6 +191,26 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
           .setBootId(client.probeHost(host, TIMEOUT).join().bootId());
       publishHost(record);
     }
+  }
+
+  /** Publishes the space of the host and reclaims it, once per simulated second. */
+  void reclaimSpace(int hostId, int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      HostSpace space = client.probeHost(getHost(hostId), TIMEOUT).join().space();
+      publishHost(
+          getHost(hostId).toBuilder()
+              .setStoredBytes(space.storedBytes())
+              .setTrashBytes(space.trashBytes())
+              .setFreeBytes(space.freeBytes()));
+      timeNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+      inventory.reclaimSpace();
+      awaitIdleTasks();
+    }
+  }
+
+  @Override
+  public Optional<Duration> fetchOldestBackupAge() {
+    return oldestBackupAge;
   }
 
   int createBackup() {
@@ -266,7 +294,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     new PieceKey(0, chunkId, index),
                     chunk.getEpoch(),
                     pieces[index],
-                    Priority.CLIENT,
+                    writePriority,
                     HostClient.Caching.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->
@@ -522,7 +550,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     ClusterVersion.newBuilder()
                         .setVersion(version)
                         .setHostEventSequence(version)
-                        .setRestoreVersion(restoreVersion))
+                        .setRestoreVersion(restoreVersion)
+                        .setFeatureLevel(FeatureLevels.getSupportedLevel()))
                 .addAllHosts(snapshot.getHosts())
                 .addHosts(host)
                 .build());

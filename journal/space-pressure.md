@@ -1,0 +1,31 @@
+# Trash that blocks repair
+
+## Problem
+
+Trash stays for a week and uses capacity. A few provider outages filled every host with replaced pieces; after the next outage, repair was blocked and uploads failed. On commit `0529017`, `SpacePressureIT` is still waiting for repair after 2 minutes.
+
+## Who deletes
+
+Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| The host evicts trash when a repair write does not fit | No delay. But after a metadata restore, referenced pieces are in the trash, and the host cannot know that. |
+| The same, under a lease from each shard | The lease outlives a restore. The host still cannot recognize surplus pieces or uncollected garbage. |
+| Shards run extra collection passes, and a reserve covers their delay | Expiry follows reconciliation by construction. 5% of 1.2 TB lasts 2.7 hours at 50 Mbit/s. A tiny host can refuse repairs for some seconds. |
+
+The reserve is a fraction of the space that a host really has. A fraction of the configured capacity would refuse every upload on a small disk.
+
+## What a backup needs
+
+The first idea was age alone: trash older than the oldest backup. With two days of backups, that keeps all trash of a recent outage, and uploads stay refused. But a restore adopts a chunk's present pieces, so a replaced piece is never needed. Only pieces of deleted chunks are. The pass therefore keeps the scanned chunk ids in a sorted array. A Bloom filter was rejected: one false positive would delete a chunk's pieces on all hosts, without an alert.
+
+Each metadata node reports the age of its oldest backup. A node that does not answer counts as holding a very old one.
+
+## Restores
+
+Reconciling only the host itself is not enough. Restored records name pieces that have been deleted elsewhere, so a chunk looks healthy and its real pieces look redundant. The passes wait until every online host is reconciled once, or overdue, so that no host can hold them back forever.
+
+## The last resort
+
+Shards act independently. Each waits 10 s, so that the others delete their unneeded trash first, probes the host again, and deletes only its share of the lacking bytes. Listings carry no trash times, so it finds the oldest trash by dry runs with falling ages. It stops at the reserve, so uploads never displace trash that a backup needs.
