@@ -38,6 +38,7 @@ final class RepairAttempt {
   private final StoredChunk chunk;
   private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
+  private Staging staging = Staging.COMPLETE;
   private long liveMask;
   private long unreadableMask;
   private long transportErrorMask;
@@ -118,6 +119,7 @@ final class RepairAttempt {
     if (!download.sufficient()) {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
+    staging = request.staging().get();
     long targetMask = getTargetMask();
     byte[][] pieces = download.pieces();
     try {
@@ -163,7 +165,7 @@ final class RepairAttempt {
   private int countPiecesOfFirstStage() {
     int missingCount = context.config().minUploadPieces() - Long.bitCount(liveMask);
     boolean grantedAsSafe = Long.bitCount(request.liveMask()) >= context.config().minUploadPieces();
-    return (request.staging() == Staging.EARLY_COMMIT || grantedAsSafe) && missingCount > 0
+    return (staging == Staging.EARLY_COMMIT || grantedAsSafe) && missingCount > 0
         ? missingCount
         : Integer.MAX_VALUE;
   }
@@ -209,10 +211,7 @@ final class RepairAttempt {
 
   private long getTargetMask() {
     return RepairTargets.selectIndexes(
-        request.admission(),
-        request.staging().getTargetHealth(context.config()),
-        liveMask,
-        unreadableMask);
+        request.admission(), staging.getTargetHealth(context.config()), liveMask, unreadableMask);
   }
 
   private Placement createPlacement() {

@@ -2,11 +2,13 @@ package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import java.util.function.Supplier;
 
 /**
  * A chunk to repair.
  *
  * @param admission the shard's answer, with the record and its masks
+ * @param staging asked once the sources are downloaded, on any thread
  * @param retry an earlier attempt failed, so this one also waits for hosts that are marked offline
  */
 public record RepairRequest(
@@ -14,7 +16,7 @@ public record RepairRequest(
     int chunkIndex,
     BegunRepair admission,
     long epoch,
-    Staging staging,
+    Supplier<Staging> staging,
     boolean retry) {
   public ChunkRecord record() {
     return admission.getRecord();

@@ -72,7 +72,8 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
             BegunRepair.newBuilder().setRecord(record).setLiveMask(liveMask).build();
         transfers
             .getRepairer()
-            .repairChunk(new RepairRequest(0, 0, admission, 0, Staging.COMPLETE, false), _ -> {})
+            .repairChunk(
+                new RepairRequest(0, 0, admission, 0, () -> Staging.COMPLETE, false), _ -> {})
             .join();
       }
     }

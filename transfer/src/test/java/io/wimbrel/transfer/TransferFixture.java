@@ -132,7 +132,8 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
             .build();
     return transfers
         .getRepairer()
-        .repairChunk(new RepairRequest(SHARD_ID, 0, admission, 1, staging, retry), stages::add);
+        .repairChunk(
+            new RepairRequest(SHARD_ID, 0, admission, 1, () -> staging, retry), stages::add);
   }
 
   /** Applies fault to the hosts of the pieces from firstIndex to endIndex, exclusive. */

@@ -19,7 +19,9 @@ final class ActiveRepair {
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
 
-  Staging staging = Staging.COMPLETE;
+  /** Null until the first download has ended. Guarded by the {@link StagingPolicy}. */
+  @Nullable Staging staging;
+
   long reservedBytes;
   long transferredBytes;
   int failedAttemptCount;

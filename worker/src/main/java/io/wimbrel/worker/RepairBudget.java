@@ -21,7 +21,7 @@ final class RepairBudget {
   private record Depth(int maxDownloadsPerHost, Duration hostQueue, int durationFactor) {}
 
   /** A repair waits for its slowest source, so a link stays busy only with several in its queue. */
-  private static final Depth URGENT_DEPTH = new Depth(16, Duration.ofSeconds(4), 3);
+  private static final Depth URGENT_DEPTH = new Depth(24, Duration.ofSeconds(5), 2);
 
   /** Less for other repairs, because a fault wastes the metadata read of each one in progress. */
   private static final Depth OTHER_DEPTH = new Depth(2, Duration.ofSeconds(1), 2);

@@ -119,7 +119,7 @@ final class RepairExecutor implements RepairRetries.Listener {
       BegunRepair begun = response.getRepairs(i);
       if (begun.hasRecord()) {
         repair.admission = begun;
-        repair.staging = stagingPolicy.chooseStaging(repair.urgent);
+
         slots.resizeReservation(repair, estimateMemoryBytes(repair));
         budget.recordStart(repair.reservedBytes);
         startTransfer(repair, response.getEpoch());
@@ -178,7 +178,7 @@ final class RepairExecutor implements RepairRetries.Listener {
     long targetMask =
         RepairTargets.selectIndexes(
             repair.admission,
-            repair.staging.getTargetHealth(environment.config()),
+            environment.config().totalPieces(),
             repair.admission.getLiveMask(),
             record.getUnreadableMask());
     return environment
@@ -194,7 +194,7 @@ final class RepairExecutor implements RepairRetries.Listener {
             repair.grant.getChunkIndex(),
             repair.admission,
             epoch,
-            repair.staging,
+            () -> stagingPolicy.chooseStaging(repair),
             repair.failedAttemptCount > 0);
     environment
         .operations()

@@ -6,7 +6,7 @@ package io.wimbrel.worker;
  * urgent ones, which displace them on every link, and leave part of the memory to them.
  */
 final class RepairSlots {
-  private static final int URGENT_MEMORY_DIVISOR = 4;
+  private static final int URGENT_SHARE_DIVISOR = 4;
 
   private final RepairBudget budget;
   private final long memoryBytes;
@@ -28,7 +28,7 @@ final class RepairSlots {
           "worker_memory_mib must be at least %d to repair one full chunk, but was %d"
               .formatted(Math.ceilDiv(maxRepairBytes, 1 << 20), memoryMib));
     }
-    urgentMemoryBytes = Math.min(memoryBytes / URGENT_MEMORY_DIVISOR, memoryBytes - maxRepairBytes);
+    urgentMemoryBytes = Math.min(memoryBytes / URGENT_SHARE_DIVISOR, memoryBytes - maxRepairBytes);
   }
 
   /**
@@ -37,7 +37,12 @@ final class RepairSlots {
    */
   int getFreeCount(boolean urgent, long nowNanos) {
     long freeBytes = memoryBytes - usedBytes - (urgent ? 0 : urgentMemoryBytes);
-    int unusedCount = budget.getLimit(urgent, nowNanos) - (urgent ? urgentCount : runningCount);
+    int limit = budget.getLimit(urgent, nowNanos);
+    // Other repairs would compete with urgent ones for processors and disks.
+    int unusedCount =
+        urgent
+            ? limit - urgentCount
+            : (urgentCount > 0 ? limit / URGENT_SHARE_DIVISOR + urgentCount : limit) - runningCount;
     return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, unusedCount));
   }
 

@@ -5,6 +5,7 @@ import io.wimbrel.transfer.Staging;
 /**
  * Decides how each repair commits. Every further commit costs a metadata read and every further
  * grant two, so stages are rationed to stay well within bounded_reads (journal/staged-repair.md).
+ * Thread-safe.
  */
 final class StagingPolicy {
   /** A clean repair takes 2 of the 4 allowed reads. The other 0.75 remain for faults. */
@@ -16,15 +17,19 @@ final class StagingPolicy {
   private double spareReadCount;
   private boolean urgentChunksWaiting;
 
-  void setUrgentChunksWaiting(boolean waiting) {
+  synchronized void setUrgentChunksWaiting(boolean waiting) {
     urgentChunksWaiting = waiting;
   }
 
-  /** Returns the staging of a repair that begins now. */
-  Staging chooseStaging(boolean urgent) {
-    if (!urgent) {
-      return Staging.COMPLETE;
+  /** Returns the staging of a repair that is about to upload. Its later attempts keep it. */
+  synchronized Staging chooseStaging(ActiveRepair repair) {
+    if (repair.staging == null) {
+      repair.staging = repair.urgent ? chooseUrgentStaging() : Staging.COMPLETE;
     }
+    return repair.staging;
+  }
+
+  private Staging chooseUrgentStaging() {
     spareReadCount = Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR);
     if (!urgentChunksWaiting) {
       spareReadCount--;

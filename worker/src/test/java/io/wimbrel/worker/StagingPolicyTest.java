@@ -2,6 +2,7 @@ package io.wimbrel.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.transfer.Staging;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,12 +18,13 @@ class StagingPolicyTest {
     for (int repairCount = 1; repairCount <= 1000; repairCount++) {
       policy.setUrgentChunksWaiting(random.nextDouble() < backlogProbability);
       readCount +=
-          switch (policy.chooseStaging(true)) {
+          switch (policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), true, 0))) {
             case COMPLETE -> 2;
             case EARLY_COMMIT -> 3;
             case SAFE_ONLY -> 4;
           };
-      assertThat(policy.chooseStaging(false)).isEqualTo(Staging.COMPLETE);
+      assertThat(policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), false, 0)))
+          .isEqualTo(Staging.COMPLETE);
       assertThat((double) readCount / repairCount).isLessThan(3.5);
     }
     assertThat(readCount).isGreaterThanOrEqualTo(3000);

@@ -2,14 +2,12 @@ package io.wimbrel.protocol.link;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Measures the standing queue of a link, which is the least delay of an interval: a pause of one
  * peer, or a loss on one connection, delays only some slices.
  */
 final class QueueMeter {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final RateController.Settings settings;
   private final Set<Flow> intervalFlows = new HashSet<>();
@@ -39,14 +37,14 @@ final class QueueMeter {
     externalNanos = standingDelayNanos;
   }
 
-  void recordDelay(Flow flow, long delayNanos, long nowNanos) {
+  void recordDelay(Flow flow, long delayNanos, double intervalNanos, long nowNanos) {
     externalNanos = Math.min(externalNanos, delayNanos);
     intervalDelayNanos = Math.min(intervalDelayNanos, delayNanos);
     standingDelayNanos = Math.min(standingDelayNanos, delayNanos);
     if (intervalFlows.size() < settings.minFlowCount()) {
       intervalFlows.add(flow);
     }
-    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS
+    if (nowNanos - intervalStartNanos >= intervalNanos
         && intervalFlows.size() == settings.minFlowCount()) {
       standingDelayNanos = intervalDelayNanos;
       startInterval(nowNanos);

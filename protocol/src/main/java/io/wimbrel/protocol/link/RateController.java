@@ -23,8 +23,11 @@ final class RateController {
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
-  private static final double MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-  private static final double ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+  /** These durations are multiples of the target delay. */
+  private static final double INTERVAL_LENGTH = 2.5;
+
+  private static final double MIN_LATENCY = 5;
+  private static final double ROUND_LENGTH = 10;
 
   /** The time in which the estimates follow a change, and in which probing doubles the rate. */
   private static final double ADAPTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
@@ -47,7 +50,7 @@ final class RateController {
   private final Settings settings;
   private final QueueMeter queue;
   private double capacity = MAX_CAPACITY;
-  private double latencyNanos = MIN_LATENCY_NANOS;
+  private double latencyNanos = MIN_LATENCY * TARGET_DELAY_NANOS;
 
   /** How long the rate has limited the flows without building a queue. */
   private double probingNanos;
@@ -81,14 +84,14 @@ final class RateController {
 
   /** Returns the capacity, corrected so that the queue reaches its target within two latencies. */
   double getBytesPerNano() {
-    double correction = (TARGET_DELAY_NANOS - queue.getQueueNanos()) / (2 * latencyNanos);
+    double correction = (getTargetNanos() - queue.getQueueNanos()) / (2 * latencyNanos);
     double probe = probingNanos / adaptationNanos;
     return capacity * Math.clamp(1 + correction + probe * probe, MIN_GAIN, MAX_GAIN);
   }
 
   /** Returns the bytes that may enter an idle link at once. */
   double getBurstBytes() {
-    return capacity * TARGET_DELAY_NANOS / 2;
+    return capacity * getTargetNanos() / 2;
   }
 
   /** Returns the bound on bytes in flight, which limits the queue when the capacity has fallen. */
@@ -99,7 +102,7 @@ final class RateController {
   }
 
   int getSliceBytes() {
-    double byteCount = Math.min(capacity * TARGET_DELAY_NANOS / 2, getProvenBytes() / 16);
+    double byteCount = Math.min(capacity * getTargetNanos() / 2, getProvenBytes() / 16);
     return Math.clamp(
         (long) byteCount, LinkScheduler.MIN_SLICE_BYTES, LinkScheduler.MAX_SLICE_BYTES);
   }
@@ -130,7 +133,8 @@ final class RateController {
 
   /** Records the time from a grant until its delivery was known. Retransmissions inflate it. */
   void recordLatency(long sampleNanos) {
-    double boundedNanos = Math.clamp((double) sampleNanos, MIN_LATENCY_NANOS, 2 * latencyNanos);
+    double boundedNanos =
+        Math.max(MIN_LATENCY * getTargetNanos(), Math.min((double) sampleNanos, 2 * latencyNanos));
     latencyNanos =
         MovingAverage.addSample(
             latencyNanos, boundedNanos, boundedNanos < latencyNanos ? 0.5 : 0.125);
@@ -146,18 +150,23 @@ final class RateController {
       queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
       return;
     }
-    queue.recordDelay(flow, delayNanos, deliveryTimeNanos);
+    queue.recordDelay(flow, delayNanos, INTERVAL_LENGTH * getTargetNanos(), deliveryTimeNanos);
     roundBytes += byteCount;
     roundNanos += elapsedNanos;
-    if (queue.getQueueNanos() >= TARGET_DELAY_NANOS / 2) {
+    if (queue.getQueueNanos() >= getTargetNanos() / 2) {
       roundQueuedNanos += elapsedNanos;
       probingNanos = 0;
     } else if (roundLimited) {
       probingNanos += elapsedNanos;
     }
-    if (roundNanos >= ROUND_NANOS) {
+    if (roundNanos >= Math.min(ADAPTATION_NANOS, ROUND_LENGTH * getTargetNanos())) {
       finishRound(roundBytes / roundNanos);
     }
+  }
+
+  /** On a slow link, a shorter queue than one slice cannot be measured. */
+  private double getTargetNanos() {
+    return Math.max((double) TARGET_DELAY_NANOS, 1.5 * LinkScheduler.MIN_SLICE_BYTES / capacity);
   }
 
   private double getProvenBytes() {
@@ -174,7 +183,7 @@ final class RateController {
       if (sustainedRate < capacity / 3) {
         // TCP starts slowly, so the first rounds of a transfer understate a new capacity.
         capacity = 1.5 * sustainedRate;
-        adaptationNanos = 2 * ROUND_NANOS;
+        adaptationNanos = 2 * roundNanos;
         measured = true;
       } else {
         capacity = average;
@@ -195,9 +204,9 @@ final class RateController {
   /** A link that drains its own queue delivers at its capacity, however slowly bytes enter it. */
   private void detectExternalDelay(double rate) {
     long queueNanos = queue.getQueueNanos();
-    if (queueNanos <= TARGET_DELAY_NANOS) {
+    if (queueNanos <= getTargetNanos()) {
       congestedCapacity = 0;
-    } else if (congestedCapacity == 0 || queueNanos > congestedDelayNanos + TARGET_DELAY_NANOS) {
+    } else if (congestedCapacity == 0 || queueNanos > congestedDelayNanos + getTargetNanos()) {
       congestedCapacity = Math.min(rate, capacity);
       congestedDelayNanos = queueNanos;
     } else if (Math.max(rate, capacity) < EXTERNAL_RATE_FRACTION * congestedCapacity) {

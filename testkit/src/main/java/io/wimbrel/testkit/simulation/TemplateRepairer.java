@@ -9,6 +9,7 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs production repairs on chunks that all have the content of template, at the links' scale. */
@@ -21,12 +22,7 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
         request.admission().toBuilder()
             .setRecord(template.toBuilder().addAllHostIds(request.record().getHostIdsList()))
             .build();
-    Staging staging =
-        switch (ablation) {
-          case STAGING -> Staging.COMPLETE;
-          case SAFE_ONLY -> Staging.EARLY_COMMIT;
-          default -> request.staging();
-        };
+    Supplier<Staging> staging = () -> overrideStaging(request.staging().get());
     UnaryOperator<RepairCommit> restoreId =
         commit -> commit.toBuilder().setChunkId(request.record().getChunkId()).build();
     return repairer
@@ -49,6 +45,14 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
                 result.succeededRequestCount(),
                 result.failedRequestCount(),
                 result.serviceNanos()));
+  }
+
+  private Staging overrideStaging(Staging chosen) {
+    return switch (ablation) {
+      case STAGING -> Staging.COMPLETE;
+      case SAFE_ONLY -> Staging.EARLY_COMMIT;
+      default -> chosen;
+    };
   }
 
   @Override
