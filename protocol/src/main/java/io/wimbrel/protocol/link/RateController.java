@@ -17,8 +17,10 @@ final class RateController {
    * @param peerDelayNanos delay up to this is attributed to the peers' links
    * @param minFlowCount a queue stands only if this many flows meet it
    * @param initialWindowBytes the most bytes that enter an idle link before one has arrived
+   * @param idleGrowth the factor by which the capacity rises in each idle second
    */
-  record Settings(long peerDelayNanos, int minFlowCount, int initialWindowBytes) {}
+  record Settings(
+      long peerDelayNanos, int minFlowCount, int initialWindowBytes, double idleGrowth) {}
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
@@ -126,7 +128,9 @@ final class RateController {
 
   /** Records that nothing is in flight, so the time until the next delivery measures no rate. */
   void markIdle(long nowNanos) {
-    recentBytes *= Math.exp(-Math.max(0, nowNanos - deliveryTimeNanos) / ADAPTATION_NANOS);
+    long idleNanos = Math.max(0, nowNanos - deliveryTimeNanos);
+    recentBytes *= Math.exp(-idleNanos / ADAPTATION_NANOS);
+    capacity = Math.min(MAX_CAPACITY, capacity * Math.pow(settings.idleGrowth(), idleNanos / 1e9));
     deliveryTimeNanos = nowNanos;
     idle = true;
   }

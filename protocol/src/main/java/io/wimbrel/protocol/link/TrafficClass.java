@@ -2,10 +2,10 @@ package io.wimbrel.protocol.link;
 
 /** The purpose of a transfer. Ordinals are part of the piece protocol. */
 public enum TrafficClass {
-  CLIENT(64),
+  CLIENT(96),
   /** The repair of a chunk that has fewer than min_upload_pieces live pieces. */
   URGENT_REPAIR(32),
-  REPAIR(2),
+  REPAIR(3),
   /** Audits, listings and garbage collection. */
   MAINTENANCE(1);
 
