@@ -113,7 +113,7 @@ final class RateController {
    * Returns the time without a delivery after which a flow waits for something else than this link.
    */
   double getStallTimeoutNanos() {
-    return 2 * latencyNanos;
+    return 2 * (latencyNanos + queue.getQueueNanos());
   }
 
   /** Returns the measured capacity, or 0 if it is unknown. */

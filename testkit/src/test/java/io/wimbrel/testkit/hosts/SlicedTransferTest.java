@@ -53,6 +53,8 @@ class SlicedTransferTest {
   void urgentTransferOvertakesThoseOfAnotherConnection(Direction direction) {
     try (var otherClient = new NettyHostClient(fixture.eventLoops, NetworkInterceptors.NONE)) {
       List<CompletableFuture<?>> earlier = startBacklog(otherClient, direction);
+      // Until the host has measured its link, it keeps more bytes in flight.
+      earlier.get(1).join();
 
       CompletableFuture<?> urgent = startTransfer(fixture.client, direction, URGENT_REPAIR);
       await()

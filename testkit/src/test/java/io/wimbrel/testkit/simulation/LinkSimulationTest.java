@@ -16,7 +16,7 @@ class LinkSimulationTest {
 
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.failedReads()).isZero();
-    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 2 * result.limitS());
+    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
     assertThat(result.readP50S()).isLessThan(withoutPriority.readP50S());
   }
 

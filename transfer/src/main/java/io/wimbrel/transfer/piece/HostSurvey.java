@@ -56,7 +56,7 @@ final class HostSurvey {
    * each.
    */
   void openSurvey(int queryCount, int hostCount, int byteCount, long nowNanos) {
-    unansweredCount = queryCount;
+    unansweredCount += queryCount;
     neededCount = hostCount;
     pieceBytes = byteCount;
     startNanos = nowNanos;
@@ -66,7 +66,9 @@ final class HostSurvey {
   /** Records the end of a query; answer is null if it failed. */
   void recordAnswer(TrackedHost host, @Nullable Answer answer) {
     unansweredCount--;
-    if (answer != null) {
+    if (answer == null) {
+      answers.remove(host);
+    } else {
       answers.put(host, answer);
       maxBytesPerSecond = Math.max(maxBytesPerSecond, answer.load().bytesPerSecond());
     }

@@ -15,6 +15,7 @@ import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +53,12 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** The cost assigned to each byte that a reconstruction transfers beyond the range. */
   private static final long EXTRA_BYTE_COST_NANOS = 16;
 
+  /** A request has not started until this fraction has arrived; keepalive bytes are far fewer. */
+  private static final int STARTED_DIVISOR = 16;
+
+  /** A prediction may be wrong by this factor. */
+  private static final int PREDICTION_TOLERANCE = 2;
+
   private final StoredChunk chunk;
   private final PieceFormat format;
   private final @Nullable ChunkRange range;
@@ -72,6 +79,8 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long retriedMask;
   private boolean started;
   private boolean hedging;
+  private boolean repeatingSurvey;
+  private long surveyTimeNanos;
   private @Nullable Supplier<CompletableFuture<?>> reconstructionMemory;
   private boolean awaitingMemory;
 
@@ -122,12 +131,8 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     int dataPieces = context.scheme().dataPieces();
     if ((directMask == 0 || Long.bitCount(directMask) == dataPieces)
         && isSurveyUseful(format.getSealedBytes())) {
-      List<TrackedHost> candidates =
-          Arrays.stream(PieceMasks.toIndexes(candidateMask))
-              .filter(this::isReliable)
-              .mapToObj(index -> hosts[index])
-              .toList();
-      startSurvey(candidates, dataPieces, format.getSealedBytes(), nowNanos);
+      startSurvey(listReliableHosts(candidateMask), dataPieces, format.getSealedBytes(), nowNanos);
+      surveyTimeNanos = nowNanos;
     }
   }
 
@@ -147,6 +152,9 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     long expectedMask = wholeMask | fragmentMask;
     if (missingCount == 0 || coversRange(expectedMask)) {
       return createResult(true);
+    }
+    if (survey.hasAnswers() && survey.getRemainingNanos(nowNanos) == 0) {
+      reviewQueuedRequests(nowNanos);
     }
     for (PieceRequest request : pendingRequests) {
       if (!request.overdue) {
@@ -191,6 +199,58 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     return range == null
         ? 0
         : EXTRA_BYTE_COST_NANOS * (chunk.record().getLength() - (range.end() - range.start()));
+  }
+
+  /**
+   * Operations that start together choose from the same reports, so some queues become long. A late
+   * request that has not started costs nothing to move, and a further survey shows whether it
+   * should.
+   */
+  private void reviewQueuedRequests(long nowNanos) {
+    long queuedMask = 0;
+    boolean surveyDue = false;
+    for (PieceRequest request : pendingRequests) {
+      long ageNanos = nowNanos - request.startNanos;
+      if (!request.overdue
+          && ageNanos > PREDICTION_TOLERANCE * request.prediction.nanos()
+          && getTransferredBytes(request) < request.byteCount / STARTED_DIVISOR) {
+        queuedMask |= 1L << request.pieceIndex;
+        surveyDue |= nowNanos - surveyTimeNanos > ageNanos / 4;
+      }
+    }
+    if (repeatingSurvey) {
+      repeatingSurvey = false;
+      moveRequests(queuedMask, nowNanos);
+    } else if (surveyDue && !listReliableHosts(candidateMask).isEmpty()) {
+      List<TrackedHost> surveyed = listReliableHosts(candidateMask | queuedMask);
+      startSurvey(surveyed, surveyed.size(), format.getSealedBytes(), nowNanos);
+      surveyTimeNanos = nowNanos;
+      repeatingSurvey = true;
+    }
+  }
+
+  private void moveRequests(long queuedMask, long nowNanos) {
+    List<Integer> slowestFirst =
+        Arrays.stream(PieceMasks.toIndexes(queuedMask))
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> -predictNanos(index, nowNanos)))
+            .toList();
+    for (int index : slowestFirst) {
+      long maxNanos = predictNanos(index, nowNanos) / PREDICTION_TOLERANCE;
+      if (Arrays.stream(PieceMasks.toIndexes(candidateMask))
+          .anyMatch(other -> isReliable(other) && predictNanos(other, nowNanos) < maxNanos)) {
+        withdrawRequests(request -> request.pieceIndex == index);
+        requestFastestPieces(1, 0, nowNanos);
+        candidateMask |= 1L << index;
+      }
+    }
+  }
+
+  private List<TrackedHost> listReliableHosts(long pieceMask) {
+    return Arrays.stream(PieceMasks.toIndexes(pieceMask))
+        .filter(this::isReliable)
+        .mapToObj(index -> hosts[index])
+        .toList();
   }
 
   private boolean acquireMemory() {

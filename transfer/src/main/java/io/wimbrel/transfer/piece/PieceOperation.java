@@ -274,7 +274,7 @@ public abstract class PieceOperation<R> {
 
   private void runStep(long nowNanos) {
     long surveyNanos = survey.getRemainingNanos(nowNanos);
-    if (surveyNanos > 0) {
+    if (surveyNanos > 0 && sentCount == 0) {
       requestCheck(nowNanos, surveyNanos);
       return;
     }
@@ -322,7 +322,7 @@ public abstract class PieceOperation<R> {
     handleFailure(request, code, nowNanos);
   }
 
-  private int getTransferredBytes(PieceRequest request) {
+  final int getTransferredBytes(PieceRequest request) {
     return request.response == null ? 0 : context.client().getTransferredBytes(request.response);
   }
 
