@@ -52,7 +52,7 @@ final class StartupCheck {
             context.metadata().getPlacementCache().listKnownNodes());
     if (!missingNodes.isEmpty()) {
       Optional<String> voterId = StartupRules.chooseVoterToSuspend(survey, missingNodes);
-      if (voterId.isEmpty()) {
+      if (voterId.isEmpty() || missingNodes.contains(context.listenAddress())) {
         return Optional.of(
             "the voters at " + missingNodes + ", which are unreachable or have lost their data");
       }
