@@ -17,7 +17,7 @@ class LinkSimulationTest {
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.failedReads()).isZero();
     assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
-    assertThat(result.readP50S()).isLessThan(withoutPriority.readP50S());
+    assertThat(result.readP99S()).isLessThan(withoutPriority.readP99S());
   }
 
   private LinkSimulationResult runOutage(Ablation ablation, String name) {
