@@ -22,4 +22,4 @@ At 28 the returning hosts cancelled most of the backlog before it was reached, s
 
 ## Decision
 
-The default stays 25. A threshold of 22 saves 30% of the traffic here at almost the same time to safety, but only because detection dominates at this size. At 22 a chunk can rest at 23 pieces, where losing 8% of the hosts takes about one chunk in ten below 20; at 26 pieces it is about one in 300. With 300 million chunks that difference would set the time to safety. That was computed, not run.
+The default stayed 25, until [returned pieces](returned-pieces.md) were counted. A threshold of 22 saves 30% of the traffic here at almost the same time to safety, but only because detection dominates at this size. At 22 a chunk can rest at 23 pieces, where losing 8% of the hosts takes about one chunk in ten below 20; at 26 pieces it is about one in 300. With 300 million chunks that difference would set the time to safety. That was computed, not run.

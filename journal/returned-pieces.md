@@ -1,0 +1,105 @@
+# Pieces on hosts that return
+
+## Problem
+
+At `0529017` a repair erased the location of each piece that it rebuilt, so the piece of a host that returned was garbage. Six 10 s outages, each of 15% of 200 hosts, caused 1,746 repairs of 400 chunks although no piece was lost. Once repair runs at the bandwidth limit, time to safety falls only if an outage puts fewer chunks at risk.
+
+## Policies in simulation
+
+`wimbrel bench policy returns`, seed 1; [the manual](../docs/returned-pieces.md#method) describes the trace. It uses the production `PieceIndexOrder`, `RepairTargets` and `ChunkLocations`. The queue, the placements and the rejected policies are models. Bandwidth is 10 transfers per chunk and hour, about 1 Gbit/s per host at full size. No run of any policy, trace or threshold from 23 to 28 lost a chunk; 2,000 chunks cannot show rare losses.
+
+With 90% of hosts returning:
+
+| Policy | Threshold | Transfers per chunk and day | Stored pieces with trash | At risk of 300 million | Computed time to safety, s |
+| --- | --- | --- | --- | --- | --- |
+| `discard` | 25 | 9.4 | 37.9 | 117,000 | 2.99 |
+| `discard` | 27 | 22.8 | 51.4 | 19,000 | 0.48 |
+| `delay` | 25 | 6.3 | 31.7 | 432,000 | 11.05 |
+| `delay` | 27 | 11.6 | 36.4 | 75,600 | 1.93 |
+| `oracle` | 25 | 4.6 | 27.5 | 1,100,000 | 28.08 |
+| `oracle` | 27 | 6.8 | 28.4 | 180,000 | 4.58 |
+| `second_location` | 25 | 6.6 | 37.1 | 19,400 | 0.49 |
+| `second_location` | 26 | 8.9 | 40.1 | 4,220 | 0.11 |
+| `second_location` | 27 | 14.4 | 45.6 | 946 | 0.02 |
+| `new_indexes` | 25 | 4.9 | 30.2 | 56,900 | 1.45 |
+| `new_indexes` | 26 | 5.8 | 30.7 | 17,700 | 0.45 |
+| `new_indexes` | 27 | 7.1 | 31.2 | 5,620 | 0.14 |
+| `new_indexes` | 28 | 9.8 | 31.8 | 1,920 | 0.05 |
+
+Transfers and chunks at risk in the other traces:
+
+| Trace | `discard` 25 | `delay` 25 | `oracle` 25 | `second_location` 25 | `new_indexes` 25 | `new_indexes` 27 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `none_return` | 45.0; 344,000 | 41.6; 1,390,000 | 45.0; 344,000 | 45.0; 344,000 | 45.0; 344,000 | 65.8; 43,000 |
+| `half_return` | 27.9; 246,000 | 23.6; 864,000 | 22.6; 670,000 | 25.0; 141,000 | 23.1; 202,000 | 34.1; 22,600 |
+| `long_absences` | 57.8; 643,000 | 47.7; 2,810,000 | 22.0; 44,100,000 | 44.2; 183,000 | 24.7; 236,000 | 39.0; 61,600 |
+| `provider_outages` | 9.8; 123,000 | 6.5; 446,000 | 4.7; 1,180,000 | 6.8; 19,700 | 5.0; 57,300 | 7.3; 5,910 |
+| `uneven_hosts` | 4.7; 105,000 | 2.9; 321,000 | 2.2; 666,000 | 3.1; 16,600 | 2.2; 39,000 | 3.0; 3,900 |
+
+New indexes won. A delay and the oracle save traffic by adding risk. At equal risk, second locations need more traffic and a fifth more space, and a host event could no longer add or subtract 1 per piece.
+
+The default threshold is 27, the highest that needs less traffic than before when 90% return. It needs 22% more than before if half return, and 46% more if none do. Existing configuration files name 25 and keep it.
+
+### How long and how many locations to keep
+
+| Variant, at threshold 27 | Transfers | Data pieces missing | Transfers with `long_absences` |
+| --- | --- | --- | --- |
+| 40 locations, 6 h (chosen) | 7.13 | 9.1% | 39.0 |
+| 35 locations | 7.41 | 8.4% | 57.7 |
+| 62 locations | 7.14 | 9.1% | 27.4 |
+| 1 h | 7.46 | 7.3% | 43.2 |
+| 24 h | 7.07 | 13.0% | 38.5 |
+| No timeout | 7.07 | 22.1% | 38.4 |
+
+The first design had no timeout. It overlooked that the code is systematic: a lost data piece that is never rebuilt turns each range read of it into a download of 10 pieces. `discard` at 25 has 4.9% missing. A bound of 62 would save 30% with absences of 6 hours, and nothing with short ones; it would let a record and its index entries double.
+
+### Placement
+
+`provider_outages`, threshold 27, 50 providers with 1% to 14% of the hosts each. The first column is sampled, and rests on few chunks.
+
+| Placement | At risk after a provider outage | Pieces on the faster half | Highest provider load per host, of the mean |
+| --- | --- | --- | --- |
+| `uniform` | 6,510 | 50% | 1.4 |
+| `fast_hosts` | 7,600 | 94% | 1.5 |
+| `most_providers` | 1,350 | 51% | 2.2 |
+
+Using as many providers as possible divides that risk by five, but gives the smallest providers twice their share, so they would fill first. It was not adopted; threshold 28 divides the risk of every kind of outage by three. Comparing four hosts by a fixed speed does concentrate pieces. The figure is an upper bound: production ranks also rise with a host's queue, and sampling follows free space. It was not measured on a cluster.
+
+## Checking a piece without an upload-time checksum
+
+| Option | Result |
+| --- | --- |
+| Extend the checksum table | Changes the piece format, and existing chunks gain nothing. |
+| Checksum the new piece after coding | Certifies a coding error instead of detecting it. |
+| Decode one checksummed piece from the new ones | Errors at one position of two new pieces cancel once in 255 times. |
+| Decode as many checksummed pieces as there are new ones | Chosen. The map is a bijection, so every error reaches a checksum. |
+
+Rebuilding and sealing five pieces of 768 KiB took 3.4 to 3.9 ms of CPU with new indexes, and 2.1 to 2.2 ms with old ones (three alternating rounds, shared machine). A new piece is never copied alone, because it cannot be checked alone.
+
+## On a running cluster
+
+One run each, on an 8-core machine with a load average of up to 30, so only counts are comparable.
+
+`scenarios/returned/six-outages.json` made 412 repairs; the target was 750. The 1,746 above came from a separate run of that outage pattern. `faults.json`, in which hosts return with corrupt, dropped, old and empty disks, passed every check.
+
+`churn.json` has 4,000 chunks on 400 hosts, of which 0.5% go offline per second; 90% return, after 12 s on average. Seconds 150 to 300:
+
+| Build | Threshold | Piece transfers | Expected at risk after an 8% outage, per million | Stored pieces |
+| --- | --- | --- | --- | --- |
+| `0529017` | 25 | 79,949 | 1,425 | 150,736 |
+| New indexes | 27 | 52,247 | 60 | 130,589 |
+
+The run at 27 was terminated during its final read-back, so it has no verdict. Its history shows no violation before that moment. This churn keeps more hosts temporarily offline than the simulated one (5% against 2%), which favors new indexes, and 150 s is a short warm-up.
+
+### Targets that are not shown
+
+- **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, and 194 at threshold 27: the gain shrinks as the outage grows. Neither run reached safety, in 40 and 50 s, because the accelerated churn continued and kept taking chunks from 20 to 19. `churn-long.json` has slower churn and ten times the chunks, and has not been run.
+- **No host returns.** Only simulated, where traffic and risk equal those of `discard`.
+- **300 million chunks.** `bench health --surplus-pieces 10` ran only at [an eighth of the size](provider-spread.md), where surplus added 11% to the CPU time of an outage and 0.3% to the heap. The full size took 0.91 to 0.94 s before, so it may now exceed 1 s.
+
+## Mistakes
+
+- The first risk estimate treated a piece with two copies as having one, and made `second_location` look five times as risky as it is. The sampled provider outages disagreed with it, which exposed the error.
+- The first commit rule looked up the host of a new index beyond the end of the record, which would have stopped every replica. The first shard test found it.
+- A chunk with a piece on every accepting host counted as blocked. With a surplus, a drain needs no target, and would have held all healthier chunks forever.
+- Kept locations of a dead provider hid a concentration on the others from the provider cap, until records got `superseded_mask`.
