@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
+import io.wimbrel.transfer.host.HostException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.link.Priority;
@@ -32,12 +33,22 @@ class UntrustedHostTest {
   @Test
   void auditsAHostThatChangesItsBootIdAndIgnoresListings() {
     fixture.injectFault(1, Action.DROP_PIECES, 1);
-    fixture.stallRequests("listPieces", 1);
-    for (int bootId = 2; bootId < 32; bootId++) {
-      fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(bootId).build());
-      fixture.runJobs(Duration.ofSeconds(4));
-    }
+    fixture.interceptor =
+        (method, hostId, _) -> {
+          if (!method.equals("listPieces") || hostId != 1) {
+            return null;
+          }
+          changeBootId();
+          return CompletableFuture.failedFuture(new HostException(HostException.Code.TIMEOUT, "injected"));
+        };
+    changeBootId();
+    fixture.runJobs(Duration.ofMinutes(2));
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 60, 0);
+  }
+
+  private void changeBootId() {
+    long bootId = fixture.getHost(1).getStatus().getBootId();
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(bootId + 1).build());
   }
 
   @Test
@@ -53,7 +64,7 @@ class UntrustedHostTest {
   @Test
   void raisesAnAlertWhileAHostIgnoresListings() {
     fixture.stallRequests("listPieces", 1);
-    fixture.updateHost(HostChange.newBuilder().setHostId(1).setBootId(2).build());
+    changeBootId();
     fixture.runJobs(Duration.ofSeconds(200));
     assertThat(fixture.listAlertNames()).containsExactly("reconciliation_overdue");
     fixture.stallRequests("listPieces");
