@@ -34,7 +34,7 @@ The number of scans grew with the shard, so the cost was quadratic: about 270 sc
 
 A reference lost from the spill would make a live piece look like garbage. So each link carries the checksum of the segment that it points to, and any mismatch ends the pass before that host is listed. A full disk stops the replica, so the spill takes at most a quarter of the free space, and beyond that the pass falls back to more scans.
 
-The fence argument does not depend on the age of the scan: later commits have epochs at or above the fence. The set of unavailable chunks does age, so collection pauses while their count is higher than at the scan.
+The fence argument does not depend on the age of the scan: later commits have epochs at or above the fence. The set of unavailable chunks does age, so a pass extends it every second. An earlier version compared counts, which missed one chunk that failed while another recovered.
 
 The spill alone, with 5,000 hosts and a 64 MiB heap; thread CPU time of one run on a loaded 8-core VM. A whole pass at these sizes was not measured.
 
@@ -48,15 +48,26 @@ The spill alone, with 5,000 hosts and a 64 MiB heap; thread CPU time of one run 
 
 Restoring from the trash is not enough after a metadata restore: repair may have moved every piece to hosts that the old record does not name. Those pieces look like garbage. So pieces of unavailable chunks are never collected, and are adopted once they verify.
 
-Recording such a piece directly would race with a delayed trash request for its old epoch. It is rewritten in the current epoch first, and then committed like a repair.
+Recording such a piece directly would race with a delayed trash request for its old epoch.
 
-Adoption cannot be tied to the first reconciliation either. A restored cluster believes that dead hosts are online until probes fail, so the chunks become unavailable only afterwards. Any rise in the unavailable count now starts a search.
+| Protection | Result |
+| --- | --- |
+| Rewrite the piece in the current epoch (first version) | A full host refuses, and the chunk stays unreadable |
+| None; restore from the trash later | Trash can expire early on a full host |
+| Raise the stored epoch in place | A disk write per piece, and a new log format |
+| `RETAIN`: the host ignores fences up to the current epoch until it restarts, and trash requests name a boot id (chosen) | One number per host and shard, in memory |
+
+The adoption commits with that epoch and boot id. A collection with a higher fence or a later boot id read its references after the commit, or has made the shard reject it.
+
+Adoption cannot be tied to the first reconciliation. A restored cluster believes that dead hosts are online until probes fail. A rise of the unavailable count used to start a search. Comparing the sets of chunks would fail too: a chunk can stay unavailable while it loses a piece for which a spare exists. The trigger is now a hash of their records and live pieces.
+
+Recoverable chunks adopt only pieces below the committed fence. Otherwise a pass would take pieces that a worker is about to commit, and its repair would count as failed. They verify one frame: whole pieces would pass 12 times the bytes through one node.
 
 ## Slow hosts in a pass
 
-A pass used `Gatherers.mapConcurrent(16, …)`, in the belief that it keeps 16 hosts in progress. Its source shows an ordered window: it starts no new task while the oldest one runs. One host that did not answer therefore stopped the pass after 15 more, for its 10 s timeout, and such waits added up. A pool of 16 threads replaced it. `GarbageCollectionTest` blocks one of 40 hosts and expects the other 39 to start.
+A pass used `Gatherers.mapConcurrent(16, …)`, in the belief that it keeps 16 hosts in progress. Its source shows an ordered window: it starts no new task while the oldest one runs. One host that did not answer therefore stopped the pass after 15 more, for its 10 s timeout, and such waits added up. A pool of 16 threads replaced it, and later [separate slots for slow hosts](untrusted-hosts.md). `GarbageCollectionTest` blocks one of 40 hosts and expects the other 39 to start.
 
-Adoption had no bound at all. A host could list 65,536 entries for an unavailable chunk and answer each read just before its 25 s timeout, which computes to 19 days. It now has the same 2 minutes as the listing.
+Adoption had no bound at all. A host could list 65,536 entries for an unavailable chunk and answer each read just before its 25 s timeout, which computes to 19 days. It now shares 2 minutes with the listing.
 
 ## Measured cost
 

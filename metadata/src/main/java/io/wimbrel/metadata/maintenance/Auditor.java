@@ -168,7 +168,7 @@ final class Auditor {
     if (HostRegistry.isReachable(host)
         && audit.isDue(nowNanos)
         && !openVisits.containsKey(hostId)) {
-      AuditVisit.Plan plan = audit.startVisit(sampler.drawSamples(host), nowNanos);
+      AuditVisit.Plan plan = audit.startVisit(host, sampler.drawSamples(host), nowNanos);
       openVisits.put(
           hostId,
           CompletableFuture.supplyAsync(

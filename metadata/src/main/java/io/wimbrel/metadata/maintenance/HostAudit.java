@@ -80,14 +80,14 @@ final class HostAudit {
    * Plans a visit. After an unanswered read it asks for the same piece again, so that silence hides
    * no loss, and at client priority, so that a saturated link is not taken for a fault.
    */
-  AuditVisit.Plan startVisit(List<PieceLocation> samples, long nowNanos) {
+  AuditVisit.Plan startVisit(HostRecord host, List<PieceLocation> samples, long nowNanos) {
     visitStartNanos = nowNanos;
     sampled |= !samples.isEmpty();
-    return new AuditVisit.Plan(
-        Stream.concat(Stream.ofNullable(unansweredPiece), samples.stream()).toList(),
+    PieceLocation failedPiece = incident == null ? null : incident.findPieceToRecheck();
+return new AuditVisit.Plan(
+        Stream.concat(Stream.ofNullable(unansweredPiece).map(piece -> piece.withHost(host)), samples.stream()).toList(),
         unansweredPiece == null ? Priority.MAINTENANCE : Priority.CLIENT,
-        unansweredCount >= FAILED_UNANSWERED_COUNT,
-        incident == null ? null : incident.findPieceToRecheck());
+        unansweredCount >= FAILED_UNANSWERED_COUNT, failedPiece == null ? null : failedPiece.withHost(host));
   }
 
   Outcome finishVisit(AuditVisit visit, long nowNanos) {

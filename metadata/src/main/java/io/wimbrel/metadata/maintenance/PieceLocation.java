@@ -31,6 +31,11 @@ record PieceLocation(
     return pieces;
   }
 
+  /** Returns this location with a newer record of its host, whose address may have changed. */
+  PieceLocation withHost(HostRecord currentHost) {
+    return new PieceLocation(shard, chunkIndex, record, pieceIndex, currentHost);
+  }
+
   PieceKey getKey() {
     return new PieceKey(shard.getShardId(), record.getChunkId(), pieceIndex);
   }

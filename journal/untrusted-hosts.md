@@ -1,0 +1,62 @@
+# What a host controls
+
+## Problem
+
+An audit waited until the host had been listed under its current boot id, because after a metadata restore a recorded piece may be in the trash. A host that changed its boot id during every listing was never audited.
+
+| Option | Result |
+| --- | --- |
+| Wait for the listing, with a deadline | The host still delays each audit by the deadline |
+| Audit at client priority, which also reads the trash | 833 reads/s compete with clients, and the piece stays in the trash |
+| On `NOT_FOUND`, restore that piece and read it again (chosen) | Two more requests per missing sample, and no dependency |
+
+The first test of this passed on the old code: its listing failed at once, before the next boot id. The boot id must change while the listing is open.
+
+In `scenarios/evaded-audits.json`, 18 of 60 hosts evade. All were quarantined 9–42 s after the fault, and no bad piece stayed undetected (one run, shared machine). One of 106 uploads, at the start of the run, failed with 503 and 19 live pieces; the shard drops a piece whose host changed its boot id after acknowledging it.
+
+## Every value and delay
+
+| The host controls | What it could do | Now |
+| --- | --- | --- |
+| Boot id in probes | Avoid audits; invalidate every listing; cause a reconciliation per change | Audits ignore it. A listing needs only one boot id across its pages. Attempts back off to 60 s. Each change is still a host event, at most one per probe. |
+| Boot id in write acknowledgements | Accept pieces that never commit | The upload compares it with the host's record |
+| When it is online | Be offline at its fixed phase of the round; reset the unanswered count by going offline | A missed visit runs on its return, and the count stays |
+| Which reads it answers | Ignore reads of lost pieces only | The same piece is requested again, and marked if only it stays unanswered |
+| Read latency | Hold one of 1,024 visits, a shared batch of rechecks, or one of 4 source confirmations | Each host has its own task, limited by rate and by a total deadline |
+| Request class | Serve audits but not clients or workers | Their reports mark its pieces; transport errors are confirmed in the urgent repair class |
+| Listing latency | Hold one of 16 slots for 2 minutes, and with it the next pass of every shard | Reconciliation passes overlap, and slow hosts have separate slots |
+| Listing size and cursors | Use a core for 2 minutes | Cursors must rise, and a listing ends 16 million entries above the references |
+| Listed pieces | List lost pieces; invent garbage that uses up the pass's cap; invent adoptable pieces | Audits read; half of the cap is reserved per host; at most 65,536 candidates, each authenticated |
+| Trash, restore and expiry answers | Take 10 s for each of 256 requests (43 minutes); inflate counts | One deadline of 2 minutes; counts are limited to the request. Byte totals in reports remain its claim. |
+| Free, stored and trash bytes | Attract pieces | Limited to the registered capacity |
+| Full flag | Refuse the rewrite of an adopted piece | Adoption writes nothing |
+
+Three delays remain, all bounded, and none affects audits. Forty-eight hosts that stall listings for the first time hold a node's regular slots for up to 2 minutes. Slow hosts share 16 slots. A node collects its shards one after another, and each pass waits for its slow hosts.
+
+## Incidents
+
+A stall counted as one failed audit per visit and node, and nothing reset the count. Now the count is 0 or 1. Each node sees only its own shards, so a release needs the consent of every shard's leader. Only a node that saw the failure proposes the end of a quarantine; others wait an hour.
+
+| Check of a suspect host | Bytes, computed for 1.8 million pieces |
+| --- | --- |
+| Every piece, at 80 per second and shard | 1.4 TB |
+| 63 frames per bad sample, up to 630 (chosen) | 4–41 MB, at 1.2 Mbit/s |
+
+The sample no longer finds every bad piece, so the quarantine threshold fell from 5% to 1%. A quarantined host's valid pieces no longer count one by one, except in unavailable chunks; repair replaces them where health requires it.
+
+Rejected or corrected on the way:
+
+- **Release after clean samples alone.** Samples skip marked pieces. A host that corrupts everything soon has no others, so it looks clean. The last bad piece must verify too.
+- **Trust an unanswered read whenever probes succeed.** Audits have the lowest priority, so a saturated link, or a node that receives only small packets, would quarantine every host. The read is repeated at client priority, and silence of a majority only raises an alert.
+- **Repeat an unanswered read after 4 s.** Reads that fail at once would reach quarantine in 16 s, before half a round shows that the node is at fault. The interval is 25 s.
+
+## Chunks that only offline hosts complete
+
+| Option | Result |
+| --- | --- |
+| A replicated mark that makes a piece live on an offline host | Overstates health when the host then dies, and no event corrects it |
+| Grant every unavailable chunk | Lost chunks occupy the workers and break `bounded_reads` |
+| The leader reads ten pieces of each chunk | Doubles the download, through one node |
+| One frame per offline host, and a flag in the leader's memory (chosen) | A failed attempt clears the flag, and the next sweep decides again |
+
+The first run of `scenarios/slow-sources.json` did not reach this code. Probes now wait 30 s, so hosts with 7 s latency were online again within 6 s. The flag matters for hosts that serve reads but fail probes.
