@@ -36,13 +36,15 @@ A reference lost from the spill would make a live piece look like garbage. So ea
 
 The fence argument does not depend on the age of the scan: later commits have epochs at or above the fence. The set of unavailable chunks does age, so a pass extends it every second. An earlier version compared counts, which missed one chunk that failed while another recovered.
 
-The spill alone, with 5,000 hosts and a 64 MiB heap; thread CPU time of one run on a loaded 8-core VM. A whole pass at these sizes was not measured.
+The spill alone, with 5,000 hosts and a 64 MiB heap; thread CPU time of one run on a loaded 8-core VM.
 
 | Chunks | References | Buffer and write, s | Read, s |
 | --- | --- | --- | --- |
 | 1 million | 30 million | 3.4 | 0.9 |
 | 3 million | 90 million | 8.7 | 2.6 |
 | 9 million | 270 million | 26.3 | 7.2 |
+
+A whole pass over 9 million chunks, with 270 million references and 2.5 million garbage pieces on 5,000 hosts, took 100 s and 128 s of process CPU time in a 2 GiB heap (one run, shared 8-core VM). The shard was real. Listings were computed in the same process, so the figure excludes the network and the hosts' disks. Command: `WIMBREL_LOG_LEVEL=WARN ./mvnw -pl testkit -am test -Dtest=CollectionPassBenchmark -Dsurefire.failIfNoSpecifiedTests=false`.
 
 ## Restoring moved chunks
 

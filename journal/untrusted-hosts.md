@@ -37,6 +37,8 @@ Three delays remain, all bounded, and none affects audits. Forty-eight hosts tha
 
 A stall counted as one failed audit per visit and node, and nothing reset the count. Now the count is 0 or 1. Each node sees only its own shards, so a release needs the consent of every shard's leader. Only a node that saw the failure proposes the end of a quarantine; others wait an hour.
 
+In a scenario with 12 of 60 hosts patched to ignore reads for 200 s, they were quarantined after 114–138 s, and released 32–50 s after the stall ended.
+
 | Check of a suspect host | Bytes, computed for 1.8 million pieces |
 | --- | --- |
 | Every piece, at 80 per second and shard | 1.4 TB |
@@ -59,4 +61,4 @@ Rejected or corrected on the way:
 | The leader reads ten pieces of each chunk | Doubles the download, through one node |
 | One frame per offline host, and a flag in the leader's memory (chosen) | A failed attempt clears the flag, and the next sweep decides again |
 
-The first run of `scenarios/slow-sources.json` did not reach this code. Probes now wait 30 s, so hosts with 7 s latency were online again within 6 s. The flag matters for hosts that serve reads but fail probes.
+The first run of `scenarios/slow-sources.json` did not reach this code. Probes now wait 30 s, so hosts with 7 s latency were online again within 6 s. The flag matters for hosts that serve reads but fail probes. With those 85 of 120 hosts patched to ignore probes instead, there were 125 grants below health 10, the last 5.1 s after the fault. All 200 chunks were repaired, at 2.62 reads each.

@@ -84,10 +84,14 @@ final class HostAudit {
     visitStartNanos = nowNanos;
     sampled |= !samples.isEmpty();
     PieceLocation failedPiece = incident == null ? null : incident.findPieceToRecheck();
-return new AuditVisit.Plan(
-        Stream.concat(Stream.ofNullable(unansweredPiece).map(piece -> piece.withHost(host)), samples.stream()).toList(),
+    return new AuditVisit.Plan(
+        Stream.concat(
+                Stream.ofNullable(unansweredPiece).map(piece -> piece.withHost(host)),
+                samples.stream())
+            .toList(),
         unansweredPiece == null ? Priority.MAINTENANCE : Priority.CLIENT,
-        unansweredCount >= FAILED_UNANSWERED_COUNT, failedPiece == null ? null : failedPiece.withHost(host));
+        unansweredCount >= FAILED_UNANSWERED_COUNT,
+        failedPiece == null ? null : failedPiece.withHost(host));
   }
 
   Outcome finishVisit(AuditVisit visit, long nowNanos) {

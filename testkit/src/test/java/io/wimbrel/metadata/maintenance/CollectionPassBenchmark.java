@@ -1,52 +1,52 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.protocol.v1.ClusterUpdate;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.io.TempDir;
-import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
-import io.wimbrel.protocol.config.ClusterConfig;
-import java.time.InstantSource;
-import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.PutFilesRequest;
-import io.wimbrel.metadata.fixtures.UnreplicatedLog;
-import java.util.concurrent.Executors;
-import io.wimbrel.protocol.node.AlertRegistry;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.InventoryPassRequest;
-import com.google.protobuf.ByteString;
-import io.wimbrel.metadata.shard.ShardReplica;
-import java.util.Map;
-import io.wimbrel.metadata.shard.ShardStateMachine;
-import java.time.Duration;
-import io.wimbrel.transfer.host.InventoryClient;
-import io.wimbrel.protocol.security.Secrets;
-import java.util.Arrays;
-import io.wimbrel.protocol.piece.InventoryEntry;
-import java.util.concurrent.Executor;
-import io.wimbrel.protocol.v1.RequestHeader;
-import io.wimbrel.protocol.node.EventSink;
-import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.protocol.v1.ClusterVersion;
-import it.unimi.dsi.fastutil.HashCommon;
-import io.wimbrel.protocol.v1.StoredPiece;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.NewFile;
-import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.v1.InventoryReport;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.wimbrel.protocol.v1.NewChunk;
-import java.nio.file.Path;
-import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import java.lang.reflect.InvocationHandler;
+import com.google.protobuf.ByteString;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.metadata.fixtures.UnreplicatedLog;
+import io.wimbrel.metadata.shard.ShardReplica;
+import io.wimbrel.metadata.shard.ShardStateMachine;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.FileInfo;
+import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.InventoryPassRequest;
+import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
+import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
+import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
+import io.wimbrel.protocol.v1.StoredPiece;
+import io.wimbrel.transfer.host.InventoryClient;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.reflect.InvocationHandler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures a leader's side of one collection pass: a real shard and 5,000 hosts whose listings are
@@ -69,25 +69,36 @@ class CollectionPassBenchmark {
   @Test
   void measurePass(@TempDir Path directory) {
     var random = new SplittableRandom(1);
-    Arrays.setAll(offsets, _ -> random.ints(0, HOST_COUNT).distinct().limit(config.totalPieces()).toArray());
-    try (var stateMachine = new ShardStateMachine(0, config, directory.resolve("shard"), EventSink.DISABLED);
+    Arrays.setAll(
+        offsets, _ -> random.ints(0, HOST_COUNT).distinct().limit(config.totalPieces()).toArray());
+    try (var stateMachine =
+            new ShardStateMachine(0, config, directory.resolve("shard"), EventSink.DISABLED);
         var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var shard =
           new ShardReplica(
-              stateMachine, new UnreplicatedLog<>(stateMachine), _ -> CompletableFuture.completedFuture(snapshot), InstantSource.system());
+              stateMachine,
+              new UnreplicatedLog<>(stateMachine),
+              _ -> CompletableFuture.completedFuture(snapshot),
+              InstantSource.system());
       stateMachine.startLeading(1);
       shard.synchronizeHosts(snapshot).join();
       int chunkCount = offsets.length * HOST_COUNT;
       for (int chunkNumber = 0; chunkNumber < chunkCount; chunkNumber += CHUNKS_PER_FILE) {
-        assertThat(shard.putFiles(createFile(chunkNumber, shard.getWriteEpoch())).join().getErrors(0)).isEmpty();
+        assertThat(
+                shard.putFiles(createFile(chunkNumber, shard.getWriteEpoch())).join().getErrors(0))
+            .isEmpty();
       }
-      var inventory = new ShardInventory(createContext(directory, executor), shard, System::nanoTime);
+      var inventory =
+          new ShardInventory(createContext(directory, executor), shard, System::nanoTime);
 
       long startNanos = System.nanoTime();
       Duration startCpuTime = getCpuTime();
       InventoryReport report =
           inventory.runRequestedPass(
-              InventoryPassRequest.newBuilder().setMode(Mode.COLLECT).setMaxPieces(Integer.MAX_VALUE).build());
+              InventoryPassRequest.newBuilder()
+                  .setMode(Mode.COLLECT)
+                  .setMaxPieces(Integer.MAX_VALUE)
+                  .build());
       LOG.warn(
           "A pass over {} chunks took {} and {} of CPU time",
           chunkCount,
@@ -105,20 +116,25 @@ class CollectionPassBenchmark {
         Reflection.newProxy(
             HostRegistry.class,
             (proxy, method, arguments) ->
-                method.isDefault() ? InvocationHandler.invokeDefault(proxy, method, arguments) : snapshot);
+                method.isDefault()
+                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                    : snapshot);
     InventoryClient client =
         Reflection.newProxy(
             InventoryClient.class,
             (_, method, arguments) ->
                 CompletableFuture.completedFuture(
                     method.getName().equals("listPieces")
-                        ? listPieces(((HostRecord) arguments[0]).getStatus().getHostId(), (Long) arguments[2])
+                        ? listPieces(
+                            ((HostRecord) arguments[0]).getStatus().getHostId(),
+                            (Long) arguments[2])
                         : arguments[2]));
     return new MaintenanceContext(
         config,
         cluster,
         client,
-        new PieceChecker(client, new ChunkCodecFactory(config.toErasureScheme(), new byte[32]), executor),
+        new PieceChecker(
+            client, new ChunkCodecFactory(config.toErasureScheme(), new byte[32]), executor),
         new AlertRegistry(),
         EventSink.DISABLED,
         directory,
@@ -133,7 +149,8 @@ class CollectionPassBenchmark {
     int endRow = (int) Math.min(offsets.length, cursor + 128);
     for (int row = (int) cursor; row < endRow; row++) {
       for (int pieceIndex = 0; pieceIndex < config.totalPieces(); pieceIndex++) {
-        int chunkNumber = row * HOST_COUNT + Math.floorMod(hostId - 1 - offsets[row][pieceIndex], HOST_COUNT);
+        int chunkNumber =
+            row * HOST_COUNT + Math.floorMod(hostId - 1 - offsets[row][pieceIndex], HOST_COUNT);
         entries.add(new InventoryEntry(toChunkId(chunkNumber), pieceIndex, 1, false));
       }
     }
@@ -144,13 +161,21 @@ class CollectionPassBenchmark {
   }
 
   private PutFilesRequest createFile(int firstChunkNumber, long epoch) {
-    var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey("file-" + firstChunkNumber).setSize(CHUNKS_PER_FILE));
+    var file =
+        NewFile.newBuilder()
+            .setInfo(
+                FileInfo.newBuilder().setKey("file-" + firstChunkNumber).setSize(CHUNKS_PER_FILE));
     for (int number = firstChunkNumber; number < firstChunkNumber + CHUNKS_PER_FILE; number++) {
-      NewChunk.Builder chunk = file.addChunksBuilder().setChunkId(toChunkId(number)).setLength(1).setEpoch(epoch);
+      NewChunk.Builder chunk =
+          file.addChunksBuilder().setChunkId(toChunkId(number)).setLength(1).setEpoch(epoch);
       chunk.setSalt(ByteString.copyFrom(Secrets.generateBytes(ChunkCodecFactory.SALT_BYTES)));
       for (int pieceIndex = 0; pieceIndex < config.totalPieces(); pieceIndex++) {
         int hostId = 1 + (number + offsets[number / HOST_COUNT][pieceIndex]) % HOST_COUNT;
-        chunk.addPieces(StoredPiece.newBuilder().setPieceIndex(pieceIndex).setHostId(hostId).setBootId(BOOT_ID));
+        chunk.addPieces(
+            StoredPiece.newBuilder()
+                .setPieceIndex(pieceIndex)
+                .setHostId(hostId)
+                .setBootId(BOOT_ID));
       }
     }
     var header = RequestHeader.newBuilder().setSubscriberId(1).setRequestId(Rpcs.newRequestId());
@@ -158,9 +183,19 @@ class CollectionPassBenchmark {
   }
 
   private static ClusterSnapshot createSnapshot() {
-    var update = ClusterUpdate.newBuilder().setVersion(ClusterVersion.newBuilder().setVersion(1).setHostEventSequence(1));
+    var update =
+        ClusterUpdate.newBuilder()
+            .setVersion(ClusterVersion.newBuilder().setVersion(1).setHostEventSequence(1));
     for (int hostId = 1; hostId <= HOST_COUNT; hostId++) {
-      update.addHostsBuilder().setVersion(1).setStatus(HostStatus.newBuilder().setHostId(hostId).setOnline(true).setBootId(BOOT_ID).setEventSequence(1));
+      update
+          .addHostsBuilder()
+          .setVersion(1)
+          .setStatus(
+              HostStatus.newBuilder()
+                  .setHostId(hostId)
+                  .setOnline(true)
+                  .setBootId(BOOT_ID)
+                  .setEventSequence(1));
     }
     return ClusterSnapshot.EMPTY.applyUpdate(update.build());
   }

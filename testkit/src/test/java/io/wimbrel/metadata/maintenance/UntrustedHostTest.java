@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.transfer.host.HostException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.link.Priority;
@@ -8,6 +7,7 @@ import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
+import io.wimbrel.transfer.host.HostException;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +39,8 @@ class UntrustedHostTest {
             return null;
           }
           changeBootId();
-          return CompletableFuture.failedFuture(new HostException(HostException.Code.TIMEOUT, "injected"));
+          return CompletableFuture.failedFuture(
+              new HostException(HostException.Code.TIMEOUT, "injected"));
         };
     changeBootId();
     fixture.runJobs(Duration.ofMinutes(2));
