@@ -3,15 +3,21 @@ package io.wimbrel.protocol.link;
 /** The schedulers of both directions of one host's, worker's or gateway's network link. */
 public record Link(LinkScheduler inbound, LinkScheduler outbound) {
   private static final RateController.Settings HOST_SETTINGS =
-      new RateController.Settings(0, 1, 256 << 10, 1);
+      new RateController.Settings(0, 1, 0, 256 << 10, 1);
 
   /**
    * A client exchanges pieces with tens of hosts at once. Its delay samples include their queues,
    * so it reacts only to a longer delay that several transfers share. A shortage of CPU causes such
-   * a delay too, so its limit expires while it is idle.
+   * a delay too, so its limit expires while it is idle. The smallest slices come from slow hosts,
+   * whose own queues are longer, so they are no evidence.
    */
   private static final RateController.Settings CLIENT_SETTINGS =
-      new RateController.Settings(3 * RateController.TARGET_DELAY_NANOS / 2, 4, 256 << 20, 2);
+      new RateController.Settings(
+          3 * RateController.TARGET_DELAY_NANOS / 2,
+          4,
+          5 * LinkScheduler.MIN_SLICE_BYTES / 4,
+          256 << 20,
+          2);
 
   public static Link createHostLink(TaskTimer timer) {
     return new Link(

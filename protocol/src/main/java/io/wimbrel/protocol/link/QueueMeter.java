@@ -9,6 +9,9 @@ import java.util.Set;
  */
 final class QueueMeter {
 
+  /** A queue that too few flows have met for this long no longer stands. */
+  private static final double EXPIRY_NANOS = 1e9;
+
   private final RateController.Settings settings;
   private final Set<Flow> intervalFlows = new HashSet<>();
   private long intervalStartNanos;
@@ -37,16 +40,19 @@ final class QueueMeter {
     externalNanos = standingDelayNanos;
   }
 
-  void recordDelay(Flow flow, long delayNanos, double intervalNanos, long nowNanos) {
+  void recordDelay(Flow flow, int byteCount, long delayNanos, double intervalNanos, long nowNanos) {
     externalNanos = Math.min(externalNanos, delayNanos);
     intervalDelayNanos = Math.min(intervalDelayNanos, delayNanos);
     standingDelayNanos = Math.min(standingDelayNanos, delayNanos);
-    if (intervalFlows.size() < settings.minFlowCount()) {
+    if (intervalFlows.size() < settings.minFlowCount() && byteCount >= settings.minSampleBytes()) {
       intervalFlows.add(flow);
     }
     if (nowNanos - intervalStartNanos >= intervalNanos
         && intervalFlows.size() == settings.minFlowCount()) {
       standingDelayNanos = intervalDelayNanos;
+      startInterval(nowNanos);
+    } else if (nowNanos - intervalStartNanos >= Math.max(intervalNanos, EXPIRY_NANOS)) {
+      standingDelayNanos = 0;
       startInterval(nowNanos);
     }
   }

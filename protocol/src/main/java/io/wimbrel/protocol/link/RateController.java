@@ -16,11 +16,16 @@ final class RateController {
    *
    * @param peerDelayNanos delay up to this is attributed to the peers' links
    * @param minFlowCount a queue stands only if this many flows meet it
+   * @param minSampleBytes a flow counts only with a slice of this size
    * @param initialWindowBytes the most bytes that enter an idle link before one has arrived
    * @param idleGrowth the factor by which the capacity rises in each idle second
    */
   record Settings(
-      long peerDelayNanos, int minFlowCount, int initialWindowBytes, double idleGrowth) {}
+      long peerDelayNanos,
+      int minFlowCount,
+      int minSampleBytes,
+      int initialWindowBytes,
+      double idleGrowth) {}
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
@@ -154,7 +159,8 @@ final class RateController {
       queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
       return;
     }
-    queue.recordDelay(flow, delayNanos, INTERVAL_LENGTH * getTargetNanos(), deliveryTimeNanos);
+    queue.recordDelay(
+        flow, byteCount, delayNanos, INTERVAL_LENGTH * getTargetNanos(), deliveryTimeNanos);
     roundBytes += byteCount;
     roundNanos += elapsedNanos;
     if (queue.getQueueNanos() >= getTargetNanos() / 2) {
