@@ -87,13 +87,14 @@ One run each, on an 8-core machine with a load average of up to 30, so only coun
 | Build | Threshold | Piece transfers | Expected at risk after an 8% outage, per million | Stored pieces |
 | --- | --- | --- | --- | --- |
 | `0529017` | 25 | 79,949 | 1,425 | 150,736 |
+| New indexes | 25 | 32,713 | 501 | 126,009 |
 | New indexes | 27 | 52,247 | 60 | 130,589 |
 
-The run at 27 was terminated during its final read-back, so it has no verdict. Its history shows no violation before that moment. This churn keeps more hosts temporarily offline than the simulated one (5% against 2%), which favors new indexes, and 150 s is a short warm-up.
+The runs at 25 passed. The new build also has faster detection and other transfer code; `host_return_timeout_s: 0` would isolate the policy, and was not run. The run at 27 was terminated during its final read-back, so it has no verdict. Its history shows no violation before that moment. This churn keeps more hosts temporarily offline than the simulated one (5% against 2%), which favors new indexes, and 150 s is a short warm-up.
 
 ### Targets that are not shown
 
-- **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, and 194 at threshold 27: the gain shrinks as the outage grows. Neither run reached safety, in 40 and 50 s, because the accelerated churn continued and kept taking chunks from 20 to 19. `churn-long.json` has slower churn and ten times the chunks, and has not been run.
+- **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, 240 at threshold 25 and 194 at 27: the gain shrinks as the outage grows. No run reached safety in the remaining 40 or 50 s. The accelerated churn continued, and probably kept taking chunks from 20 to 19. `churn-long.json` has slower churn and ten times the chunks, and has not been run.
 - **No host returns.** Only simulated, where traffic and risk equal those of `discard`.
 - **300 million chunks.** `bench health --surplus-pieces 10` ran only at [an eighth of the size](provider-spread.md), where surplus added 11% to the CPU time of an outage and 0.3% to the heap. The full size took 0.91 to 0.94 s before, so it may now exceed 1 s.
 
