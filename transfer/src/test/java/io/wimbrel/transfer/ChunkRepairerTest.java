@@ -69,6 +69,20 @@ class ChunkRepairerTest {
   }
 
   @Test
+  void hedgesASourceThatWithholdsItsLastByte() {
+    ChunkRecord chunk = fixture.writeChunk(createPlaintext(200_000));
+    fixture.takeOffline(chunk, 0, 19);
+    long pieceBytes = fixture.startRepair(chunk).join().downloadedBytes() / 10;
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = (int) pieceBytes - 1;
+    fixture.injectFault(chunk, 19, 20, Fault.STALLED);
+    // A quarantined source is requested only by a hedge.
+    fixture.changeStatus(List.of(chunk.getHostIds(29)), status -> status.setQuarantined(true));
+
+    assertThat(fixture.startRepair(chunk).join().outcome()).isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
   void detectsBlockedChunkBeforeDownloading() {
     fixture.takeOffline(record, 0, 5);
     fixture.changeStatus(spareHosts, status -> status.setFull(true));

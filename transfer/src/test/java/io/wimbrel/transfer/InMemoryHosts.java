@@ -52,6 +52,9 @@ public final class InMemoryHosts implements HostClient {
   /** When false, a cancelled request still delivers its response. */
   volatile boolean cancellationEnabled = true;
 
+  /** The progress of every pending transfer. */
+  volatile int transferredBytes;
+
   private final Map<Location, byte[]> pieces = new ConcurrentHashMap<>();
 
   byte[] getPiece(int hostId, PieceKey key) {
@@ -110,6 +113,11 @@ public final class InMemoryHosts implements HostClient {
           pieces.put(new Location(host.getStatus().getHostId(), key), sealedPiece.clone());
           return BOOT_ID;
         });
+  }
+
+  @Override
+  public int getTransferredBytes(CompletableFuture<?> response) {
+    return transferredBytes;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
 import io.wimbrel.protocol.piece.HostIdentities;
 import io.wimbrel.protocol.v1.HostRecord;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ class PieceServerTest implements FrameCodec.Listener {
   private final PieceServer server = new PieceServer(1, 1500, Duration.ofSeconds(1));
   private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
   private final int port = openListener(server);
+  private int creditBytes;
 
   @AfterEach
   void closeServer() {
@@ -73,6 +75,49 @@ class PieceServerTest implements FrameCodec.Listener {
     }
   }
 
+  @Test
+  void givesTheMemoryOfAStalledSlicedWriteToASlowOne() throws Exception {
+    int payloadBytes = 1 << 20;
+    try (var largeServer = new PieceServer(1, 3 * payloadBytes / 2, Duration.ofSeconds(1));
+        Socket stalled = openSocket(openListener(largeServer))) {
+      sendFrame(stalled, exchangeHellos(stalled), Frame.Type.WRITE, 0, payloadBytes);
+      assertThat(stalled.getInputStream().readAllBytes()).as("credit").isNotEmpty();
+
+      try (Socket socket = openSocket(stalled.getPort())) {
+        FrameCodec codec = exchangeHellos(socket);
+        sendFrame(socket, codec, Frame.Type.WRITE, 0, payloadBytes);
+        int offset = 0;
+        while (offset < payloadBytes) {
+          while (creditBytes == offset) {
+            codec.decodeBytes(
+                Unpooled.buffer(1)
+                    .writeByte(new DataInputStream(socket.getInputStream()).readByte()));
+          }
+          int length = Math.min(creditBytes - offset, 30_000);
+          sendFrame(socket, codec, Frame.Type.SLICE, offset, length);
+          offset += length;
+          Thread.sleep(length / 300);
+        }
+        assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(payloadBytes);
+      }
+    }
+  }
+
+  private FrameCodec exchangeHellos(Socket socket) throws IOException {
+    var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
+    codec.decodeBytes(
+        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.HELLO_BYTES)));
+    codec.encodeHello().readBytes(socket.getOutputStream(), FrameCodec.HELLO_BYTES);
+    return codec;
+  }
+
+  private static void sendFrame(
+      Socket socket, FrameCodec codec, Frame.Type type, int offset, int length) throws IOException {
+    var frame = new Frame(type, Priority.CLIENT, 1, Frame.NO_KEY, offset, 0, length);
+    ByteBuf bytes = codec.encodeFrame(Unpooled.buffer(), frame, new byte[frame.getInlineLength()]);
+    bytes.readBytes(socket.getOutputStream(), bytes.readableBytes()).release();
+  }
+
   private int openListener(PieceServer target) {
     return target
         .openListener(
@@ -92,11 +137,8 @@ class PieceServerTest implements FrameCodec.Listener {
   }
 
   private ByteBuf encodeWrite(Socket socket, int payloadBytes) throws IOException {
-    var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, this);
-    codec.decodeBytes(
-        Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(FrameCodec.HELLO_BYTES)));
+    FrameCodec codec = exchangeHellos(socket);
     return Unpooled.wrappedBuffer(
-        codec.encodeHello(),
         codec.encodeFrame(
             Unpooled.buffer(),
             new Frame(Frame.Type.CANCEL, Priority.CLIENT, 1, Frame.NO_KEY, 0, 0, 0),
@@ -109,9 +151,13 @@ class PieceServerTest implements FrameCodec.Listener {
 
   @Override
   public FrameCodec.Admission admitFrame(Frame frame) {
-    return FrameCodec.Admission.SKIP;
+    return FrameCodec.Admission.ACCEPT;
   }
 
   @Override
-  public void handleFrame(Frame frame, byte[] payload) {}
+  public void handleFrame(Frame frame, byte[] payload) {
+    if (frame.type() == Frame.Type.CREDIT) {
+      creditBytes = (int) frame.firstArgument();
+    }
+  }
 }

@@ -75,7 +75,10 @@ public final class LinkScheduler {
   synchronized void setLimit(Flow flow, int offset) {
     flow.limitBytes = Math.min(offset, flow.totalBytes);
     queue.updateFlow(flow);
-    grantSlices(timer.getTimeNanos());
+    long nowNanos = timer.getTimeNanos();
+    grantSlices(nowNanos);
+    // While TCP limits a connection, its flows have a limit only between two ticks.
+    grantDueKeepalive(flow, nowNanos);
   }
 
   synchronized void recordDelivery(Flow flow, int offset, long queueNanos, long receiptQueueNanos) {
@@ -156,6 +159,14 @@ public final class LinkScheduler {
     grantSlices(timer.getTimeNanos());
   }
 
+  private void grantDueKeepalive(Flow flow, long nowNanos) {
+    if (flow.isReady()
+        && flow.getInFlightBytes() == 0
+        && nowNanos - flow.grantTimeNanos >= KEEPALIVE_INTERVAL.toNanos()) {
+      var _ = grantBytes(flow, KEEPALIVE_BYTES, nowNanos);
+    }
+  }
+
   /** Grants about sliceBytes, and returns the exact number. */
   private int grantBytes(Flow flow, int sliceBytes, long nowNanos) {
     int byteCount = chooseSliceLength(flow.limitBytes - flow.grantedBytes, sliceBytes);
@@ -202,11 +213,7 @@ public final class LinkScheduler {
           && nowNanos - flow.progressTimeNanos > controller.getStallTimeoutNanos()) {
         changeFlow(flow, () -> flow.stalled = true);
       }
-      if (flow.isReady()
-          && flow.getInFlightBytes() == 0
-          && nowNanos - flow.grantTimeNanos >= KEEPALIVE_INTERVAL.toNanos()) {
-        var _ = grantBytes(flow, KEEPALIVE_BYTES, nowNanos);
-      }
+      grantDueKeepalive(flow, nowNanos);
     }
     grantSlices(nowNanos);
     tickScheduled = false;

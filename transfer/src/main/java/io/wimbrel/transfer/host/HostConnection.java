@@ -39,6 +39,12 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
   /** A connection that answers nothing for this long is replaced, because its path may be dead. */
   static final Duration MAX_SILENCE = Duration.ofSeconds(30);
 
+  /**
+   * Receipts, credit and probes are written even to a full socket, so a host that sends without
+   * reading could exhaust the memory. Requests and slices queue less than a quarter of this.
+   */
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
+
   private final HostRecord host;
   private final LongSupplier clock;
   private final Runnable closeListener;
@@ -309,7 +315,12 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
       ReferenceCountUtil.release(message);
     }
     silentNanos = 0;
-    if (blocked) {
+    if (context.channel().isActive()
+        && context.channel().bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      close(
+          HostException.Code.TIMEOUT,
+          "the host does not read: over " + MAX_UNSENT_BYTES + " bytes are unsent");
+    } else if (blocked) {
       sendQueuedCalls();
     } else {
       session.flushFrames();

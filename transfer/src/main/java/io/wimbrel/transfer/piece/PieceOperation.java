@@ -388,8 +388,11 @@ public abstract class PieceOperation<R> {
     double remainingNanos =
         (double) ageNanos * (request.byteCount - transferredBytes) / transferredBytes;
     if (ageNanos / UNBUDGETED_HEDGE_FACTOR >= delayNanos) {
-      // A host may also take all bytes of a write, and never confirm it.
-      return remainingNanos == 0 || remainingNanos >= delayNanos;
+      // A host may also take all bytes of a write and never confirm it, or trickle the last bytes,
+      // which its mean rate hides. So that rate defers the hedge by at most one further delay.
+      return remainingNanos == 0
+          || remainingNanos >= delayNanos
+          || ageNanos / (UNBUDGETED_HEDGE_FACTOR + 1) >= delayNanos;
     }
     return ageNanos >= delayNanos
         && remainingNanos * policy.hedgeFactor() >= delayNanos

@@ -1,0 +1,21 @@
+package io.wimbrel.transfer;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ConfigFiles;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransferWarmupTest {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void completesWithAndWithoutSparePieces(int repairThreshold) {
+    ClusterConfig config =
+        ConfigFiles.createStandaloneConfig(
+            ConfigFiles.createErasureOverrides(2, 4, 3, repairThreshold));
+    assertThatCode(() -> TransferWarmup.runWarmup(config, CompletableFuture.completedFuture(true)))
+        .doesNotThrowAnyException();
+  }
+}
