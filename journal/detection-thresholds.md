@@ -40,3 +40,9 @@ No option marked a running host offline. The three changes of the second row wer
 ## Cost
 
 A nearby host that stalls for more than 1.8 s is now marked offline until it answers; the limit was 2.6 s. Clusters below 1,000 hosts send up to 500 probes/s.
+
+Faster probes would let hosts that change their boot ids cause a host event on every tick, each of which discards the scheduler's queue. Updates of online hosts are therefore committed together, at most twice a second.
+
+## Real processes
+
+One run with 100 hosts on loopback, on a shared machine: 3 and then 8 failed hosts were all marked about 2.0 s after a first unanswered probe. A host whose latency rose to 7 s was offline for 5.1 s, until its first late answer, and then stayed online as `slow`.

@@ -35,7 +35,8 @@ export function drawHistogram(counts) {
   drawChart("histogram", options, [[...counts.keys()], ...Object.keys(COLORS).map(selectCounts)]);
 }
 
-// A sample holds until the next one, and the last one until now. Unknown health is a grey band.
+// A sample holds until the next one, and the last one until now. Unknown health is a grey band,
+// hidden at first for five-minute peaks, because under churn most of them include an unknown second.
 export async function refreshTimeline(id, range) {
   const recorded = await fetchResult("samples", { range });
   const samples = [...recorded, ...recorded.slice(-1).map((last) => ({ ...last, time: Math.max(Date.now(), new Date(last.time)) }))];
@@ -45,7 +46,7 @@ export async function refreshTimeline(id, range) {
     series: [
       {},
       ...BACKLOG_LEVELS.map((level) => createSeries({ label: LEVEL_LABELS[level] ?? level, stroke: COLORS[level] })),
-      createSeries({ label: "unknown", scale: "unknown", width: 0, fill: "#56627333" }),
+      createSeries({ label: "unknown", show: range === "recent", scale: "unknown", width: 0, fill: "#56627333" }),
     ],
   };
   drawChart(id, options, [

@@ -2,7 +2,7 @@
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 export const formatChunks = (count) => `${formatCount(count)} ${count === 1 ? "chunk" : "chunks"}`;
-export const formatTime = (time) => (time ? new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "medium" }) : "");
+export const formatTime = (time) => (time ? new Date(time).toLocaleString([], { dateStyle: "short", timeStyle: "medium", hourCycle: "h23" }) : "");
 export const formatIdentifier = (name) => name.replaceAll("_", " ");
 
 export function formatBytes(byteCount) {

@@ -26,7 +26,7 @@ function createImpact(impact, parameters) {
       `and ${formatCount(impact.degraded_chunks)} to repair, which transfers about ${formatBytes(impact.estimated_repair_bytes)}.`,
     ),
     createElement("p", {}, ...impact.health_histogram.flatMap((count, health) => (count > 0 ? createElement("span", { className: "count" }, createHealthBadge(health), ` ${formatChunks(count)}`) : []))),
-    createEntryTable(impact.worst_files),
+    impact.worst_files.length > 0 ? createEntryTable(impact.worst_files) : createElement("p", {}, "No file loses a live piece."),
   ];
 }
 

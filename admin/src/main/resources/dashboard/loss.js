@@ -33,8 +33,8 @@ function createRecoveryTable({ recovery }) {
 function createFilePage({ files, next, subscriber }) {
   return [
     subscriber ? createElement("p", {}, "Showing ", createElement("b", {}, subscriber), ". ", createPageLink("All subscribers", "")) : "",
+    next ? createElement("p", {}, createPageLink("Next page", subscriber, next)) : "",
     createTable(["Health", "Size", "Path"], files.map((file) => [file.undecodable ? "undecodable" : createHealthBadge(file.health), formatBytes(file.bytes), createPathLink(file.path)])),
-    next ? createElement("p", { id: "loss-next" }, createPageLink("Next page", subscriber, next)) : "",
   ];
 }
 

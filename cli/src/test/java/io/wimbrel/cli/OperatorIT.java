@@ -191,6 +191,9 @@ class OperatorIT {
     }
     assertThat(sendRequest("/metrics/cluster", getToken()).body())
         .contains("wimbrel_cluster_chunks{health=\"30\"}", "wimbrel_cluster_repaired_chunks_total");
+    assertThat(
+            sendRequest("/api/v1/hosts?" + "host=1&".repeat(5000) + "host=999", getToken()).body())
+        .contains("host 999 is not registered");
     assertThat(sendRequest("/api/v1/files?limit=many", getToken()).body())
         .contains("limit", "many");
   }

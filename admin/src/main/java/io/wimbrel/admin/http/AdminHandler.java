@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates and routes admin requests. Only readiness and static assets need no token. */
 public final class AdminHandler implements HttpHandler {
+  /**
+   * The decoder silently drops parameters beyond this count; the server limits the request size.
+   */
+  private static final int MAX_PARAMETERS = Integer.MAX_VALUE;
+
   private static final String TEXT = "text/plain";
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4";
 
@@ -114,7 +119,10 @@ public final class AdminHandler implements HttpHandler {
         default ->
             createResult(
                 new ApiRequest(
-                        access, new QueryStringDecoder(exchange.getRequestURI()).parameters())
+                        access,
+                        new QueryStringDecoder(
+                                exchange.getRequestURI(), StandardCharsets.UTF_8, MAX_PARAMETERS)
+                            .parameters())
                     .runQuery(path));
       };
     } catch (RuntimeException e) {

@@ -74,14 +74,26 @@ public record ShardSurvey(
       }
       Uninterruptibles.sleepUninterruptibly(CATCH_UP_POLL_INTERVAL);
     }
-    if (!errors.isEmpty()) {
-      reasons.add("shards " + errors.keySet() + " do not answer");
+    List<ShardStatus> shards = List.copyOf(statuses.values());
+    reasons.addAll(listShardProblems(shards, errors.keySet(), laggingIds));
+    return new ShardSurvey(snapshot, shards, errors, new HealthCertainty(reasons));
+  }
+
+  static List<String> listShardProblems(
+      List<ShardStatus> shards, Set<Integer> unreachableIds, Set<Integer> laggingIds) {
+    List<String> problems = new ArrayList<>();
+    if (!unreachableIds.isEmpty()) {
+      problems.add("shards " + unreachableIds + " do not answer");
     }
     if (!laggingIds.isEmpty()) {
-      reasons.add("shards " + laggingIds + " have not applied the latest host event");
+      problems.add("shards " + laggingIds + " have not applied the latest host event");
     }
-    return new ShardSurvey(
-        snapshot, List.copyOf(statuses.values()), errors, new HealthCertainty(reasons));
+    shards.stream()
+        .flatMap(shard -> shard.getLeaderAlertsList().stream())
+        .filter(alert -> alert.getName().equals("audits_overdue"))
+        .findFirst()
+        .ifPresent(alert -> problems.add(alert.getMessage()));
+    return problems;
   }
 
   /** Returns no problem as soon as one failure detector has evidence for every online host. */

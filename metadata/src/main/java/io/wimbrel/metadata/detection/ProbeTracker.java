@@ -46,6 +46,9 @@ final class ProbeTracker {
   private static final long STATISTICS_INTERVAL_NANOS = SECONDS.toNanos(15);
   private static final int CONTROL_HOST_COUNT = 8;
 
+  /** Limits the host events that online hosts can cause by changing their boot ids or space. */
+  private static final long ONLINE_UPDATE_INTERVAL_NANOS = SECONDS.toNanos(1) / 2;
+
   /** A new connection takes three round trips until its first probe is answered. */
   private static final int CONFIRMATION_ROUND_TRIPS = 4;
 
@@ -84,6 +87,7 @@ final class ProbeTracker {
   private long lastTickNanos;
   private long lastSweepNanos;
   private long lastStatisticsNanos;
+  private long lastOnlineUpdateNanos;
   private long lastAnswerNanos;
   private long lastAnsweredProbeSentNanos;
 
@@ -91,6 +95,7 @@ final class ProbeTracker {
     lastTickNanos = nowNanos;
     lastSweepNanos = nowNanos;
     lastStatisticsNanos = nowNanos;
+    lastOnlineUpdateNanos = nowNanos;
     lastAnswerNanos = nowNanos;
     lastAnsweredProbeSentNanos = nowNanos;
   }
@@ -328,7 +333,8 @@ final class ProbeTracker {
         space.differsFrom(recordedSpace, record.getCapacityBytes() / 100)
             || Math.abs(latencyMs - record.getProbeLatencyMs())
                 > 50 + record.getProbeLatencyMs() / 2;
-    if (statusChanged || (statisticsDue && statisticsChanged)) {
+    if ((statusChanged && (!status.getOnline() || admitOnlineUpdate()))
+        || (statisticsDue && statisticsChanged)) {
       changes.add(
           HostChange.newBuilder()
               .setHostId(status.getHostId())
@@ -341,6 +347,14 @@ final class ProbeTracker {
               .setProbeLatencyMs(latencyMs)
               .build());
     }
+  }
+
+  /** Admits all updates of one tick per ONLINE_UPDATE_INTERVAL_NANOS. */
+  private boolean admitOnlineUpdate() {
+    if (lastTickNanos - lastOnlineUpdateNanos >= ONLINE_UPDATE_INTERVAL_NANOS) {
+      lastOnlineUpdateNanos = lastTickNanos;
+    }
+    return lastOnlineUpdateNanos == lastTickNanos;
   }
 
   private int countOnlineHosts(Predicate<HostObservation> condition) {

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.FileTotals;
@@ -29,8 +30,10 @@ import java.util.function.IntFunction;
 final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServiceImplBase {
   private final IntFunction<ShardReplica> replicas;
   private final String nodeName;
+  private final AlertRegistry alerts;
 
-  ShardHealthRpcService(IntFunction<ShardReplica> replicas, String nodeName) {
+  ShardHealthRpcService(IntFunction<ShardReplica> replicas, String nodeName, AlertRegistry alerts) {
+    this.alerts = alerts;
     this.replicas = replicas;
     this.nodeName = nodeName;
   }
@@ -38,7 +41,13 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
   @Override
   public void getShardStatus(ShardRequest request, StreamObserver<ShardStatus> observer) {
     respondWithQuery(
-        request.getShardId(), observer, state -> new HealthQueries(state).getShardStatus(nodeName));
+        request.getShardId(),
+        observer,
+        state ->
+            new HealthQueries(state)
+                .getShardStatus(nodeName).toBuilder()
+                    .addAllLeaderAlerts(alerts.listAlerts())
+                    .build());
   }
 
   @Override

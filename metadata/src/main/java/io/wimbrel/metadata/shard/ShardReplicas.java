@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
@@ -133,10 +134,10 @@ public final class ShardReplicas implements AutoCloseable {
     return replica;
   }
 
-  public List<BindableService> createServices() {
+  public List<BindableService> createServices(AlertRegistry alerts) {
     return List.of(
         new NamespaceRpcService(this::getShard),
-        new ShardHealthRpcService(this::getShard, context.name()));
+        new ShardHealthRpcService(this::getShard, context.name(), alerts));
   }
 
   @Override

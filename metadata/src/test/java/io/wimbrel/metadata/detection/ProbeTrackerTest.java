@@ -215,6 +215,18 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void limitsHostEventsFromChangingBootIds() {
+    int eventCount = 0;
+    for (int tick = 0; tick < 200; tick++) {
+      List<HostStatus> previous = hosts.stream().map(HostRecord::getStatus).toList();
+      bootId++;
+      advanceTime(ProbeTracker.TICK_INTERVAL.toMillis());
+      eventCount += previous.equals(hosts.stream().map(HostRecord::getStatus).toList()) ? 0 : 1;
+    }
+    assertThat(eventCount).isBetween(1, 21);
+  }
+
+  @Test
   void delegatesWhenMostHostsAnswerOnlyOtherObservers() {
     latencyMs = hostId -> hostId <= 30 ? 20 : SILENT;
     confirmerLatencyMs = _ -> 20;
