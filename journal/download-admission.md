@@ -6,7 +6,7 @@ In `restore-peak`, 421 of 2,917 requests failed, some after their first byte. A 
 
 ## Measurement
 
-An in-process gateway, whose chunk reader only waits for a uniformly random time. Poisson arrivals for 90 s; 1,333 files of 1 to 6 chunks of 7.5 MiB, 1.5 on average; Zipf 0.8. One run each, on a shared machine. Reads do not slow each other here, unlike on real links.
+An in-process gateway, whose chunk reader only waits for a uniformly random time. Poisson arrivals for 90 s; 1,333 files of 1 to 6 chunks of 7.5 MiB, 1.5 on average; Zipf 0.8. One run each, on a shared machine. Reads do not slow each other here, unlike on real links. These runs precede `BacklogLimit`, which at 18 chunks/s allows more than the memory does.
 
 | Reads/s; chunk time | Code; budget | Failed | p50 / p99 | Transfers per chunk requested |
 | --- | --- | --- | --- | --- |
@@ -34,3 +34,12 @@ Only the chosen ones were built.
 ## Overload
 
 Without a timeout, `slow-hosts-4005` showed a new failure: 33 uploads were rejected for an old write epoch. An upload committed its stored chunks only while it received bytes, so it now also commits while it waits.
+
+That was probably not the main cause. With 1 GiB of working memory, the gateway started so many transfers on the slow hosts that uploads took minutes, against a grace period of 60 s. Memory is the wrong limit for hosts' bandwidth. `BacklogLimit` now starts only what the hosts finished in about the last 15 s, plus the working memory of 16 reads. One run each, on a shared machine; the second also has the commits while waiting, and half an hour of unrelated changes:
+
+| `slow-hosts-4005` | Successful uploads of 167 | Old epoch | Read p99 | Gateway's peak resident size |
+| --- | --- | --- | --- | --- |
+| Limited by memory | 11 | 72 | 271 s | 2,793 MiB |
+| With `BacklogLimit` | 94 | 12 | 162 s | 1,090 MiB |
+
+Both pass `durable_upload`. In the second, 58 uploads failed and 5 downloads aborted because the scenario kills a gateway; no other download aborted.

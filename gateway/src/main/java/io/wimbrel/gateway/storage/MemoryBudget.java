@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.base.Ticker;
 import io.wimbrel.gateway.http.S3Error;
 import java.time.Duration;
 import java.util.Comparator;
@@ -62,6 +63,7 @@ public final class MemoryBudget {
   }
 
   private final long capacityBytes;
+  private final BacklogLimit backlogLimit;
   private final Holder holder;
   private final Duration waitTimeout;
   private final Set<Reservation> waiters = new LinkedHashSet<>();
@@ -72,6 +74,12 @@ public final class MemoryBudget {
   private long reservedBytes;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
+    this(capacityBytes, holder, waitTimeout, new BacklogLimit(capacityBytes, Ticker.systemTicker()));
+  }
+
+  /** Only small reservations may exceed backlogLimit. */
+  MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout, BacklogLimit backlogLimit) {
+    this.backlogLimit = backlogLimit;
     this.capacityBytes = capacityBytes;
     this.holder = holder;
     this.waitTimeout = waitTimeout;
@@ -140,8 +148,7 @@ public final class MemoryBudget {
     long smallBytes =
         Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
     synchronized (this) {
-      if ((waiters.isEmpty() || reservation.bytes <= smallBytes)
-          && tryGrantMemory(reservation, capacityBytes)) {
+      if (reservation.bytes <= smallBytes ? tryGrantMemory(reservation, capacityBytes) : (waiters.isEmpty() && tryGrantWithinBacklog(reservation))) {
         reservation.granted.complete(true);
         return reservation;
       }
@@ -152,6 +159,10 @@ public final class MemoryBudget {
       scheduleCheck(reservation, System.nanoTime() + waitTimeout.toNanos());
     }
     return reservation;
+  }
+
+  private boolean tryGrantWithinBacklog(Reservation reservation) {
+    return tryGrantMemory(reservation, Math.clamp(backlogLimit.getLimitBytes(), reservation.bytes, capacityBytes));
   }
 
   /** Grants reservation if it fits its subscriber's share and keeps the total within limitBytes. */
@@ -214,7 +225,7 @@ public final class MemoryBudget {
         next = waiter;
       }
     }
-    return next != null && tryGrantMemory(next, capacityBytes) ? next : null;
+    return next != null && tryGrantWithinBacklog(next) ? next : null;
   }
 
   private boolean fitsShare(Reservation reservation) {
@@ -233,6 +244,7 @@ public final class MemoryBudget {
     waiters.remove(reservation);
     if (reservations.remove(reservation)) {
       addReservedBytes(reservation, -reservation.bytes);
+backlogLimit.recordFinishedBytes(reservation.bytes);
     }
   }
 

@@ -22,6 +22,11 @@ public final class ObjectStore {
 
   private static final long COPY_BUFFER_CHUNKS = 2;
 
+  /** The working memory of two full prefetch windows, which an idle gateway starts at once. */
+  private static final long MIN_BACKLOG_CHUNKS = 32;
+
+  private static final long MIN_BACKLOG_BYTES = 64 << 20;
+
   private final MemoryBudget clientMemory;
   private final PlaintextBuffers buffers;
   private final Duration memoryTimeout;
@@ -42,7 +47,7 @@ public final class ObjectStore {
     this.memoryTimeout = memoryTimeout;
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
-    workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout);
+    workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout, new BacklogLimit(Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes), Ticker.systemTicker()));
     metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
     uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());
