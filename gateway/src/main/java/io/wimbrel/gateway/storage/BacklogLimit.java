@@ -24,7 +24,10 @@ final class BacklogLimit {
 
   void recordFinishedBytes(long bytes) {
     long nowNanos = clock.read();
-    finishedBytes = bytes + finishedBytes * Math.exp((double) (updatedAtNanos - nowNanos) / TIME_CONSTANT.toNanos());
+    finishedBytes =
+        bytes
+            + finishedBytes
+                * Math.exp((double) (updatedAtNanos - nowNanos) / TIME_CONSTANT.toNanos());
     updatedAtNanos = nowNanos;
   }
 

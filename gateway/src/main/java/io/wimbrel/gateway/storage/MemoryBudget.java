@@ -74,7 +74,8 @@ public final class MemoryBudget {
   private long reservedBytes;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
-    this(capacityBytes, holder, waitTimeout, new BacklogLimit(capacityBytes, Ticker.systemTicker()));
+    this(
+        capacityBytes, holder, waitTimeout, new BacklogLimit(capacityBytes, Ticker.systemTicker()));
   }
 
   /** Only small reservations may exceed backlogLimit. */
@@ -148,7 +149,9 @@ public final class MemoryBudget {
     long smallBytes =
         Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
     synchronized (this) {
-      if (reservation.bytes <= smallBytes ? tryGrantMemory(reservation, capacityBytes) : (waiters.isEmpty() && tryGrantWithinBacklog(reservation))) {
+      if (reservation.bytes <= smallBytes
+          ? tryGrantMemory(reservation, capacityBytes)
+          : (waiters.isEmpty() && tryGrantWithinBacklog(reservation))) {
         reservation.granted.complete(true);
         return reservation;
       }
@@ -162,7 +165,8 @@ public final class MemoryBudget {
   }
 
   private boolean tryGrantWithinBacklog(Reservation reservation) {
-    return tryGrantMemory(reservation, Math.clamp(backlogLimit.getLimitBytes(), reservation.bytes, capacityBytes));
+    return tryGrantMemory(
+        reservation, Math.clamp(backlogLimit.getLimitBytes(), reservation.bytes, capacityBytes));
   }
 
   /** Grants reservation if it fits its subscriber's share and keeps the total within limitBytes. */
@@ -244,7 +248,7 @@ public final class MemoryBudget {
     waiters.remove(reservation);
     if (reservations.remove(reservation)) {
       addReservedBytes(reservation, -reservation.bytes);
-backlogLimit.recordFinishedBytes(reservation.bytes);
+      backlogLimit.recordFinishedBytes(reservation.bytes);
     }
   }
 

@@ -47,7 +47,14 @@ public final class ObjectStore {
     this.memoryTimeout = memoryTimeout;
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
-    workingMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLUSTER, memoryTimeout, new BacklogLimit(Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes), Ticker.systemTicker()));
+    workingMemory =
+        new MemoryBudget(
+            memoryBytes / 2,
+            MemoryBudget.Holder.CLUSTER,
+            memoryTimeout,
+            new BacklogLimit(
+                Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes),
+                Ticker.systemTicker()));
     metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
     uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());

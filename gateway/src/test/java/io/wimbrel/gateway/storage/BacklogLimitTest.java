@@ -26,12 +26,20 @@ class BacklogLimitTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 10})
   void startsTransfersInProportionToCompletionRate(int transfersPerSecond) {
-    var budget = new MemoryBudget(1L << 40, MemoryBudget.Holder.CLUSTER, Duration.ZERO, new BacklogLimit(TRANSFER_BYTES, clock));
+    var budget =
+        new MemoryBudget(
+            1L << 40,
+            MemoryBudget.Holder.CLUSTER,
+            Duration.ZERO,
+            new BacklogLimit(TRANSFER_BYTES, clock));
     var requester = new Requester(new Bucket(null, Subscriber.getDefaultInstance()), null);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();
-      var _ = budget.reserveBytesUntil(requester, TRANSFER_BYTES, transfer).thenRun(() -> running.add(transfer));
+      var _ =
+          budget
+              .reserveBytesUntil(requester, TRANSFER_BYTES, transfer)
+              .thenRun(() -> running.add(transfer));
     }
     assertThat(running).hasSize(1);
 
