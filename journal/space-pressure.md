@@ -29,3 +29,7 @@ Reconciling only the host itself is not enough. Restored records name pieces tha
 ## The last resort
 
 Shards act independently. Each waits 10 s, so that the others delete their unneeded trash first, probes the host again, and deletes only its share of the lacking bytes. Listings carry no trash times, so it finds the oldest trash by dry runs with falling ages. It stops at the reserve, so uploads never displace trash that a backup needs.
+
+## Measured
+
+One run of `scenarios/trash-pressure.json` on a shared machine: ten provider outages of 12 s on 100 half-full hosts of 1 MiB, then the loss of 40 hosts. No guarantee was violated, the passes freed 32 MB, and time to safety was 5.0 s. But repair was then blocked at health 21 for about a minute, so the backlog took 72 s to drain, and 4 of 28 uploads failed. The likely cause, not confirmed: garbage newer than the last fence cannot be collected until writes in progress have had their 60 s, and a reserve of 52 kB does not cover that.
