@@ -34,3 +34,7 @@ The review found no wrong bytes, leaked buffer or deadlock. Each of these faults
 | A host that sent nearly all of a piece and trickled the rest was not hedged, because its mean rate predicted an early end. | The rate defers a hedge by at most one further delay. |
 | A host that sent 1-byte slices and read nothing made the client queue a 65-byte receipt for each. | The client closes the connection at 4 MiB of unsent bytes. |
 | Keepalive bytes were granted only at a tick, at which a sender with a full socket cannot use them. Its queued transfers could time out. | They are also granted when the socket becomes writable. |
+| With no other source or target, one byte per progress timeout held a repair or a download indefinitely. | An overdue request fails after 5 minutes plus 1 s per kB. |
+| An upload of no pieces reported that all hosts were full, which would mark its chunk as blocked. | It reports no full hosts. |
+
+Two weaknesses remain, found by reading only. A host that reports a very low rate and is chosen anyway becomes overdue only after hours. A client applies a host's `PRIORITY` frames to that host's own transfers.

@@ -47,6 +47,11 @@ public abstract class PieceOperation<R> {
   /** A request that is late by this further factor is hedged even without budget. */
   private static final int UNBUDGETED_HEDGE_FACTOR = 4;
 
+  /** An overdue request fails at this age plus the time that its bytes would take at 1 kB/s. */
+  private static final long OVERDUE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private static final long TIMEOUT_NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
+
   final TransferContext context;
   final TransferPolicy policy;
   final HostSurvey survey;
@@ -363,6 +368,7 @@ public abstract class PieceOperation<R> {
         context.suspects().suspectHost(request.host, request.startNanos);
       }
     }
+    expireTricklingRequests(nowNanos);
     if (!policy.awaitsOfflineHosts()) {
       expireOfflineRequests(nowNanos);
     }
@@ -397,6 +403,18 @@ public abstract class PieceOperation<R> {
     return ageNanos >= delayNanos
         && remainingNanos * policy.hedgeFactor() >= delayNanos
         && context.hedgeBudget().trySpendBytes(request.byteCount);
+  }
+
+  /** One byte per progress timeout would otherwise hold an operation that has no other host. */
+  private void expireTricklingRequests(long nowNanos) {
+    for (PieceRequest request : List.copyOf(pendingRequests)) {
+      if (request.overdue
+          && nowNanos - request.startNanos
+              > OVERDUE_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * getTransferredBytes(request)) {
+        failRequest(request, HostException.Code.TIMEOUT, nowNanos);
+        requireNonNull(request.response).cancel(false);
+      }
+    }
   }
 
   /** Keeps a transfer that cannot succeed from holding its slot until its requests time out. */

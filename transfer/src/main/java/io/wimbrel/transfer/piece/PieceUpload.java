@@ -186,7 +186,8 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       }
     }
     boolean allHostsFull =
-        storedPieces.isEmpty()
+        plan.pieceMask() != 0
+            && storedPieces.isEmpty()
             && refusalCount < MAX_REFUSAL_COUNT
             && Arrays.stream(requestCounts).allMatch(count -> count == 0);
     return new Result(storedPieces, allHostsFull, getStatistics());

@@ -1,0 +1,99 @@
+package io.wimbrel.transfer;
+
+import static io.wimbrel.transfer.TransferFixture.CONFIG;
+import static io.wimbrel.transfer.TransferFixture.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TaskTimer;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.transfer.InMemoryHosts.Fault;
+import io.wimbrel.transfer.fleet.HostTracker;
+import io.wimbrel.transfer.fleet.SuspectMonitor;
+import io.wimbrel.transfer.piece.HedgeBudget;
+import io.wimbrel.transfer.piece.PieceDownload;
+import io.wimbrel.transfer.piece.PieceUpload;
+import io.wimbrel.transfer.piece.StoredChunk;
+import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferMetrics;
+import io.wimbrel.transfer.piece.TransferPolicy;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs operations directly, on the system clock plus an offset. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PieceOperationTest implements TaskTimer {
+  private static final TransferPolicy POLICY =
+      TransferPolicy.createRepairPolicy(Priority.ofRepair(10, 20), true);
+
+  @AutoClose private final TransferFixture fixture = new TransferFixture(60);
+  private volatile long clockOffsetSeconds;
+
+  @Test
+  void tricklingSourceWithoutAlternativeFailsAtADeadlineThatItsBytesExtend() {
+    ChunkRecord record = fixture.writeChunk(TransferFixture.createPlaintext(2_000_000));
+    fixture.injectFault(record, 0, 1, Fault.STALLED);
+    fixture.injectFault(record, 10, 30, Fault.MISSING);
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = 150_000;
+    TransferContext context = createContext();
+    var chunk = new StoredChunk(SHARD_ID, 0, record, context.createCodec(record), (1L << 10) - 1);
+    CompletableFuture<PieceDownload.Result> download =
+        PieceDownload.forRepair(context, POLICY, chunk, 0)
+            .startOperation(new CompletableFuture<>());
+    await().until(() -> fixture.hosts.readCount.get() >= 10);
+
+    clockOffsetSeconds = 310;
+    await().during(1, TimeUnit.SECONDS).until(() -> !download.isDone());
+    clockOffsetSeconds = 451;
+
+    assertThat(download.join().sufficient()).isFalse();
+    assertThat(download.join().transportErrorMask()).isOne();
+    assertThat(fixture.hosts.pendingTransfers).isEmpty();
+  }
+
+  @Test
+  void uploadWithoutPiecesReportsNoFullHosts() {
+    TransferContext context = createContext();
+    var plan = new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[CONFIG.totalPieces()][], 0, 0, 1);
+    var upload = new PieceUpload(context, POLICY, plan, context.hosts().createPlacement(100, 1));
+
+    assertThat(upload.startOperation(new CompletableFuture<>()).join().allHostsFull()).isFalse();
+  }
+
+  private TransferContext createContext() {
+    var hosts = new HostTracker(CONFIG, this, ThreadLocalRandom::current);
+    hosts.updateHosts(fixture.hostRecords.values());
+    return new TransferContext(
+        CONFIG,
+        CONFIG.toErasureScheme(),
+        new ChunkCodecFactory(CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY),
+        fixture.hosts,
+        hosts,
+        new SuspectMonitor(fixture.hosts, fixture, this),
+        fixture,
+        new TransferMetrics(new SimpleMeterRegistry()),
+        new HedgeBudget(),
+        _ -> Runnable::run,
+        this,
+        ThreadLocalRandom::current);
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return System.nanoTime() + TimeUnit.SECONDS.toNanos(clockOffsetSeconds);
+  }
+
+  @Override
+  public Runnable scheduleTask(long delayNanos, Runnable task) {
+    return TaskTimer.createSystemTimer(ForkJoinPool.commonPool()).scheduleTask(delayNanos, task);
+  }
+}
