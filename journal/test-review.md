@@ -17,6 +17,8 @@ A changed fault test or checker must be as strict as before. An independent revi
 | `WorkerTest`, `PieceServerTest` | Were weaker: nothing tested the progress timeout or a slow sliced write. `HostConnectionTest` and `PieceServerTest` now do. |
 | Deleted tests | Four tested deleted classes. `TransferWarmupTest` did not, and is restored. |
 | `AuditTest` | Follows a new rule: a corrupt host's pieces stop counting at its quarantine, and are marked one by one within 3 simulated hours. |
+| `AuditTest`'s boot id assertion | Its removal is justified: ignoring a listing under another boot id let hosts evade audits. The test now requires that listing to count. A listing whose pages differ in boot id is still rejected. |
+| `AdoptionTest` | Follows a new rule: adoption writes nothing. The checker still requires a proposal and a confirmed copy. |
 | Seeds | No limit was raised, but some seeds draw other faults. Random scenarios replace the loss of all pieces by audit evasion, which includes that loss. Every third simulation seed also changes providers. |
 
 Three exemptions in `consistent_history` are wider than before. None can hide data loss.
