@@ -33,6 +33,7 @@ public final class Session implements FrameCodec.Listener {
   }
 
   private final Channel channel;
+  private final FrameCodec.Side side;
   private final Listener listener;
   private final FrameCodec codec;
   private final FrameWriter writer;
@@ -43,6 +44,7 @@ public final class Session implements FrameCodec.Listener {
   public Session(
       Channel channel, FrameCodec.Side side, HostRecord host, Link link, Listener listener) {
     this.channel = channel;
+    this.side = side;
     this.listener = listener;
     codec = new FrameCodec(side, host, this);
     writer = new FrameWriter(channel, codec);
@@ -138,7 +140,9 @@ public final class Session implements FrameCodec.Listener {
           receiver.findTarget(frame) == null
               ? FrameCodec.Admission.SKIP
               : FrameCodec.Admission.ACCEPT;
-      case CREDIT, RECEIPT, PRIORITY -> FrameCodec.Admission.ACCEPT;
+      case CREDIT, RECEIPT -> FrameCodec.Admission.ACCEPT;
+      case PRIORITY ->
+          side == FrameCodec.Side.HOST ? FrameCodec.Admission.ACCEPT : FrameCodec.Admission.SKIP;
       default -> listener.admitFrame(frame);
     };
   }

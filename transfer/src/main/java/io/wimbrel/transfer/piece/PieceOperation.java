@@ -47,8 +47,8 @@ public abstract class PieceOperation<R> {
   /** A request that is late by this further factor is hedged even without budget. */
   private static final int UNBUDGETED_HEDGE_FACTOR = 4;
 
-  /** An overdue request fails at this age plus the time that its bytes would take at 1 kB/s. */
-  private static final long OVERDUE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+  /** A request fails at this age plus the time that its bytes would take at 1 kB/s. */
+  private static final long TOTAL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private static final long TIMEOUT_NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -408,9 +408,8 @@ public abstract class PieceOperation<R> {
   /** One byte per progress timeout would otherwise hold an operation that has no other host. */
   private void expireTricklingRequests(long nowNanos) {
     for (PieceRequest request : List.copyOf(pendingRequests)) {
-      if (request.overdue
-          && nowNanos - request.startNanos
-              > OVERDUE_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * getTransferredBytes(request)) {
+      if (nowNanos - request.startNanos
+          > TOTAL_TIMEOUT_NANOS + TIMEOUT_NANOS_PER_BYTE * getTransferredBytes(request)) {
         failRequest(request, HostException.Code.TIMEOUT, nowNanos);
         requireNonNull(request.response).cancel(false);
       }
