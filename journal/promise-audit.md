@@ -155,3 +155,29 @@ An earlier audit, up to commit 6641463, found these by reading:
 | The search for moved pieces ran only when the count of unavailable chunks rose. A chunk that became unavailable while another was recovered stayed unreadable until the next collection pass. | A pass that adopts pieces is followed by another search. | `GarbageCollectionTest` |
 | Adoption rewrites a piece, which a host at capacity refused. That also ended the host's collection pass. | An overwrite needs no capacity. A full file system still refuses it. | `PieceProtocolTest` |
 | The history checker accepted a commit without a grant for any chunk, if an adoption event named the piece. | The chunk must have been unavailable by the checker's own count. | `SafeReplacementTest` |
+
+## The new piece protocol and returned pieces
+
+A second auditor, who also wrote none of the code, checked commits 223367e (A) and c2f4ebe (B) on a shared, overloaded 8-core VM. The sections above describe earlier commits. No client saw a wrong byte, a stale version or a lost write.
+
+A boto3 recorder without retries, which is not in the repository, drove local clusters with default settings. It compared each read with the writes to its key, which is weaker than a linearizability search. Each row ran once per listed commit. All but the trash row included full-size chunks.
+
+| Fault | Commit | Result |
+| --- | --- | --- |
+| Under load, host processes return with no pieces, no log, a truncated log, random sectors or an old disk; processes of every role are killed | A, B | 3,234 requests without a violation. After each phase, a separate parser found every live piece of 150 files intact on disk. Requests failed only while the gateway was down, except 3 uploads that outlasted `gc --grace-s 2`. |
+| 26 of 400 hosts answer, 11 of them holders | A, B | Repaired to 26 pieces |
+| 10 pieces remain, two at 7 s latency | A, B | Read, and repaired |
+| Five half-full providers pause in turn, twice, with collections; 40 of 100 hosts then fail | A | Repaired within 7 s; uploads succeeded |
+| 35 of 41 hosts evade audits | A | `unavailable` after 6.4 s; all 30 chunks reported after 16 s |
+| Three of four providers pause for 9 to 28 s | A | At most 8 pieces per provider 8 s later; losing the fourth lost nothing |
+| 20 replaced holders return, and all but 9 recorded pieces fail: with full hosts (A, B), or as another chunk recovers (B) | | Adopted and repaired |
+| Metadata restore after two thirds of the hosts failed and a key was rotated | B | All 40 files read; the old key was refused |
+
+Two generated scenarios passed all six guarantees on B, by the history checker: seed 771903, and seed 550217 with 150 full-size chunks, 50 Mbit/s hosts and less traffic. They made 2.03 and 2.42 reads per repair.
+
+Two defects were open on B:
+
+- **The headline says `safe` for pieces that nothing has checked.** 30 of 40 hosts returned with a flipped bit in 30% of their pieces, and 731 of 2,500 chunks were later reported unavailable. `status` said `safe` for 4.9 s, the last 1.7 s with two hosts failing audits. It also says `safe` until an outage (about 2 s) or an evasion is noticed. Reporting `unknown` for any suspect host would probably never end with 5,000 hosts; the rule has to weigh unchecked pieces against each chunk's margin.
+- **`repaired_chunks` in `status` counts commits**, so each stage and each adopted piece. One chunk with 10 adoptions added 12. Scenario reports count separately and are not affected.
+
+Not checked: very slow transfers, saturated hosts, release from quarantine, DNS failures, read errors from a disk, relabelled providers, expiry of trash that a backup needs, overdue-audit alerts, replica replacement, feature levels, upgrades, power loss and the dashboard.
