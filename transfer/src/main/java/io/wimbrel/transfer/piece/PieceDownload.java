@@ -7,7 +7,6 @@ import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.fleet.TrackedHost;
@@ -56,9 +55,6 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   /** A request has not started until this fraction has arrived; keepalive bytes are far fewer. */
   private static final int STARTED_DIVISOR = 16;
-
-  /** For smaller pieces, repeated surveys would take more frames than the transfers. */
-  private static final int MIN_MOVED_BYTES = 16 * LinkScheduler.MIN_SLICE_BYTES;
 
   /** A prediction may be wrong by this factor. */
   private static final int PREDICTION_TOLERANCE = 2;
@@ -157,9 +153,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     if (missingCount == 0 || coversRange(expectedMask)) {
       return createResult(true);
     }
-    if (format.getSealedBytes() >= MIN_MOVED_BYTES
-        && survey.hasAnswers()
-        && survey.getRemainingNanos(nowNanos) == 0) {
+    if (survey.hasAnswers() && survey.getRemainingNanos(nowNanos) == 0) {
       reviewQueuedRequests(nowNanos);
     }
     for (PieceRequest request : pendingRequests) {
