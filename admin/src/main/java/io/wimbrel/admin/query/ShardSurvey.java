@@ -32,6 +32,7 @@ public record ShardSurvey(
     List<ShardStatus> shards,
     NavigableMap<Integer, String> errorsByShardId,
     HealthCertainty certainty) {
+  private static final Set<String> AUDIT_ALERTS = Set.of("audits_overdue", "hosts_unverified");
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(8);
 
   /** A shard that applies a host event within this time is awaited instead of reported. */
@@ -90,7 +91,7 @@ public record ShardSurvey(
     }
     shards.stream()
         .flatMap(shard -> shard.getLeaderAlertsList().stream())
-        .filter(alert -> alert.getName().equals("audits_overdue"))
+        .filter(alert -> AUDIT_ALERTS.contains(alert.getName()))
         .findFirst()
         .ifPresent(alert -> problems.add(alert.getMessage()));
     return problems;

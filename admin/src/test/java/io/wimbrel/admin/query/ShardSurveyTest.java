@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardSurveyTest {
   @ParameterizedTest
-  @CsvSource({"audits_overdue, 1", "gc_incomplete, 0"})
+  @CsvSource({"audits_overdue, 1", "hosts_unverified, 1", "gc_incomplete, 0"})
   void reportsOnlyAlertsThatMakeHealthUncertain(String alertName, int expectedCount) {
     ShardStatus shard =
         ShardStatus.newBuilder().addLeaderAlerts(Alert.newBuilder().setName(alertName)).build();

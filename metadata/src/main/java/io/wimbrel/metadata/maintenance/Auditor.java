@@ -29,6 +29,9 @@ final class Auditor {
   /** More than three rounds. */
   static final Duration MAX_AUDIT_AGE = Duration.ofMinutes(3);
 
+  /** Ordinary churn leaves a far smaller fraction of the hosts unverified. */
+  private static final int UNVERIFIED_HOST_DIVISOR = 20;
+
   private final MaintenanceContext context;
   private final List<ShardInventory> inventories;
   private final WeightedSampler sampler;
@@ -192,6 +195,19 @@ final class Auditor {
             .filter(hostId -> getAudit(hostId).getUnauditedNanos() > MAX_AUDIT_AGE.toNanos())
             .toList(),
         "count as live but have passed no audit for " + MAX_AUDIT_AGE.toMinutes() + " minutes");
+    List<Integer> liveIds =
+        statuses.stream().filter(HostStatuses::isLive).map(HostStatus::getHostId).toList();
+    List<Integer> unverifiedIds =
+        liveIds.stream().filter(hostId -> getAudit(hostId).isUnverified()).toList();
+    // The loss of at most marginCount hosts puts no repaired chunk at risk.
+    int marginCount = context.config().repairThreshold() + 1 - context.config().minUploadPieces();
+    context.updateHostAlert(
+        "hosts_unverified",
+        "cluster",
+        unverifiedIds.size() > Math.max(marginCount, liveIds.size() / UNVERIFIED_HOST_DIVISOR)
+            ? unverifiedIds
+            : List.of(),
+        "count as live but are suspect, or have passed no audit since they returned");
   }
 
   private HostAudit getAudit(int hostId) {

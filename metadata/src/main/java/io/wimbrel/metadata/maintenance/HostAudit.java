@@ -36,6 +36,11 @@ final class HostAudit {
   private int unansweredCount;
   private boolean lastVisitBad;
   private boolean sampled;
+
+  /** The host has been offline since its last clean visit began. */
+  private boolean returned;
+
+  private boolean offlineDuringVisit;
   private boolean quarantined;
   private @Nullable PieceLocation unansweredPiece;
   private @Nullable AuditIncident incident;
@@ -53,6 +58,10 @@ final class HostAudit {
   void observeHost(HostRecord host, long nowNanos, long elapsedNanos) {
     quarantined = host.getStatus().getQuarantined();
     unauditedNanos += HostRegistry.isReachable(host) ? elapsedNanos : 0;
+    if (!HostRegistry.isReachable(host) && host.getStatus().getBootId() != 0) {
+      returned = true;
+      offlineDuringVisit = true;
+    }
     if (isSuspect(host) && incident == null) {
       incident = new AuditIncident(nowNanos);
     } else if (!isSuspect(host) && incident != null) {
@@ -73,7 +82,8 @@ final class HostAudit {
             && !incident.isSampleClean()
             && !(quarantined && lastVisitBad && incident.requiresQuarantine());
     return nowNanos - visitStartNanos
-        >= (needsEvidence ? SUSPECT_INTERVAL : ROUND_DURATION).toNanos();
+        >= (needsEvidence || (returned && !quarantined) ? SUSPECT_INTERVAL : ROUND_DURATION)
+            .toNanos();
   }
 
   /**
@@ -82,6 +92,7 @@ final class HostAudit {
    */
   AuditVisit.Plan startVisit(HostRecord host, List<PieceLocation> samples, long nowNanos) {
     visitStartNanos = nowNanos;
+    offlineDuringVisit = false;
     sampled |= !samples.isEmpty();
     PieceLocation failedPiece = incident == null ? null : incident.findPieceToRecheck();
     return new AuditVisit.Plan(
@@ -104,6 +115,7 @@ final class HostAudit {
     }
     if (visit.isClean()) {
       unauditedNanos = 0;
+      returned = offlineDuringVisit;
       return Outcome.NO_CHANGE;
     }
     if (unansweredCount >= QUARANTINE_UNANSWERED_COUNT
@@ -146,6 +158,11 @@ final class HostAudit {
   /** Returns how long the host has been online since its last clean visit. */
   long getUnauditedNanos() {
     return unauditedNanos;
+  }
+
+  /** Returns whether the host is suspect, or has passed no audit since it returned. */
+  boolean isUnverified() {
+    return returned || incident != null;
   }
 
   boolean hasBeenSampled() {

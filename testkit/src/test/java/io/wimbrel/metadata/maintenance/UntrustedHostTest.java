@@ -63,6 +63,32 @@ class UntrustedHostTest {
   }
 
   @Test
+  void raisesAnAlertUntilManyReturnedHostsHavePassedAnAudit() {
+    fixture.setOnline(false, 1, 2, 3);
+    fixture.runJobs(Duration.ofSeconds(10));
+    fixture.stallRequests("readPiece", 1, 2, 3);
+    fixture.setOnline(true, 1, 2, 3);
+    fixture.runJobs(Duration.ofSeconds(2));
+    assertThat(fixture.listAlertNames()).containsExactly("hosts_unverified");
+    fixture.stallRequests("readPiece");
+    fixture.runJobs(Duration.ofSeconds(60));
+    assertThat(fixture.listAlertNames()).isEmpty();
+  }
+
+  @Test
+  void auditsHostsThatReturnWithCorruptPiecesAtOnce() {
+    fixture.setOnline(false, 1, 2);
+    fixture.injectFault(1, Action.CORRUPT, 1);
+    fixture.injectFault(2, Action.CORRUPT, 1);
+    fixture.runJobs(Duration.ofSeconds(5));
+    fixture.setOnline(true, 1, 2);
+    fixture.runJobs(Duration.ofSeconds(3));
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+    assertThat(fixture.getHost(2).getFailedAuditCount()).isOne();
+    assertThat(fixture.listAlertNames()).containsExactly("hosts_unverified");
+  }
+
+  @Test
   void raisesAnAlertWhileAHostIgnoresListings() {
     fixture.stallRequests("listPieces", 1);
     changeBootId();
