@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.placement;
 
 import com.google.common.collect.Sets;
+import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.NodeContext;
@@ -70,7 +71,9 @@ public final class PlacementBalancer implements AutoCloseable {
    */
   public CompletableFuture<PlacementRecord> changeMembers(MembershipChange change) {
     for (Endpoint node : ReplicaPlacement.parseAddresses(change.getAddedNodes())) {
-      if (!Rpcs.await(context.metadata().getPlacementCache().fetchPlacement(node))) {
+      // The channel to a node that has just restarted rejects calls until it has reconnected.
+      CallOptions options = CallOptions.DEFAULT.withWaitForReady();
+      if (!Rpcs.await(context.metadata().getPlacementCache().fetchPlacement(node, options))) {
         throw new IllegalArgumentException(
             "no metadata node of this cluster answers at " + node + "; start it first");
       }

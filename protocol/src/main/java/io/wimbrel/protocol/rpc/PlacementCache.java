@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
@@ -93,13 +94,18 @@ public final class PlacementCache {
 
   /** Completes with whether node answered. Fails if node rejects this build's feature level. */
   public CompletableFuture<Boolean> fetchPlacement(Endpoint node) {
+    return fetchPlacement(node, CallOptions.DEFAULT);
+  }
+
+  public CompletableFuture<Boolean> fetchPlacement(Endpoint node, CallOptions options) {
     return CompletableFuture.completedFuture(node)
         .thenCompose(_ ->
             Rpcs.callUnary(
                 transport.getChannel(node, Role.METADATA),
                 RaftServiceGrpc.getGetPlacementMethod(),
                 createRequest(),
-                FETCH_TIMEOUT))
+                FETCH_TIMEOUT,
+                options))
         .thenAccept(record -> offerPlacement(ReplicaPlacement.fromRecord(record)))
         .handle((_, error) -> {
           if (error != null && Rpcs.getStatus(error).getCode() == Status.Code.FAILED_PRECONDITION) {
