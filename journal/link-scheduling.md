@@ -73,3 +73,5 @@ A running repair also follows its chunk's health. Without that, a simulated seco
 | [`STAGING`](staged-repair.md) | 51.9; 1.41 | 51.8; 2.50 |
 
 With links ten times faster, it took 12.3 s for a limit of 10.3; ten times slower, 162.75 s for 140.7. When the workers' links are the bottleneck, it stays at 1.6 times the limit. Credit that waits in a host's queue is used later, when the worker has already given its capacity to others.
+
+At full width, `--hosts 5000 --workers 500 --chunks 4000 --offline-hosts 1500 --reads-per-s 20` made 2,806 chunks safe in 7.95 s, for a limit of 4.4 s that ignores latency.

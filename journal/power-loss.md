@@ -6,7 +6,7 @@ SIGKILL keeps the page cache, so no local test can show a missing fsync. Local p
 
 ## Every confirmed piece, with direct I/O
 
-Reading files back is a weak test, because a chunk tolerates 20 lost pieces. These runs therefore also searched for lost pieces, with the [client audit](../docs/guarantees.md#client-audit).
+Reading files back is a weak test, because a chunk tolerates 20 lost pieces. These runs therefore also searched for lost pieces, with the [client audit](../docs/checker.md#client-audit).
 
 The launcher and jars were deployed as in `docs/deployment.md`, without systemd, on AMD EPYC VMs of one or two cores: three metadata machines (two with a scheduler), two with a gateway and a worker, four with 25 hosts each, and one client. A power loss killed a machine's processes without closing their connections, and dropped its unsynced writes. Most second cuts came 5 to 8 s after the loss of a host machine, to interrupt its repair.
 

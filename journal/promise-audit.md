@@ -6,7 +6,7 @@ A model that wrote none of the production code checked the promises of the desig
 
 | Source | Independent of the testkit | What ran |
 | --- | --- | --- |
-| Audit | Yes | [`scripts/audit`](../docs/guarantees.md#client-audit): eight boto3 clients on two gateways, through eight fault phases and 14 single checks on one machine, and through [power losses and partitions](power-loss.md) on ten |
+| Audit | Yes | [`scripts/audit`](../docs/checker.md#client-audit): eight boto3 clients on two gateways, through eight fault phases and 14 single checks on one machine, and through [power losses and partitions](power-loss.md) on ten |
 | Once | Yes | Single checks through boto3 and the command line on commit 5a9366d, with a script that is not in the repository |
 | Checker | No | [Generated scenarios and soaks](fault-campaign.md#generated-scenarios-with-large-pieces) on new seeds, for what clients cannot observe |
 

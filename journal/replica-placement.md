@@ -84,3 +84,7 @@ One run on a loaded 8-core machine used 1.5 million chunk records in 3 shards, a
 The first three nodes began with 551 to 552 MiB each, and none exceeded 647 MiB in samples 3 s apart. fsck found no mismatch after 547,000 repairs. No transfer was long enough to be repeated, so this does not replace a run at full size.
 
 **Step 2 found a defect.** A node records a replica's retirement before it deletes the files, and could not write that record. It kept 323 MiB and retried ten times per second. It now closes the log first, which frees about 20 MiB of preallocated space (`f1b2fdf`). In step 6 that deleted both running replicas although the disk was being refilled every 0.4 s. The two failed ones had closed their logs earlier, and waited for step 7. A full node still logs its failure to save the placement four times per second.
+
+## Adding a node that has just restarted
+
+`MetadataMembershipIT` failed once: no replica moved to a node that was added within a second of its start. The command's output was not kept, and six repetitions passed. By the logs' timing, the leader's channel to that node had not reconnected, so its check failed at once. The check now waits up to 3 s for the channel. This cause is inferred, and was not reproduced.

@@ -92,11 +92,27 @@ One run each, on an 8-core machine with a load average of up to 30, so only coun
 
 The runs at 25 passed. The new build also has faster detection and other transfer code; `host_return_timeout_s: 0` would isolate the policy, and was not run. The run at 27 was terminated during its final read-back, so it has no verdict. Its history shows no violation before that moment. This churn keeps more hosts temporarily offline than the simulated one (5% against 2%), which favors new indexes, and 150 s is a short warm-up.
 
-### Targets that are not shown
+### Targets that those runs left open
 
 - **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, 240 at threshold 25 and 194 at 27: the gain shrinks as the outage grows. No run reached safety in the remaining 40 or 50 s. The accelerated churn continued, and probably kept taking chunks from 20 to 19. `churn-long.json` has slower churn and ten times the chunks, and has not been run.
 - **No host returns.** Only simulated, where traffic and risk equal those of `discard`.
 - **300 million chunks.** `bench health --surplus-pieces 10` ran only at [an eighth of the size](provider-spread.md), where surplus added 11% to the CPU time of an outage and 0.3% to the heap. The full size took 0.91 to 0.94 s before, so it may now exceed 1 s.
+
+### The policy by itself
+
+Commit `871b33ec`, one run each on its own 8-core VM; all passed. The baseline is the same build with `host_return_timeout_s: 0`. `churn.json` ran for 420 s, with links of 0.05 Mbit/s from its 20% outage on.
+
+| Hosts return | Policy | Piece transfers | Expected at risk after 8%, per million | Stored pieces | At risk after 20% | Time to safety after detection, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90% | Discard, 25 | 79,661 | 1,093 | 150,261 | 233 | 30.0 |
+| 90% | Keep, 25 | 33,922 | 517 | 125,991 | 129 | 17.8 |
+| 90% | Keep, 27 | 53,347 | 59 | 130,983 | 55 | 8.8 |
+| None, at half the churn | Discard, 25 | 126,083 | 1,506 | 110,839 | 902 | 83.6 |
+| The same | Keep, 25 | 121,975 | 1,475 | 110,703 | 978 | 89.5 |
+
+Time to safety fell to 0.29, which misses a fifth. It follows the chunks at risk, and a 20% outage reduces those only to 0.24; an 8% outage leaves too few of 4,000 chunks to time. Without returns it was 7% longer, with 8% more chunks at risk in that draw, so one pair cannot show a bound of 5%.
+
+At 300 million chunks with surplus pieces, 400 hosts left in 1.07 s and returned in 1.06 s, with 1.72 GiB. The outage used 7.6 s of CPU on 8 cores, so CPU is the limit. No attempt was made to recover the 7%.
 
 ## Mistakes
 

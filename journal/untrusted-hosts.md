@@ -62,3 +62,7 @@ Rejected or corrected on the way:
 | One frame per offline host, and a flag in the leader's memory (chosen) | A failed attempt clears the flag, and the next sweep decides again |
 
 The first run of `scenarios/slow-sources.json` did not reach this code. Probes now wait 30 s, so hosts with 7 s latency were online again within 6 s. The flag matters for hosts that serve reads but fail probes. With those 85 of 120 hosts patched to ignore probes instead, there were 125 grants below health 10, the last 5.1 s after the fault. All 200 chunks were repaired, at 2.62 reads each.
+
+## Hosts that return with damage
+
+The [promise audit](promise-audit.md) returned 30 of 40 hosts with 30% of their pieces corrupt, and `status` said `safe` for 4.9 s. Calling health unknown for any suspect host would make it always unknown at 5,000 hosts. So it is unknown when the suspect and unaudited returned hosts exceed both 5% of the live ones and the number that a repaired chunk can lose safely. A returning host is also audited at once. The same reproduction then went from `unavailable` to `unknown`, and never showed `safe`. The auditor steps once per second, so a window of that length remains. Damage on a host that never leaves is unknown to the cluster until a sample finds it.

@@ -1,6 +1,6 @@
 # Real pieces on many machines
 
-Each figure is from a [distributed scenario](distributed-scenarios.md) in `scenarios/distributed/`. The merged histories of the 10 and 200 VM runs passed every check. Those runs used development builds of about commit `69d5dc0`, none later than `ef66492`; the run on 1,000 machines used `5a9366d`.
+Each figure is from a [distributed scenario](../docs/distributed-scenarios.md) in `scenarios/distributed/`. The merged histories of the 10 and 200 VM runs passed every check. Those runs used development builds of about commit `69d5dc0`, none later than `ef66492`; the run on 1,000 machines used `5a9366d`. All precede [link scheduling](link-scheduling.md).
 
 ```sh
 wimbrel scenario run scenarios/distributed/repair-200.json --listen runner-1:7000 --output-dir run
@@ -54,7 +54,3 @@ Safety was reached before the two machines failed.
 | 25 s | 3 | 0 |
 
 No sample showed an unavailable chunk. Before the outage, connections, probes and heartbeats kept the 794 VMs 13 to 15% busy, of which Wimbrel's processes used 2 points. During repair they were 73 to 79% busy. At least eight VMs had broken links to some peers.
-
-## Limits
-
-These figures were measured without the limit on a worker's [bytes in progress](scheduling.md#workers), which is tested only on one machine. That limit detects a saturated CPU, but not a saturated network interface. Give a worker behind a slow link less `worker_memory_mib`.
