@@ -150,6 +150,12 @@ public final class PieceService implements RequestHandler {
               readsTrash(request));
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
+        return;
+      }
+      byte[] content = Frame.isSliced((int) range.count()) ? null : range.tryReadCachedBytes();
+      if (content != null) {
+        range.release();
+        exchange.sendResponse(Frame.Type.DATA, 0, 0, content);
       } else if (range.isCached()) {
         sendRange(exchange, range, false);
       } else {

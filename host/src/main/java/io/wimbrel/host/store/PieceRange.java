@@ -5,10 +5,12 @@ import io.netty.channel.FileRegion;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** Part of a stored piece. It keeps its segment open across compaction until it is released. */
 public final class PieceRange extends DefaultFileRegion {
@@ -41,10 +43,17 @@ public final class PieceRange extends DefaultFileRegion {
     segment.readFully(target, position());
   }
 
+  /** Returns the bytes of a small range, or null unless one system call finds them cached. */
+  public byte @Nullable [] tryReadCachedBytes() {
+    return segment.cacheReader.tryReadBytes(position(), (int) count());
+  }
+
   /** Returns whether the whole range is in the page cache. It does not wait for the disk. */
   public boolean isCached() {
-    try {
-      return segment.residency.isLoaded(channel, position(), count());
+    try (var arena = Arena.ofConfined()) {
+      // Mapping a range beyond the end of a damaged file would extend the file.
+      return position() + count() <= channel.size()
+          && channel.map(FileChannel.MapMode.READ_ONLY, position(), count(), arena).isLoaded();
     } catch (IOException e) {
       return false;
     }

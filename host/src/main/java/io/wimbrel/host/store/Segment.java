@@ -21,7 +21,7 @@ final class Segment {
 
   final int id;
   final Path path;
-  final PageResidency residency = new PageResidency();
+  final PageCacheReader cacheReader;
   private final NumberedFiles files;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private @Nullable FileChannel channel;
@@ -42,6 +42,7 @@ final class Segment {
     this.files = files;
     this.id = id;
     path = files.getPath(id);
+    cacheReader = new PageCacheReader(path);
   }
 
   static int getSegmentId(long location) {
@@ -114,7 +115,7 @@ final class Segment {
   }
 
   private synchronized void closeFile() {
-    residency.close();
+    cacheReader.close();
     try {
       if (channel != null) {
         channel.close();

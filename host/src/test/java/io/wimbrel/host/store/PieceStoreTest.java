@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
@@ -106,6 +107,26 @@ class PieceStoreTest {
       file.truncate(101_000);
     }
     assertThatThrownBy(() -> loadSmallRange(1)).hasMessageContaining("ends before offset");
+  }
+
+  @Test
+  void nonBlockingReadReturnsTheStoredBytes() throws IOException {
+    byte[] piece = new byte[4000];
+    new Random(1).nextBytes(piece);
+    fixture.writePiece(1, 1, piece, true).join();
+    PieceRange range =
+        fixture.store.openRange(fixture.host, new PieceKey(0, 1, 1), 100, 500, false);
+    try {
+      range.loadPages();
+      byte[] content = null;
+      for (int attempt = 0; attempt < 100 && content == null; attempt++) {
+        content = range.tryReadCachedBytes();
+      }
+      assumeTrue(content != null, "the file system has no RWF_NOWAIT");
+      assertThat(content).isEqualTo(Arrays.copyOfRange(piece, 100, 600));
+    } finally {
+      range.release();
+    }
   }
 
   /** Returns whether the range was expected in the page cache before it was loaded. */
