@@ -1,7 +1,6 @@
 package io.wimbrel.worker;
 
 import io.wimbrel.protocol.link.MovingAverage;
-import io.wimbrel.protocol.piece.Frame;
 import java.time.Duration;
 
 /**
@@ -27,15 +26,11 @@ final class RepairBudget {
   /** Less for other repairs, because a fault wastes the metadata read of each one in progress. */
   private static final Depth OTHER_DEPTH = new Depth(2, Duration.ofSeconds(1), 2);
 
-  /** Least for pieces that links do not schedule, because probes and clients wait behind them. */
-  private static final Depth INLINE_DEPTH = new Depth(1, Duration.ofSeconds(1), 1);
-
   /** Covers the batches of grants, requests and commits. */
   private static final double MIN_DURATION_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final double SAMPLE_WEIGHT = 0.1;
 
-  private final boolean sliced;
   private double meanRepairBytes;
   private double meanServiceNanos;
   private double meanDurationNanos;
@@ -47,8 +42,7 @@ final class RepairBudget {
 
   private long finishedNanos;
 
-  RepairBudget(int pieceBytes, long nowNanos) {
-    sliced = Frame.isSliced(pieceBytes);
+  RepairBudget(long nowNanos) {
     finishedNanos = nowNanos;
   }
 
@@ -68,8 +62,7 @@ final class RepairBudget {
         bytesPerNano
             * Math.max(MIN_DURATION_NANOS, meanServiceNanos)
             / Math.max(1, meanRepairBytes);
-    Depth slicedDepth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
-    Depth depth = sliced ? slicedDepth : INLINE_DEPTH;
+    Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
     double downloadsPerHost =
         Math.clamp(
             (double) depth.hostQueue().toNanos() / Math.max(1, pieceNanos),

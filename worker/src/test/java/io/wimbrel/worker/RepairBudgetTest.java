@@ -16,7 +16,7 @@ class RepairBudgetTest {
   @ParameterizedTest
   @CsvSource({"1, 40", "10, 4", "1, 400", "30, 1"})
   void keepsABottleneckBusyWithABoundedWait(double serviceS, double repairsPerS) {
-    var budget = new RepairBudget(768 << 10, 0);
+    var budget = new RepairBudget(0);
     Queue<Repair> running = new ArrayDeque<>();
     long serviceNanos = (long) (serviceS * 1e9);
     long nowNanos = 0;
