@@ -49,7 +49,7 @@ The first start on an old log still takes 4.1 h of disk time. Serving during tha
 
 ## Reflection
 
-`preadv2` with `RWF_NOWAIT` needed a private JDK field, and served only reads of up to 32 KiB. `mincore` on a lasting mapping replaces it. CPU time to open a cached range, test it and, if small, copy it (two and three alternating runs):
+`preadv2` with `RWF_NOWAIT` needed a private JDK field, and served only reads of up to 32 KiB. `mincore` on a lasting mapping replaced it, until [that proved too costly](wide-area-runs.md#small-pieces). CPU time to open a cached range, test it and, if small, copy it (two and three alternating runs):
 
 | Piece | Before | After |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ The state word is safe because every failure leans toward keeping data: a lost o
 
 The index takes 20 bytes per slot. Epochs and trash times stay on disk, since only overwrites and collection need them. Slots are in hash order, so an inventory cursor is a hash value and needs no sorted copy or server-side state.
 
-[Index files](host-index.md) later replaced the rewriting in place, and `mincore` replaced `preadv2`.
+[Index files](host-index.md) later replaced the rewriting in place, and `mincore` replaced `preadv2` [for a time](wide-area-runs.md#small-pieces).
 
 ## Measured
 

@@ -39,4 +39,4 @@ The review found no wrong bytes, leaked buffer or deadlock. Each of these faults
 | With no other source or target, one byte per progress timeout held a repair or a download indefinitely. | An overdue request fails after 5 minutes plus 1 s per kB. |
 | An upload of no pieces reported that all hosts were full, which would mark its chunk as blocked. | It reports no full hosts. |
 
-Two weaknesses remain, found by reading only. A host that reports a very low rate and is chosen anyway becomes overdue only after hours. A client applies a host's `PRIORITY` frames to that host's own transfers.
+Two further weaknesses were found by reading, and fixed after the review, without tests of their own. A host that reports a very low rate and is chosen anyway becomes overdue only after hours. A client applies a host's `PRIORITY` frames to that host's own transfers.
