@@ -181,3 +181,15 @@ Two defects were open on B:
 - **`repaired_chunks` in `status` counts commits**, so each stage and each adopted piece. One chunk with 10 adoptions added 12. Scenario reports count separately and are not affected.
 
 Not checked: very slow transfers, saturated hosts, release from quarantine, DNS failures, read errors from a disk, relabelled providers, expiry of trash that a backup needs, overdue-audit alerts, replica replacement, feature levels, upgrades, power loss and the dashboard.
+
+## The client audit at 81f21131
+
+`scripts/audit` ran three times, each on an 8-core VM. None ended without a finding, and none showed a wrong byte.
+
+| Run | Result |
+| --- | --- |
+| All phases | Timed out while waiting for a chunk to return to 30 pieces. Its outage was committed in three parts, the last of two hosts. A repair that began before that part leaves 28 pieces, above the threshold; this is the likely cause. |
+| Without that phase | 57,278 operations were linearizable, and every check but one passed. The encryption check did not complete, because a segment that it had listed was deleted before it was read. |
+| All phases, stopped before the last check and the linearizability search | The first phase passed. One upload of 5,882 actions got `ServiceUnavailable` during host faults, where none may fail. The cause was not established; the audit's collection grace of 2 s can reject a slow upload. |
+
+Six generated scenarios with new seeds (8801 to 8803 and 8811 to 8813) passed the history checker.

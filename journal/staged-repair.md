@@ -32,4 +32,4 @@ The stage is chosen when the upload begins, and not at the grant, because the ba
 
 ## Small pieces
 
-`critical-backlog` did not gain: 43.7 and 42.6 s, against 41.2 s for 0529017 on the same kind of VM. Its pieces are tiny and its limit is CPU. Ten downloads and two metadata operations per chunk remain, and the new protocol costs more per request, which cancels the uploads saved. See [wide-area runs](wide-area-runs.md#small-pieces).
+`critical-backlog` did not gain: 43.7 and 42.6 s, against 41.2 s for 0529017 on the same kind of VM. Later pairs, each on one VM, showed a loss: 40.8 and 41.0 s against 30.7 and 31.3 s. Its pieces are tiny and its limit is CPU. Ten downloads and two metadata operations per chunk remain, and the new protocol costs more per request, which outweighs the uploads saved. See [wide-area runs](wide-area-runs.md#small-pieces).

@@ -77,6 +77,8 @@ In the last run, workers started 105 urgent repairs at once, and the next only a
 
 **Up to 8 KiB, on slow links.** These pieces bypass the link scheduler, so the queue depth of sliced pieces delayed probes. With a depth of their own, running hosts marked offline fell from 30 to 0 in `restart-faults`. `stale-health`, on 20 kbit/s, still had 12 in 50 s, against 32 in 100 s.
 
+**That depth (08e1309b) was a mistake, and b183199e removed it.** It admitted what finishes in one repair duration, which cannot grow once batching makes a repair last longer than its assumed 0.5 s. `critical-backlog` repaired 76,065 and 79,560 chunks in 75 s and never became safe; `mass-outage` repaired 30,454 chunks against 146,000 to 221,000. We had checked it only on slow links. The false offline marks are therefore back.
+
 **4 KiB on loopback** fell to 0.70 of 0529017. Second rounds of `bench repair`, in chunks/s, with one variant at a time on four VMs in rotated order:
 
 | Variant | A | B | C | D |
@@ -86,6 +88,8 @@ In the last run, workers started 105 urgent repairs at once, and the next only a
 | No new piece indexes | | 11,041 | 16,548 | 12,605 |
 | No `mincore` before a small read | 13,195 | 17,997 | 20,518 | 17,435 |
 
-**Wrong guess: that the new protocol was the main cost.** `mincore` had cost 1.3 µs more than `preadv2` in isolation, but much more in a busy host. Small reads use `preadv2` again, on a descriptor from `open`, which needs no reflection.
+**Wrong guess: that the new protocol was the main cost.** `mincore` had cost 1.3 µs more than `preadv2` in isolation, but much more in a busy host. Small reads use `preadv2` again, on a descriptor from `open`, which needs no reflection. With the shallow depth, five pairs then reached 0.76 to 0.88 of 0529017; with the ordinary depth, 0.56 to 0.65. Repairs that only wait for a processor thus cost about a quarter more CPU. A large initial budget with slower growth might serve both cases, and has not been tried.
 
-**`mass-outage` with its seed raised by 7717** took 5.2 and 6.75 s, of which detection took 2.85 and 3.0 s, before small pieces got their own depth. Over 3,300 repairs were then in progress on saturated processors, and their p99 was 1.7 to 2.1 s. Small pieces have no priority there, so the chunks at risk waited with them. The depth now admits about 1,200 with the original seed.
+**1 MiB on loopback** is also slower, and used 9, 37 and 6% more CPU in three pairs. It has not been profiled.
+
+**`mass-outage` with its seed raised by 7717** took 5.2 and 6.75 s, of which detection took 2.85 and 3.0 s. Over 3,300 repairs were then in progress on saturated processors, and their p99 was 1.7 to 2.1 s. Small pieces have no priority there, so the chunks at risk probably waited with them. That tail remains.
