@@ -3,6 +3,7 @@
 One file per decision, with its options, numbers and mistakes. Older entries describe the code of their time: [link scheduling](link-scheduling.md) replaced the flow control of the entries on hedging, ramp-up, request batching and restore latency.
 
 - [The baseline](baseline.md)
+- [Benchmark runs](benchmark-runs.md)
 - [Control-plane throughput](control-plane-throughput.md)
 - [Control RPC, trust and the scheduler lease](control-rpc.md)
 - [Following the deployment guide on six machines](deployment-trial.md)

@@ -32,7 +32,7 @@ The two changes were not measured apart on real processes.
 
 ## Options on real processes
 
-`docs/examples/unreliable-hosts.json`, seeds 1 to 3, alternating, on one 8-core AMD EPYC VM. Forty of 500 hosts vanish under 30,000 chunks. Fifteen others answer 2.4 s late, 15 have 5 kbit/s, 15 flap every second, and a process with 50 hosts pauses for 2.2 s. The "reliable" rows have only the outage. Commit `8b1c129` has the fixed timeouts. Every run passed the history checker.
+`scenarios/unreliable-hosts.json`, seeds 1 to 3, alternating, on one 8-core AMD EPYC VM. Forty of 500 hosts vanish under 30,000 chunks. Fifteen others answer 2.4 s late, 15 have 5 kbit/s, 15 flap every second, and a process with 50 hosts pauses for 2.2 s. The "reliable" rows have only the outage. Commit `8b1c129` has the fixed timeouts. Every run passed the history checker.
 
 Pieces moved are committed pieces plus 10 downloads per repair, divided by the 67,200 pieces expected on the vanished hosts. A false positive is any other offline transition, including one of a flapping host.
 

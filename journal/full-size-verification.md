@@ -4,7 +4,7 @@
 
 The [previous run](control-plane-throughput.md#full-size-with-one-namespace) of 300 million chunks failed
 its order check, nearly exhausted the scheduler's heap, filled a disk, and needed 155 s per fsck. The repeat
-had 21 VMs for at most 40 minutes. [The benchmark page](../docs/control-plane-benchmark.md#300-million-chunks-on-21-vms)
+had 21 VMs for at most 40 minutes. [Benchmark runs](benchmark-runs.md#300-million-chunks-on-21-vms)
 has its figures.
 
 ## Preparation

@@ -175,7 +175,7 @@ a84f725 took 921 ms and the final code 1,317 ms, in one run each; the difference
 
 The goals were the slowest host, the cold cache, the repaired index and peak memory. This VM was slower:
 the unchanged code took 826, 1,017 and 1,090 ms. Runs alternated the `health` module of b88b559 and of
-55381ca under the same benchmark code; [Health tracking](../docs/health.md#results) has the latter's figures.
+55381ca under the same benchmark code; [Benchmark runs](benchmark-runs.md#health) has the latter's figures.
 
 | Change | Evidence | Before | After |
 | --- | --- | --- | --- |

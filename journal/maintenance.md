@@ -73,7 +73,7 @@ Adoption had no bound at all. A host could list 65,536 entries for an unavailabl
 
 ## Measured cost
 
-One run of `./wimbrel scenario run docs/examples/silent-loss.json --output-dir DIR` (5,000 hosts, 15 million pieces of 256 bytes, 3 shards, no client reads), on a shared 8-core AMD EPYC VM, before commit 21cb7d6 and so before references were spilled:
+One run of `./wimbrel scenario run scenarios/silent-loss.json --output-dir DIR` (5,000 hosts, 15 million pieces of 256 bytes, 3 shards, no client reads), on a shared 8-core AMD EPYC VM, before commit 21cb7d6 and so before references were spilled:
 
 | Quantity | Value |
 | --- | --- |

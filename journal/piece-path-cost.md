@@ -2,7 +2,7 @@
 
 ## Problem
 
-Repair should be twice as fast as the fastest [peer](../docs/peers.md) with 4 KiB pieces, and three times as fast with 1 MiB pieces. This entry continues [repair throughput](repair-throughput.md) for workers and hosts. All figures are from an 8-core AMD EPYC VM (Zen 5, AVX-512). The peers were not run on it.
+Repair should be twice as fast as the fastest [peer](benchmark-runs.md#peers-repair) with 4 KiB pieces, and three times as fast with 1 MiB pieces. This entry continues [repair throughput](repair-throughput.md) for workers and hosts. All figures are from an 8-core AMD EPYC VM (Zen 5, AVX-512). The peers were not run on it.
 
 ## Result
 

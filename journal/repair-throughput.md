@@ -19,7 +19,7 @@ Second rounds of 2571f7b and of the code that became 3297255, run alternately. E
 | | New | 15,358 | 0.45 | | 3.0 |
 
 The rate target of 280 chunks/s is met with passes, and not without. Both CPU targets are missed: 15 ms
-per chunk, and twice the roofline for 10-of-30. [Later peer measurements](../docs/peers.md) are faster
+per chunk, and twice the roofline for 10-of-30. [Later peer measurements](benchmark-runs.md#peers-repair) are faster
 than those behind the targets. The new version also has faster coding kernels and other small-request work.
 
 ## First attempts

@@ -52,7 +52,7 @@ Before [the next full-size run](full-size-verification.md), nodes began to repor
 
 Both have unit tests, and neither was run at full size. Moving replicas off the full node did not help: the first such move began 60 s before the disk was full, because the space of the outgoing shard counted as about to be freed. Groups with a failed replica are not balanced, so the node had to be retired. The first remains; the second is [fixed](#filling-a-disk-on-purpose). fsck found no mismatch afterwards.
 
-With both changes, [four moves of shards with about 30 million chunks](../docs/control-plane-benchmark.md#moving-large-shards-under-load) completed under load. That cluster had no small replicas, so it did not exercise the first change.
+With both changes, [four moves of shards with about 30 million chunks](benchmark-runs.md#moving-large-shards-under-load) completed under load. That cluster had no small replicas, so it did not exercise the first change.
 
 ## Received snapshots were retained
 

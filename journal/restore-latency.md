@@ -39,9 +39,9 @@ The last row's later p99 is one 250 ms stall that we did not explain; in the 12 
 
 **These builds missed the target:** the ratio is 2.2, 2.7 and 2.2 in the three pairs, and the two last runs are worse. The largest remaining term is the second after detection: the chunks at risk are repaired unthrottled, by cold code, while every JVM compiles. Its 40 reads take 100 to 400 ms, and 72 reads decide the p99. Two attempts did not shorten it: fewer slots for safe chunks at that time (kept), and C2 threads under `SCHED_IDLE`. A 60% target only doubled the drain. Exercising the real repair path before an outage was not tried.
 
-The higher floors are a trade. With 250 repairs/s, `docs/examples/unreliable-hosts.json` drained in 27 s instead of 14.4 s without a throttle. With 1,000 it took 20.5 s, and with 512 slots as well, 15.3 s. We kept the faster repair, and accept that it may raise the p99 above.
+The higher floors are a trade. With 250 repairs/s, `scenarios/unreliable-hosts.json` drained in 27 s instead of 14.4 s without a throttle. With 1,000 it took 20.5 s, and with 512 slots as well, 15.3 s. We kept the faster repair, and accept that it may raise the p99 above.
 
-The throttle also lets a backlog of safe chunks grow. In 70 s of `docs/examples/sustained-churn.json` on 8 cores it peaked at 29,500 chunks, against 8,800 at commit 2571f7b; the worst sampled health was 21 in both. With the 60% target and the low floor, health fell to 14.
+The throttle also lets a backlog of safe chunks grow. In 70 s of `scenarios/sustained-churn.json` on 8 cores it peaked at 29,500 chunks, against 8,800 at commit 2571f7b; the worst sampled health was 21 in both. With the 60% target and the low floor, health fell to 14.
 
 ## Where the slow reads waited
 

@@ -67,7 +67,7 @@ one warm cluster, with a `bench repair` patched to restart only the workers and 
 - The fixed size applies to local clusters. `wimbrel server worker` uses G1 with the JDK's sizing.
 - Eight compiler threads gained nothing: 9.4, 11.1 and 8.7 against 11.0, 12.0 and 9.5.
 
-[Peers](../docs/peers.md#repair) has the final runs.
+[Peers](benchmark-runs.md#peers-repair) has the final runs.
 
 ## Compiler options and method profiles
 

@@ -6,7 +6,7 @@ The index, the Raft log, disk and memory must stay bounded while repair replaces
 
 ## Method
 
-The first runs used a harsher version of the scenario. One run of `./wimbrel scenario run docs/examples/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
+The first runs used a harsher version of the scenario. One run of `./wimbrel scenario run scenarios/sustained-churn.json --output-dir DIR` on a shared 8-core AMD EPYC VM, with the worker and scheduler of commit 5f0efb3. One shard holds 60,000 chunks on 200 hosts. Each second 2.8 hosts fail silently and are replaced, which is four turnovers in 290 s and 1,700 times the worst design churn.
 
 ## The first run failed
 
@@ -92,7 +92,7 @@ Wrong guess: the gateway's steady 0.5 MiB per minute looked like the same connec
 
 ## Capacity instead of demand
 
-The scenario repairs only as fast as hosts fail, so it cannot show decay, and its failed hosts keep their disks. `wimbrel bench turnover` wipes hosts in steps and times each backlog. The runs below used a 6-core VM; [docs/capacity.md](../docs/capacity.md#sustained-operation) has the last one.
+The scenario repairs only as fast as hosts fail, so it cannot show decay, and its failed hosts keep their disks. `wimbrel bench turnover` wipes hosts in steps and times each backlog. The runs below used a 6-core VM; [benchmark runs](benchmark-runs.md#sustained-operation) has the last one.
 
 **Resident memory looked like a leak.** In the scenario, at `b88b559`, the shard leader grew from 480 to 1,017 MiB in 18 minutes. In the benchmark it grew by 70 MiB per minute, and the host process by 160.
 
