@@ -1,5 +1,7 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import picocli.CommandLine.Mixin;
 
 /** A command that talks to a running cluster and prints a result. */

@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterLayout;
 import io.wimbrel.testkit.cluster.ClusterOptions;

@@ -4,6 +4,8 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.testkit.cluster.ClusterHosts;
 import io.wimbrel.testkit.cluster.LocalCluster;

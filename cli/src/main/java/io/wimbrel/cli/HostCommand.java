@@ -4,6 +4,8 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 
 import io.wimbrel.admin.control.HostControl;
 import io.wimbrel.admin.query.HostQuery;
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.piece.HostListFile;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
+import io.wimbrel.cli.option.ConfigOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import static io.wimbrel.admin.query.Quantities.formatCount;
 import static java.util.Objects.requireNonNull;
 
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.host.HostNode;
 import io.wimbrel.host.HostOptions;
 import io.wimbrel.protocol.config.Endpoint;

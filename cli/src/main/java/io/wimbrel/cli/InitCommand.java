@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;

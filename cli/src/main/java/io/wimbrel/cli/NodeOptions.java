@@ -2,11 +2,12 @@ package io.wimbrel.cli;
 
 import io.wimbrel.admin.AdminServer;
 import io.wimbrel.admin.RoleLauncher;
+import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.JvmSettings;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;

@@ -3,6 +3,8 @@ package io.wimbrel.cli;
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import io.wimbrel.admin.control.RepairControl;
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

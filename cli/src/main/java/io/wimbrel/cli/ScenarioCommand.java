@@ -2,6 +2,8 @@ package io.wimbrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.testkit.distributed.ScenarioNode;

@@ -1,5 +1,6 @@
 package io.wimbrel.cli;
 
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.testkit.simulation.SimulationSummary;
 import io.wimbrel.testkit.simulation.Simulator;
 import java.nio.file.Path;

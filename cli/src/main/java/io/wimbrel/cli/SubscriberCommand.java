@@ -2,6 +2,8 @@ package io.wimbrel.cli;
 
 import io.wimbrel.admin.control.SubscriberControl;
 import io.wimbrel.admin.query.LossQuery;
+import io.wimbrel.cli.option.ConfigOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

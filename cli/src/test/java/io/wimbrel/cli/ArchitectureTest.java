@@ -1,6 +1,5 @@
 package io.wimbrel.cli;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -47,12 +46,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void metadataPackagesHaveNoCycles() {
-    slices()
-        .matching("io.wimbrel.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(resideInAPackage(getPackage("metadata"))));
+  void packagesHaveNoCycles() {
+    slices().matching("io.wimbrel.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.wimbrel.metadata;
 
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;

@@ -3,7 +3,7 @@ package io.wimbrel.raft;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;

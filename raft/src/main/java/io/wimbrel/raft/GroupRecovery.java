@@ -2,7 +2,7 @@ package io.wimbrel.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;

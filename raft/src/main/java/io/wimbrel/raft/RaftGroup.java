@@ -3,7 +3,7 @@ package io.wimbrel.raft;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package io.wimbrel.raft;
 
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;

@@ -9,7 +9,7 @@ import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.LossExport;
 import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.config.Json;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;

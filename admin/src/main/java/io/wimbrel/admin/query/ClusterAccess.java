@@ -5,7 +5,7 @@ import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;

@@ -1,8 +1,8 @@
 package io.wimbrel.benchmarks.scheduler;
 
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Node;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.testkit.cluster.NodeMain;
 import io.wimbrel.worker.WorkerNode;

@@ -1,6 +1,6 @@
 package io.wimbrel.cli.bench;
 
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.testkit.util.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.wimbrel.cli.bench;
 import io.wimbrel.benchmarks.client.ClientBenchmark;
 import io.wimbrel.benchmarks.client.ClientBenchmarkOptions;
 import io.wimbrel.benchmarks.client.ClientBenchmarkResult;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.BucketClient;

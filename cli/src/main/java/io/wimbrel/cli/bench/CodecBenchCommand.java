@@ -1,7 +1,7 @@
 package io.wimbrel.cli.bench;
 
 import io.wimbrel.benchmarks.codec.CodecBenchmark;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,7 +1,7 @@
 package io.wimbrel.cli.bench;
 
 import io.wimbrel.benchmarks.disk.DiskBenchmark;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

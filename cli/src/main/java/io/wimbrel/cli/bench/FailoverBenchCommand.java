@@ -3,7 +3,7 @@ package io.wimbrel.cli.bench;
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import io.wimbrel.benchmarks.failover.FailoverBenchmark;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;

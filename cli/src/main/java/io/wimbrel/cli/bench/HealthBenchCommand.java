@@ -3,7 +3,7 @@ package io.wimbrel.cli.bench;
 import io.wimbrel.benchmarks.health.HealthBenchmark;
 import io.wimbrel.benchmarks.health.HealthBenchmarkOptions;
 import io.wimbrel.benchmarks.health.HealthBenchmarkResult;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

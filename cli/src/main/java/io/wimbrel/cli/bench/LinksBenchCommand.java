@@ -1,6 +1,6 @@
 package io.wimbrel.cli.bench;
 
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.testkit.simulation.Ablation;
 import io.wimbrel.testkit.simulation.LinkSimulation;

@@ -4,7 +4,7 @@ import io.wimbrel.benchmarks.policy.PolicyBenchmark;
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkOptions;
 import io.wimbrel.benchmarks.policy.PolicyBenchmarkResult;
 import io.wimbrel.benchmarks.policy.PolicyReport;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

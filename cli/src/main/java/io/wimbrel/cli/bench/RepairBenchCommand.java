@@ -3,7 +3,7 @@ package io.wimbrel.cli.bench;
 import io.wimbrel.benchmarks.repair.RepairBenchmark;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkOptions;
 import io.wimbrel.benchmarks.repair.RepairBenchmarkResult;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Map;

@@ -5,7 +5,7 @@ import io.wimbrel.benchmarks.returns.ReturnBenchmark;
 import io.wimbrel.benchmarks.returns.ReturnBenchmarkOptions;
 import io.wimbrel.benchmarks.returns.ReturnPolicy;
 import io.wimbrel.benchmarks.returns.ReturnTrace;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -2,7 +2,7 @@ package io.wimbrel.cli.bench;
 
 import com.google.common.collect.Lists;
 import io.wimbrel.benchmarks.turnover.TurnoverBenchmark;
-import io.wimbrel.cli.OutputOption;
+import io.wimbrel.cli.option.OutputOption;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

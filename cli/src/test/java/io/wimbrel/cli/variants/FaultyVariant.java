@@ -1,6 +1,6 @@
 package io.wimbrel.cli.variants;
 
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import java.util.List;
 

@@ -10,7 +10,7 @@ import io.grpc.ForwardingClientCall;
 import io.grpc.ForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import java.util.HashMap;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.wimbrel.health.HostState;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.LeaseResponse;
 import io.wimbrel.protocol.v1.PollShardRequest;

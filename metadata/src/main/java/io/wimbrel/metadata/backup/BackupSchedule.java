@@ -1,8 +1,8 @@
 package io.wimbrel.metadata.backup;
 
 import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.Files;

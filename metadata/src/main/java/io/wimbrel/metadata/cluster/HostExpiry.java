@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.ExpireHosts;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterVersion;

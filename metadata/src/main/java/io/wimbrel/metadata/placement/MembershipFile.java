@@ -2,8 +2,8 @@ package io.wimbrel.metadata.placement;
 
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
-import io.wimbrel.protocol.node.NodeContext;
 import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import com.google.common.collect.Sets;
 import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;

@@ -1,6 +1,6 @@
 package io.wimbrel.metadata.placement;
 
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;

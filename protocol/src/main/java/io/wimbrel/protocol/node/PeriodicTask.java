@@ -2,7 +2,6 @@ package io.wimbrel.protocol.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
-import io.wimbrel.protocol.rpc.Rpcs;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -35,7 +34,7 @@ public final class PeriodicTask implements AutoCloseable {
         if (closed) {
           return;
         }
-        boolean rpcFailure = Rpcs.getStatus(e).getCode() != Status.Code.UNKNOWN;
+        boolean rpcFailure = Status.fromThrowable(e).getCode() != Status.Code.UNKNOWN;
         LOGGER
             .atWarn()
             .setCause(rpcFailure ? null : e)

@@ -11,7 +11,7 @@ import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;

@@ -1,7 +1,7 @@
 package io.wimbrel.testkit.cluster;
 
 import io.micrometer.core.instrument.Counter;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.v1.PieceCountersSampled;
 import java.time.Duration;

@@ -1,9 +1,11 @@
-package io.wimbrel.protocol.node;
+package io.wimbrel.protocol.context;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.LayoutCheck;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.NetworkInterceptors;

@@ -1,9 +1,9 @@
-package io.wimbrel.cli;
+package io.wimbrel.cli.option;
 
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.node.NodeContext;
+import io.wimbrel.protocol.context.NodeContext;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,7 +23,7 @@ public final class ConfigOption {
     return ConfigFiles.readConfig(getFile());
   }
 
-  Path getFile() {
+  public Path getFile() {
     if (file == null) {
       throw new IllegalArgumentException(
           "pass --config FILE or set WIMBREL_CONFIG; for a local cluster, source its client.env");

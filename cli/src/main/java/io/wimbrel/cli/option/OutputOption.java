@@ -1,4 +1,4 @@
-package io.wimbrel.cli;
+package io.wimbrel.cli.option;
 
 import io.wimbrel.protocol.config.Json;
 import java.util.Map;

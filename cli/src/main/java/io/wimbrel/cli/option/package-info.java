@@ -1,0 +1,2 @@
+/** Options that the commands of all packages share. */
+package io.wimbrel.cli.option;
