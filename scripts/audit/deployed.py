@@ -1,4 +1,9 @@
-"""Audits a running test cluster while its machines fail. The caller causes the failures."""
+"""Audits a running test cluster while its machines fail. The caller causes the failures.
+
+Export WIMBREL_CONFIG and the variables of a new subscriber. `run` needs all machines up at its end, and also reports
+each confirmed piece that an online host has lost. `read-back` reads everything again later, for example with repair
+paused and hosts offline; it needs the same client machine, without a reboot.
+"""
 
 import argparse
 import concurrent.futures

@@ -9,7 +9,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** Writes a checkpoint's state file as checksummed sections. The file appears only on commit. */
+/**
+ * Writes a checkpoint's state file as checksummed sections. The file appears only on commit.
+ *
+ * <p>A checkpoint is this file and hard links to, or copies of, the {@link IndexRun} files, from
+ * health-run-0, the oldest. The state file is renamed last, so it marks a complete checkpoint.
+ *
+ * <p>Sections follow {@link #FORMAT}. Each is its length, the complement of its length, a CRC32C
+ * and the contents. Values are 4-byte big-endian integers unless noted. In order:
+ *
+ * <ol>
+ *   <li>The log index (8 bytes).
+ *   <li>The directory checksum of each run.
+ *   <li>Pairs of host id and flags: 1 online, 2 quarantined, 4 draining.
+ *   <li>Data pieces, total pieces and chunk page count.
+ *   <li>One section per page of {@link ChunkStates}. Health 63 means absent, and bit 7 is ignored.
+ *   <li>The next internal node index, first free node and node page count.
+ *   <li>One section per page of the {@link NodeTable}: empty, or 4,096 nodes of parent, first child
+ *       or chunk, next sibling and packed word. A node id has its kind in bits 12 and 13, and its
+ *       index in the others. Minima are recomputed on opening.
+ * </ol>
+ *
+ * <p>Version 1 ends there, and is written until the shard knows providers. Version 2 adds:
+ *
+ * <ol>
+ *   <li>Three sections: the attainable and enforced cap; max_pieces_per_provider; the chunk pages
+ *       that exceed it.
+ *   <li>Per such page, one section per binary digit of total pieces: that digit of each chunk's
+ *       required cap minus max_pieces_per_provider, as a little-endian bit set without trailing
+ *       zeros.
+ *   <li>Two sections: the next chunk index to recount; the hosts whose provider changed.
+ * </ol>
+ */
 final class CheckpointWriter implements AutoCloseable {
   static final String FILE_NAME = "health-state";
 

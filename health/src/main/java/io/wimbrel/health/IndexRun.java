@@ -14,6 +14,17 @@ import java.util.stream.LongStream;
 /**
  * An immutable file of posting blocks, sorted by list key and chunk index. Only its block directory
  * is in memory. Thread-safe.
+ *
+ * <p>A list key is host id * 4 + kind: 0 regular, 1 verified on a quarantined host, 2 unreadable.
+ * For one list key and chunk, the newest run's entry wins. The file has three parts; integers
+ * outside blocks are big-endian, and checksums are CRC32C.
+ *
+ * <ol>
+ *   <li>The blocks, each a {@link PostingBlock} of one list.
+ *   <li>The directory. Per block: list key (8 bytes), last chunk index (4), length in bytes (2),
+ *       entry count (2).
+ *   <li>The footer: block count (4), checksum of the directory (4), "WHPI", version (4).
+ * </ol>
  */
 final class IndexRun implements AutoCloseable {
   /** "WHPI", version 1. */

@@ -7,6 +7,9 @@ import java.nio.ByteOrder;
 /**
  * The encoding of up to {@link #MAX_ENTRIES} ascending entries as bit-packed differences. An entry
  * is a chunk index shifted left by one, with bit 0 set for a tombstone.
+ *
+ * <p>A block is little-endian: the CRC32C of the rest (4 bytes), the first entry (4), width (1),
+ * shift (1), then each difference, shifted right by shift, in width bits.
  */
 final class PostingBlock {
   static final int MAX_ENTRIES = 4096;

@@ -5,6 +5,11 @@ import java.nio.file.Path;
 /**
  * The files of one replica.
  *
+ * @param record the {@link ReplicaFile}
+ * @param log SOFAJRaft's RocksDB log, with entry codec 2; an entry without data is a no-op
+ * @param vote SOFAJRaft's term and vote
+ * @param snapshots snapshot_I/state holds the state machine's files at log index I. Each file's
+ *     user_meta holds its size and the applied index, 8 big-endian bytes each.
  * @param seed a restored snapshot, from which an empty replica creates its group
  */
 record ReplicaPaths(Path root, Path record, Path log, Path vote, Path snapshots, Path seed) {

@@ -20,6 +20,15 @@ import java.util.function.Supplier;
 /**
  * Protects a group from a replica whose disk may be an old copy. It runs on the replica's
  * supervisor thread; {@link StartupRules} has the decisions.
+ *
+ * <ol>
+ *   <li>Get the term and last synced log position of every voter that the most advanced log names.
+ *   <li>Durably install the maxima, called the fence, on all of them.
+ *   <li>From then on, each grants no vote below that position, not even its own, and rejects vote
+ *       requests not above that term and appends below it.
+ * </ol>
+ *
+ * <p>A rolled-back replica and lagging ones therefore cannot elect each other.
  */
 final class StartupCheck {
   private final RaftReplica<?> replica;

@@ -18,6 +18,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repairs between two attempts. Each keeps its grant, slot and record, so that a further attempt
  * costs no metadata read. Its shard is asked first, and the attempt follows after a backoff.
+ *
+ * <p>A new grant reads the record again, so a failed repair returns to the scheduler only if:
+ *
+ * <ul>
+ *   <li>committed state changed: the chunk became healthy, unavailable or blocked, was deleted, or
+ *       lost more pieces than the worker has free memory for, or the shard rejected its
+ *       replacements;
+ *   <li>it still fails after failure detection has had time, and either the shard reassigns it, or
+ *       a less healthy chunk is queued and the worker has no free slot;
+ *   <li>its pieces failed their checksums; or
+ *   <li>repair is paused, or the shard does not answer for 15 s.
+ * </ul>
  */
 final class RepairRetries {
   /** Receives each repair that leaves this class. */

@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 /** Measures the start-up and the maintenance of a full host on a {@link HardDiskModel}. */
 public final class DiskBenchmark {
   /**
-   * docs/hosts.md defines the fields. Those with "disk" in their name count the model's time, which
-   * does not depend on the machine.
+   * Fields with "disk" in their name count the model's time, which does not depend on the machine.
+   *
+   * @param indexBuildDiskS a start without index files
+   * @param startS a start as after a crash
    */
   public record Result(
       int pieceCount,
@@ -22,7 +24,11 @@ public final class DiskBenchmark {
       double restartS,
       boolean verified) {}
 
-  /** What collection, compaction, listings and audits cost the concurrent writes. */
+  /**
+   * What collection, compaction, listings and audits cost the concurrent writes.
+   *
+   * @param diskTimePercent the share of disk time other than the writes
+   */
   public record Maintenance(
       int deletedPieceCount,
       double collectionS,

@@ -25,6 +25,10 @@ import java.util.function.Consumer;
 /**
  * Loads chunks that lack pieces while repair is paused, and measures the time and the CPU time of
  * all processes from resuming repair until every chunk is complete. Detection is excluded.
+ *
+ * <p>Each round uses new chunks, whose pieces stay in the page cache. It repairs them in up to 8
+ * passes, and deletes the rebuilt pieces in between. The default options need 13 GiB in the
+ * temporary directory.
  */
 public final class RepairBenchmark {
   private static final int SUBSCRIBER_COUNT = 12;

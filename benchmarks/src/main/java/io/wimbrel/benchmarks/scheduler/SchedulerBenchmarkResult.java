@@ -5,9 +5,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of the control-plane benchmark; docs/control-plane-benchmark.md defines each key.
+ * The result of the control-plane benchmark.
  *
- * @param cpuUsPerRepair by role; empty for a cluster that the benchmark did not start
+ * @param chunksPerS repairedChunks divided by durationS, JIT warm-up and detection included
+ * @param secondHalfChunksPerS the rate over the second half of the repairs
+ * @param detectionS the time until every shard has applied the outage
+ * @param timeToSafetyS the time until cached health shows no recoverable chunk at risk
+ * @param restartS after SIGKILL of all metadata nodes, the time from their start until every shard
+ *     answers. It depends on the log to replay more than on the chunk count.
+ * @param maxQueuedChunks sampled
+ * @param maxOvertakenChunks the most chunks that still needed repair after a healthier chunk's
+ *     repair had committed; sampled. For 2 s after an outage, one commit per worker slot is exempt,
+ *     because its repair may have started earlier.
+ * @param cpuUsPerRepair by role, summed over its processes; empty for a cluster that the benchmark
+ *     did not start
+ * @param verified fsck found no mismatch, the chunk count is unchanged, reads and queue are within
+ *     their bounds, overtaken chunks fit in the workers' slots, and the restart lost no commit
  */
 public record SchedulerBenchmarkResult(
     String label,

@@ -48,7 +48,7 @@ public final class TurnoverBenchmark {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(30);
 
   /**
-   * The measurements of each turnover, by the keys of docs/capacity.md.
+   * The repair rate and the {@link ClusterResources} of each turnover.
    *
    * @param verified every file read back exactly, fsck found no mismatch, and no process exited
    */

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     description =
         "Time host outages and refills on the health index, and verify them by a recount.")
 final class HealthBenchCommand implements Callable<Integer> {
-  @Option(names = "--chunks", description = "Chunk count; each needs about 50 bytes of disk.")
+  @Option(names = "--chunks", description = "Chunk count; each needs up to 100 bytes of disk.")
   int chunks = 3_000_000;
 
   @Option(names = "--files", description = "File count.")

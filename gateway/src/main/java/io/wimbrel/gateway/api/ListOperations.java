@@ -16,6 +16,7 @@ import java.util.Base64;
 
 /** ListObjects and ListObjectsV2. */
 final class ListOperations {
+  /** A token is this prefix and the page's last key or common prefix, in unpadded base64url. */
   private static final String TOKEN_VERSION = "1.";
 
   private ListOperations() {}

@@ -16,7 +16,22 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps headers to and from the attributes stored with a file; see docs/formats/s3-attributes.md.
+ * Maps headers to and from the attributes of FileInfo and PartInfo, which shards do not interpret.
+ * Every key is optional, and unknown keys are ignored. A key with the prefix "v1." never changes
+ * meaning; a new encoding gets a new prefix.
+ *
+ * <ul>
+ *   <li>Content headers and x-amz-meta-*: as received, one character per byte, except that
+ *       aws-chunked is removed from content-encoding.
+ *   <li>x-amz-checksum-ALGORITHM, on files and parts: Base64; a composite checksum ends in
+ *       -PART_COUNT.
+ *   <li>x-amz-checksum-algorithm, x-amz-checksum-type: the algorithm of every part, and COMPOSITE
+ *       or FULL_OBJECT.
+ *   <li>v1.part-count, v1.part-bytes: the number of parts, and the size of all but the last, which
+ *       is absent if they differ.
+ *   <li>v1.completion-id: the Base64 SHA-256 of the upload id followed, for each part, by a line
+ *       feed and NUMBER:ETAG. ETags are stored without quotes.
+ * </ul>
  */
 final class ObjectAttributes {
   static final String USER_METADATA_PREFIX = "x-amz-meta-";

@@ -9,6 +9,19 @@ import java.security.GeneralSecurityException;
 
 /**
  * Writes a backup file: a header, sealed records, and an empty sealed record that marks the end.
+ *
+ * <p>Integers are big-endian. The header is "WMBRLBAK", format version 1 (4 bytes), a random salt
+ * (32), a key check value (16), and the CRC32C of those 60 bytes (4). HKDF-SHA256 of the master
+ * key, with the salt and the label "wimbrel metadata backup", gives the AES-256 key and then the
+ * key check value.
+ *
+ * <p>A record is a 4-byte length and an AES-GCM ciphertext with a 16-byte tag. Its nonce is the
+ * record number (8 bytes, from 0) and 4 zero bytes. The first record is a BackupManifest of
+ * backup.proto. BackupBlock records of up to 1 MiB follow, for the shards and then the cluster
+ * group. A block with restart_group discards that group's earlier blocks.
+ *
+ * <p>A file of the {@link KeyDirectory}, ID-CREATED_AT_MS-VERSION.key, has the same header and one
+ * Subscriber record.
  */
 final class BackupWriter {
   private final DataOutputStream output;

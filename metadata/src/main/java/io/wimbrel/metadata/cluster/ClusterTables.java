@@ -32,7 +32,29 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster group's records, held in memory and written through to the store. */
+/**
+ * The cluster group's records, held in memory and written through to the store.
+ *
+ * <p>A key is one table byte and a 32-bit big-endian id. Values are messages of cluster_log.proto
+ * and cluster.proto, and log entries are ClusterCommand messages. Versions, host event sequences
+ * and scheduler terms are log indexes.
+ *
+ * <pre>
+ * Table  Id             Value
+ * h      host id        HostRecord
+ * s      subscriber id  Subscriber
+ * c      0              Settings
+ * l      0              SchedulerLease
+ * p      0              PlacementRecord; a restore or recovery empties it
+ * e      0              HostExpiryPass
+ * i      0              IdFloors
+ * v      0              ClusterVersion
+ * y      entry id       HistoryEntry; one byte with the value's field number precedes the id
+ * </pre>
+ *
+ * <p>The format is version 2 at feature level 1, and 3 at level 2, which adds table y. Version 1
+ * has no tables p and e, and is read as it is.
+ */
 final class ClusterTables {
   private static final byte VERSION_TABLE = 'v';
   private static final byte HOST_TABLE = 'h';

@@ -12,6 +12,10 @@ import java.util.List;
 /**
  * The rules by which reports and repairs change a chunk record. The caller checks chunk id and
  * epoch.
+ *
+ * <p>A replacement applies if the location that it replaces is unchanged and is not live, is
+ * draining or moves to a less used provider; its target is live with the acknowledged boot id; and
+ * no other piece of the chunk is recorded on the target.
  */
 public final class ChunkRules {
   private ChunkRules() {}

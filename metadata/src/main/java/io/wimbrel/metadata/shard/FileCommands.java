@@ -14,7 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Saves and deletes files. */
+/**
+ * Saves and deletes files.
+ *
+ * <p>Every chunk needs min_upload_pieces live pieces on distinct hosts, by the replicated host
+ * statuses. A piece on an offline host is recorded, and counts when the host returns. A piece whose
+ * host has restarted since its acknowledgement is not recorded. A rejected write changes nothing.
+ */
 final class FileCommands {
   /** Bounds the time and memory of a command: after this many chunks it deletes no further file. */
   static final int DELETION_CHUNK_LIMIT = 16_384;

@@ -25,6 +25,10 @@ import java.util.stream.IntStream;
  * The fsck of one replica. It holds the shard's lock only to copy cached health and open snapshots
  * of the store and the host piece index at the same log index. The recount reads the tables and
  * uses no code of the cache.
+ *
+ * <p>It recounts the health of every chunk, file and directory, the histogram, stored bytes and
+ * entry counts, and checks that every chunk has exactly one file and distinct hosts. It needs about
+ * 6 bytes of heap per chunk.
  */
 final class ShardChecker {
   private static final int MAX_SAMPLES = 20;

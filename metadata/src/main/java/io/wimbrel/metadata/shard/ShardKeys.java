@@ -7,7 +7,38 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** The store keys of a shard: one table byte, then big-endian integers and UTF-8 text. */
+/**
+ * The store keys of a shard: one table byte, then big-endian integers, of 32 bits unless noted, and
+ * UTF-8 text. The values are messages of shard_storage.proto.
+ *
+ * <pre>
+ * Table    Key fields                       Value
+ * S                                         ShardCounters
+ * H        host id                          HostStatus
+ * C        chunk index                      ChunkRecord
+ * M        chunk index                      empty; the chunk has an unreadable or verified mark
+ * F        subscriber id, key               FileRow
+ * f        file index                       NameRow; also for open uploads and deleted chunks
+ * D        subscriber id, directory path    DirectoryRow
+ * d        directory index                  NameRow
+ * U        subscriber id, key with 00       UploadRow
+ *          as 00 01, 00 00, upload id
+ * u        subscriber id                    number of open uploads
+ * P        file index, part number          PartRow of the completed attempt
+ * p        file index, part number,         Extent
+ *          attempt id (64), sequence (64)
+ * x        file index, extent number        Extent that is deleted and not yet purged
+ *          minus the extent count
+ * c        subscriber id                    empty; the subscriber is being deleted
+ * R        request id                       WriteResult
+ * r        request count modulo 2^20        the R key to evict next from this slot
+ * X, Y, Z  extent size, stack position      first index of a free extent of chunk, file or
+ *                                           directory indexes
+ * </pre>
+ *
+ * <p>An extent is 1 to 64 consecutive chunk indexes whose chunks, except the last, have equal
+ * length.
+ */
 final class ShardKeys {
   static final byte[] COUNTERS = {'S'};
   static final byte[] HOSTS = {'H'};

@@ -19,9 +19,16 @@ import org.slf4j.LoggerFactory;
  * snapshot stays hard-linked as a local checkpoint. Opening returns both to that checkpoint, and
  * the Raft log replays the rest; without a usable checkpoint, health is rebuilt from the store. The
  * caller serializes calls, except to {@link #getStore}.
+ *
+ * <p>Under state/shard-N, store/ holds RocksDB, health/ the working files of the host piece index,
+ * and checkpoint/ the last snapshot.
  */
 final class ShardStorage implements AutoCloseable {
-  /** The version of the keys, rows and log entries at feature level 1. */
+  /**
+   * The version of the keys, rows and log entries at feature level 1; each further level adds one.
+   * Version 1 has no tables c and x, and versions 1 and 2 have no update_attributes command. Both
+   * are read as they are, and a later version is refused.
+   */
   static final int FORMAT_VERSION = 3;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStorage.class);

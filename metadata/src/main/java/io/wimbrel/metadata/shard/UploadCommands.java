@@ -27,6 +27,10 @@ import java.util.Set;
 /**
  * Long and multipart uploads. An upload's chunks belong to a hidden file in the key's directory, so
  * they are indexed and repaired. Completion gives that file the key and moves no chunk.
+ *
+ * <p>Completion needs min_upload_pieces live pieces in every retained chunk, and removes unlisted
+ * parts and unfinished attempts. Until then, reads and listings omit the upload, but its
+ * directory's health includes it and lists it under its key.
  */
 final class UploadCommands {
   static final int MAX_OPEN_UPLOADS_PER_SUBSCRIBER = 10_000;

@@ -25,6 +25,9 @@ import org.rocksdb.WriteOptions;
  *
  * <p>The store's directory holds numbered generations, of which the highest is current. Loading a
  * snapshot creates the next one with an atomic rename.
+ *
+ * <p>The empty key holds the applied index (8 bytes) and the format version (4 bytes), big-endian,
+ * and is written with every batch. Each feature level above 1 adds one to that version.
  */
 public final class MetadataStore extends DatabaseReader implements AutoCloseable {
   private static final Pattern DATABASE_FILE_NAME =

@@ -29,6 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares a leader with {@link ShardModel} after every random command. A follower applies the same
  * log in larger batches, restarts and loads snapshots, and must hold identical rows. The system
  * property shard.seeds sets the number of seeds.
+ *
+ * <p>Pass -Dshard.seeds=100 to run more seeds.
  */
 class ShardModelTest extends ShardFixture {
   private static final int STEP_COUNT = 600;

@@ -4,7 +4,29 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of report.json that derive from the history; docs/guarantees.md defines them. */
+/**
+ * The fields of report.json that derive from the history. Times end with the timed run, and are
+ * null for a state that is not reached by then.
+ *
+ * @param violations the first five of each kind
+ * @param timeToSafetyS for each hosts_offline event, from its injection until no recoverable chunk
+ *     has an actual health below min_upload_pieces
+ * @param chunkSecondsAtRisk the time below that health, summed over the recoverable chunks
+ * @param runningHostsMarkedOffline hosts marked offline without a fault in the preceding 10 s
+ * @param detectionS the longest time from an outage until every shard has committed all of it
+ * @param drainS the longest time from an outage until nothing needs repair, by recorded or actual
+ *     health
+ * @param maxInversionS the longest that a less healthy waiting chunk had been known at a start
+ * @param repairP99S from grant to commit
+ * @param metadataReads store reads by purpose, over all replicas
+ * @param repairedChunks committed repairs, partial ones included
+ * @param repairCommits the stages of those repairs
+ * @param lostChunks unrecoverableChunks, except those that an event of the scenario file itself
+ *     took below data_pieces
+ * @param repairBytes committed replacement pieces times piece_bytes
+ * @param undetectedBadPieces missing or corrupt pieces on online hosts that are still recorded as
+ *     live at the end
+ */
 public record CheckResult(
     boolean passed,
     Map<String, Counts> guarantees,
@@ -56,7 +78,15 @@ public record CheckResult(
       long abortedDownloads,
       long abortedDownloadsWithoutFault) {}
 
-  /** Bytes on the hosts' sockets, and beside them what the nodes' own metrics counted. */
+  /**
+   * Bytes on the hosts' sockets, and beside them what the nodes' own metrics counted.
+   *
+   * @param movedBytes TCP payload by the kernel's counters, except for about the last second of a
+   *     closed connection
+   * @param wastedBytes the excess over what {@link TrafficTotals} requires. It includes protocol
+   *     overhead and repairs that the end of the run interrupts; reads that share a download lower
+   *     it.
+   */
   public record Traffic(
       long movedBytes, long wastedBytes, long countedBytes, long countedUnusedBytes) {}
 
@@ -66,9 +96,12 @@ public record CheckResult(
 
   /**
    * The repair of the chunk whose holders an outage selected. Delays count from the commit that
-   * made it the least healthy waiting chunk.
+   * made it the least healthy waiting chunk. It does not affect passed.
    *
-   * @param result "met", "missed" or "inconclusive"
+   * @param result "met" requires a start within 2 s, safety within 10 s, at most 2,000 started
+   *     chunks, and more than half of the initial backlog still waiting. It is "inconclusive" if
+   *     the chunk started before that commit, the backlog had drained, or too few hosts accepted
+   *     pieces, and otherwise "missed".
    */
   public record StaleHealth(
       String result,

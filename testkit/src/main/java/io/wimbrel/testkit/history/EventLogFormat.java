@@ -3,7 +3,12 @@ package io.wimbrel.testkit.history;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
-/** The layout of an event log, which docs/formats/history.md describes. */
+/**
+ * The layout of the file PROCESS.INCARNATION.events, which is memory-mapped so that its events
+ * survive SIGKILL. Integers have the machine's byte order. Records follow MAGIC at multiples of 8
+ * bytes. Each has a header with the fields below, and a protobuf message. Times are monotonic
+ * nanoseconds of the process's machine.
+ */
 public final class EventLogFormat {
   /** "WEVL" and format version 1. */
   static final long MAGIC = 0x5745564c_00000001L;

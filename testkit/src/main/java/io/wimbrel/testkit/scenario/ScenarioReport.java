@@ -11,7 +11,24 @@ import java.nio.file.Path;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Combines the runner's figures with the history checker's into report.json and report.html. */
+/**
+ * Combines the runner's figures with the history checker's into report.json and report.html.
+ *
+ * <p>{@link io.wimbrel.testkit.checker.CheckResult} defines the checker's keys. The runner's, which
+ * it also saves in run.json, are:
+ *
+ * <ul>
+ *   <li>read_p99_ms, upload_p99_ms: latency from the intended send time, failed requests included.
+ *       client_errors counts those.
+ *   <li>cpu_s: by role, the CPU time of all its processes during the run.
+ *   <li>peak_rss_mib: by role, the peak of its largest process, loading included.
+ *   <li>fsck_mismatch_count, read_back: the results of the verification, which runs with repair
+ *       paused, without host limits, and after temporary faults have ended.
+ *   <li>faults, loading_s: the events as injected, and the duration of loading.
+ *   <li>errors: processes that exited by themselves, events that could not be injected, fsck
+ *       mismatches, and reads of content that was never written.
+ * </ul>
+ */
 public final class ScenarioReport {
   static final String HISTORY_FILE = "history.jsonl";
   static final String FIGURES_FILE = "run.json";

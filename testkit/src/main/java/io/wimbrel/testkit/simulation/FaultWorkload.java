@@ -17,6 +17,10 @@ import java.util.stream.Stream;
 /**
  * A small random cluster under random client writes and faults, after which repair must finish.
  * Each seed enables its own subset of the process faults, so that no kind always masks another.
+ *
+ * <p>Every seed has offline, full and draining hosts, unreadable pieces and clock drift. Process
+ * faults are lost, duplicated and delayed messages; failed, partial and stalled transfers; and
+ * crashes, pauses and one-way partitions.
  */
 final class FaultWorkload {
   private static final Duration INVERSION_LIMIT = Duration.ofSeconds(2);
