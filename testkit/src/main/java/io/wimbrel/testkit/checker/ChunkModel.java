@@ -57,6 +57,9 @@ final class ChunkModel {
   /** The chunk is above the threshold and has no draining piece. */
   boolean otherwiseHealthy;
 
+  /** The end of the last period in which the chunk was otherwise healthy. */
+  long otherwiseHealthyUntil = Times.ORIGIN;
+
   /** No piece was committed since the chunk's last grant. */
   boolean unchangedSinceGrant;
 
@@ -195,6 +198,7 @@ final class ChunkModel {
     recordedHealth = Math.min(recordedHealth, parameters.getTotalPieces());
     actualHealth = Math.min(actualHealth, parameters.getTotalPieces());
     otherwiseHealthy = recordedHealth > parameters.getRepairThreshold() && !draining;
+    otherwiseHealthyUntil = otherwiseHealthy ? Times.NEVER : Math.min(otherwiseHealthyUntil, time);
     needsRepair =
         committed
             && recordedHealth >= parameters.getDataPieces()

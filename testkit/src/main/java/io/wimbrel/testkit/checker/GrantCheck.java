@@ -59,6 +59,7 @@ final class GrantCheck implements EventHandler {
   private final ClusterModel model;
   private final Findings findings;
   private final Adoptions adoptions;
+  private final Releases releases;
   private final Map<GrantId, GrantState> grants = new HashMap<>();
   private final Set<GrantState> activeGrants = new LinkedHashSet<>();
   private final Map<ChunkModel, GrantState> lastBegunGrants = new HashMap<>();
@@ -68,8 +69,9 @@ final class GrantCheck implements EventHandler {
   private long currentTerm;
   private int maxStartedCount;
 
-  GrantCheck(ClusterModel model, Adoptions adoptions, Findings findings) {
+  GrantCheck(ClusterModel model, Adoptions adoptions, Releases releases, Findings findings) {
     this.adoptions = adoptions;
+    this.releases = releases;
     this.model = model;
     this.findings = findings;
   }
@@ -118,10 +120,11 @@ final class GrantCheck implements EventHandler {
         lastCommitTimes.merge(chunk, adoptions.getWorkerWriteTime(replacement), Math::max);
         continue;
       }
-      lastCommitTimes.put(chunk, time);
       if (replacement.countNewPieces() == 0) {
+        lastCommitTimes.merge(chunk, releases.getWorkerReleaseTime(), Math::max);
         continue;
       }
+      lastCommitTimes.put(chunk, time);
       GrantState grant = lastBegunGrants.get(chunk);
       if (grant == null) {
         findings.addViolation(

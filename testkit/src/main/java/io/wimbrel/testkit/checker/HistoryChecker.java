@@ -41,16 +41,19 @@ public final class HistoryChecker {
     model = new ClusterModel(outline.parameters);
     integrity = new IntegrityCheck(outline, findings);
     var adoptions = new Adoptions(model, outline);
-    grants = new GrantCheck(model, adoptions, findings);
-    priority = new PriorityCheck(model, grants, outline, findings);
+    var releases = new Releases(model);
+    grants = new GrantCheck(model, adoptions, releases, findings);
+    var replicas = new ReplicaGrowth(outline.parameters.getShardCount());
+    var reachability = new Reachability(outline, replicas);
+    priority = new PriorityCheck(model, grants, reachability, findings);
     queue = new QueueCheck(findings);
     traffic = new TrafficTotals(model, outline);
     repairs = new RepairCounter(model, adoptions, traffic);
     readCounts = new ReadCountCheck(repairs, findings);
     limits = new OutageLimits(model, outline, traffic, rates);
-    restores = new RestoreTimes(model, outline);
+    restores = new RestoreTimes(model, outline, reachability);
     falseDetections = new FalseDetections(model, outline);
-    stalls = new StallCheck(model, outline, findings);
+    stalls = new StallCheck(model, reachability, findings);
     losses = new LossCheck(model, findings);
     outages = new OutageTimes(model, outline);
     commitGaps = new CommitGaps(model, outline);
@@ -59,7 +62,7 @@ public final class HistoryChecker {
     series = new SeriesRecorder(model, outline.loadingEnd);
     var versions = new FileVersions();
     var clientOrder = new ClientOrderCheck(findings);
-    var linearizability = new LinearizabilityCheck(versions, outline, findings);
+    var linearizability = new LinearizabilityCheck(versions, outline, reachability, findings);
     List<ClientOperations.Listener> clientChecks =
         outline.parameters.getExternalCluster()
             ? List.of(clientOrder)
@@ -67,8 +70,10 @@ public final class HistoryChecker {
     handlers =
         List.of(
             integrity,
+            replicas,
             new ReplacementCheck(model, outline, findings),
             falseDetections,
+            releases,
             // These four update the model. The handlers after them see the state after the event.
             new MetadataReplay(model, findings),
             new HostReplay(model, outline, findings),

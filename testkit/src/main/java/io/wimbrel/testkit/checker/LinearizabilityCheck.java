@@ -28,10 +28,11 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
   private final Map<Write, List<ClientOperation>> unmatchedWrites = new HashMap<>();
   private final List<Commit> commits = new ArrayList<>();
 
-  LinearizabilityCheck(FileVersions versions, RunOutline outline, Findings findings) {
+  LinearizabilityCheck(
+      FileVersions versions, RunOutline outline, Reachability reachability, Findings findings) {
     this.versions = versions;
     this.findings = findings;
-    reachability = new Reachability(outline);
+    this.reachability = reachability;
     loadingEnd = outline.loadingEnd;
   }
 

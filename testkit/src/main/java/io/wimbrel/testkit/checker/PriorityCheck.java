@@ -45,11 +45,12 @@ final class PriorityCheck implements EventHandler {
   private String maxInversionDescription = "";
 
   /** The grants handler must see each event first. */
-  PriorityCheck(ClusterModel model, GrantCheck grants, RunOutline outline, Findings findings) {
+  PriorityCheck(
+      ClusterModel model, GrantCheck grants, Reachability reachability, Findings findings) {
     this.model = model;
     this.grants = grants;
     this.findings = findings;
-    reachability = new Reachability(outline);
+    this.reachability = reachability;
   }
 
   double getMaxInversionSeconds() {
@@ -161,12 +162,9 @@ final class PriorityCheck implements EventHandler {
     long cutoff = time - MAX_REPORT_AGE_NANOS;
     int healthLimit = Math.min(report.getOverallMinimum(), model.parameters.getTotalPieces() + 1);
     for (int health = 0; health < healthLimit; health++) {
-      WaitingIndex.Entry entry = shard.waitingIndex.findOldestEntry(health);
       // A shard postpones moves before the failed grants that cause it have ended.
-      if (entry != null
-          && !entry.chunk().otherwiseHealthy
-          && entry.time() < cutoff
-          && !reachability.hasControlPlaneFault(cutoff, time)) {
+      WaitingIndex.Entry entry = shard.waitingIndex.findRequiredRepair(health, cutoff);
+      if (entry != null && !reachability.hasControlPlaneFault(cutoff, time)) {
         findings.addViolation(
             Rule.CONSISTENT_HISTORY,
             "the reported overall_minimum is %d, but %s has had health %d or lower for %s s",

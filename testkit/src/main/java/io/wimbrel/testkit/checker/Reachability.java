@@ -19,8 +19,10 @@ final class Reachability {
 
   private final Collection<Fault<ScenarioProcessFault>> faults;
   private final Set<String> processes;
+  private final ReplicaGrowth replicas;
 
-  Reachability(RunOutline outline) {
+  Reachability(RunOutline outline, ReplicaGrowth replicas) {
+    this.replicas = replicas;
     faults = outline.processFaults.values();
     processes = outline.incarnationCounts.keySet();
   }
@@ -76,7 +78,9 @@ final class Reachability {
     return outages.stream().allMatch(fault -> hasQuorum(outages, Math.max(from, fault.start)));
   }
 
-  /** A group has at most three replicas, so two unavailable nodes can be a majority of one. */
+  /**
+   * All unavailable nodes can be replicas of one group, which does not grow during their faults.
+   */
   private boolean hasQuorum(List<Fault<ScenarioProcessFault>> outages, long time) {
     long unavailableCount =
         outages.stream()
@@ -84,7 +88,9 @@ final class Reachability {
             .flatMap(fault -> fault.description.getProcessNamesList().stream())
             .distinct()
             .count();
-    return 2 * unavailableCount < Math.min(3, listProcesses(METADATA).count());
+    long firstStart = outages.stream().mapToLong(fault -> fault.start).min().orElseThrow();
+    return 2 * unavailableCount
+        < Math.min(replicas.getReplicaCount(firstStart), listProcesses(METADATA).count());
   }
 
   /** A restarted replica needs an answer from both peers, so it also waits for their faults. */

@@ -20,10 +20,10 @@ final class RestoreTimes implements ClientOperations.Listener {
   private long abortedCount;
   private long abortedWithoutFaultCount;
 
-  RestoreTimes(ClusterModel model, RunOutline outline) {
+  RestoreTimes(ClusterModel model, RunOutline outline, Reachability reachability) {
     this.model = model;
     this.outline = outline;
-    reachability = new Reachability(outline);
+    this.reachability = reachability;
     firstOutageTime =
         outline.hostFaults.values().stream()
             .filter(fault -> OutageTimes.isOutageStart(fault.description))

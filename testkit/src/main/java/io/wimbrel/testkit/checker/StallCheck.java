@@ -22,10 +22,10 @@ final class StallCheck implements EventHandler {
   /** A chunk that is retried at once waits too briefly for a sample to see it. */
   private boolean attemptFailed;
 
-  StallCheck(ClusterModel model, RunOutline outline, Findings findings) {
+  StallCheck(ClusterModel model, Reachability reachability, Findings findings) {
     this.model = model;
     this.findings = findings;
-    reachability = new Reachability(outline);
+    this.reachability = reachability;
   }
 
   double getMaxStallSeconds() {

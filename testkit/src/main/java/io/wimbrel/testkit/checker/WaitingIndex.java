@@ -33,6 +33,15 @@ final class WaitingIndex {
     return entries.isEmpty() ? null : entries.first();
   }
 
+  /** Returns the oldest entry whose chunk has needed more than a move since before cutoff. */
+  @Nullable Entry findRequiredRepair(int health, long cutoff) {
+    return entriesByHealth.get(health).stream()
+        .takeWhile(entry -> entry.time() < cutoff)
+        .filter(entry -> entry.chunk().otherwiseHealthyUntil < cutoff)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Call after chunk changed. A started chunk keeps its entries for the case that it returns. */
   void updateChunk(ChunkModel chunk, boolean wasWaiting, long time) {
     Entry oldEntries = chunk.waitingEntries;

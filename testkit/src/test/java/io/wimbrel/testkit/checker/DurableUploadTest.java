@@ -147,6 +147,26 @@ final class DurableUploadTest {
   }
 
   @Test
+  void rejectsReadErrorWithTwoOfFiveReplicasDown() {
+    failReadWithTwoMetadataNodesDown(5);
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @Test
+  void acceptsReadErrorWithTwoNodesDownBeforeGroupsHaveFiveReplicas() {
+    failReadWithTwoMetadataNodesDown(4);
+    history.assertViolations();
+  }
+
+  private void failReadWithTwoMetadataNodesDown(int replicaCount) {
+    saveFile(30);
+    history.replicateEntry(replicaCount);
+    history.advanceTime(21);
+    history.killProcesses("same", "metadata-1", "metadata-2");
+    history.readFile(ClientCompleted.Outcome.FAILED, "");
+  }
+
+  @Test
   void acceptsReadErrorsWithoutGatewayHostsOrMetadataMajority() {
     saveFile(30);
     for (String[] processes :

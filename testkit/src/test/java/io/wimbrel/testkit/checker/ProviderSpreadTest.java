@@ -1,8 +1,10 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,27 @@ final class ProviderSpreadTest {
     history.endGrant(history.beginRepair(1, 30), GrantOutcome.GRANT_OUTCOME_FAILED);
     history.advanceTime(61);
     history.assertViolations();
+  }
+
+  @Test
+  void acceptsReportThatOmitsMisplacedChunk() {
+    assignProvider(31, 60, 3);
+    history.advanceTime(11);
+    history.reportShard(255, List.of());
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsReportThatOmitsDrainingChunkBehindMisplacedOne() {
+    assignProvider(31, 60, 3);
+    List<Integer> hostIds = TestHistory.listRange(2, 31);
+    hostIds.forEach(id -> history.changePiece(HostPiecesChanged.Change.STORED, 2, id - 2, id));
+    history.commitChunk(2, hostIds);
+    history.commitStatuses(
+        31, 31, HostStatus.newBuilder().setOnline(true).setProviderId(3).setDraining(true));
+    history.advanceTime(11);
+    history.reportShard(255, List.of());
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
   }
 
   @Test

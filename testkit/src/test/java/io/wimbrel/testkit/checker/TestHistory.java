@@ -62,6 +62,8 @@ final class TestHistory {
           "metadata-0",
           "metadata-1",
           "metadata-2",
+          "metadata-3",
+          "metadata-4",
           "scheduler-0",
           "worker-0",
           "gateway-0",
@@ -133,6 +135,14 @@ final class TestHistory {
             .setPreviousLogIndex(logIndex - 1)
             .setLogIndex(logIndex)
             .addChanges(change));
+  }
+
+  /** Commits an entry that the first replicaCount metadata nodes apply. */
+  void replicateEntry(int replicaCount) {
+    commitOnline(1, 1, true);
+    Message entry = events.getLast().message();
+    listRange(1, replicaCount - 1)
+        .forEach(index -> addEvent("metadata-" + index, entry.toBuilder()));
   }
 
   void commitOnline(int firstHostId, int lastHostId, boolean online) {
