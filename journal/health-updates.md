@@ -195,7 +195,7 @@ The cold figures are eight events each on reopened checkpoints. One permit gave 
 - Single samples of 184 and 218 ms remain in the repaired and cold runs. They were not traced.
 - The warm outage is unchanged: 28% update loop, 39% tree sweep and 17% reading. Vector decoding was still not tried.
 
-The whole benchmark after this round, as recorded in commit 15a47c7. That VM's disk needed 0.8 to 1.2 s to read the 1.1 GB of a cold outage sequentially.
+The whole benchmark after these changes, as recorded in commit 15a47c7. That VM's disk needed 0.8 to 1.2 s to read the 1.1 GB of a cold outage sequentially.
 
 | Options | Outage to first refill, ms | One host, median, ms | Slowest host, ms | Memory, GiB | Peak, GiB |
 | --- | --- | --- | --- | --- | --- |

@@ -82,7 +82,7 @@ All 13,952 files read back correctly. The checker found no violation in 21,055 r
 
 ### Limits
 
-These nodes recorded no history, so only client-visible behaviour was checked here. `docs/scaling.md` has a power loss of a metadata machine under every check.
+These nodes recorded no history, so only client-visible behaviour was checked here. [The runs on many machines](many-machine-runs.md#mass-outage) include a power loss of a metadata machine under every check.
 
 ### Found while preparing runs on several machines
 

@@ -4,7 +4,7 @@
 
 The target is 80% of linear from 10 to 200 machines. A first attempt, near commit d6da87b, ran a worker and 11 hosts on each one-core VM. It repaired 2.5 chunks per VM and second on 10 VMs and 1.4 on 83, which is 58%. It was not profiled, and its times were accurate to about 3 s.
 
-The runs below use the setup of `docs/scaling.md`. Rates are chunks per VM and second over the whole drain, from one run each unless several are listed.
+The runs below use the setup of [the runs on many machines](many-machine-runs.md). Rates are chunks per VM and second over the whole drain, from one run each unless several are listed.
 
 ## Finding the limit on 10 machines
 

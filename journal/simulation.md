@@ -30,7 +30,7 @@ request only to the incarnation that ran when it was sent. It now delivers to an
 8 of about 1,500 seeds reported inversions of 2.5–21 s that were not real. A host event committed in the
 cluster group just before a repair commit, and the shard had not applied it yet. The checker counted
 the resulting health as known since before the repair, although it is known from that host event. The
-first correction reset every health level to the latest event, which an independent review found too
+first correction reset every health level to the latest event, which an independent review by a model found too
 lenient. Each level now dates from the event that brought the missing pieces to its count.
 
 A second review, by a model, compared the corrected and the original checker on 1,500 seeds from

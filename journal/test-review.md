@@ -1,6 +1,6 @@
 # Independent review of changed fault tests and the transfer path
 
-A changed fault test or checker must be as strict as before. An independent review read the changes from `0529017` to `223367e3`. It ran only the unit tests that it added or restored, and no cluster.
+A changed fault test or checker must be as strict as before. An independent review, by a model, read the changes from `0529017` to `223367e3`. It ran only the unit tests that it added or restored, and no cluster.
 
 ## Tests and checker
 
