@@ -7,7 +7,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "server",
     description = "Run one node in the foreground.",
-    subcommands = HostServerCommand.class)
+    subcommands = {HostServerCommand.class, HostPrepareCommand.class})
 final class ServerCommand {
   @Command(name = "metadata", description = "Replicate metadata and probe hosts.")
   void runMetadata(@Mixin NodeOptions options) throws InterruptedException {

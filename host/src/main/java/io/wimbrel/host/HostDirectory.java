@@ -18,7 +18,7 @@ public final class HostDirectory implements AutoCloseable {
 
   public HostDirectory(Path directory, EventSink events) {
     hostListFile = directory.resolve("hosts.csv");
-    store = PieceStore.open(directory.resolve("pieces"), events);
+    store = PieceStore.open(getLogDirectory(directory), events);
     try {
       if (Files.exists(hostListFile)) {
         hosts.addAll(HostListFile.readHosts(hostListFile));
@@ -33,6 +33,10 @@ public final class HostDirectory implements AutoCloseable {
       store.close();
       throw e;
     }
+  }
+
+  public static Path getLogDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("pieces");
   }
 
   public Path getHostListFile() {

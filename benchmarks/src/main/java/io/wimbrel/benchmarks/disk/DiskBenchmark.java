@@ -12,12 +12,14 @@ public final class DiskBenchmark {
   /**
    * Fields with "disk" in their name count the model's time, which does not depend on the machine.
    *
-   * @param indexBuildDiskS a start without index files
-   * @param startS a start as after a crash
+   * @param indexBuildDiskS the scan of a log without index files, which writes the hint files
+   * @param upgradeStartS the first start after that
+   * @param startS a start from index files, as after a crash
    */
   public record Result(
       int pieceCount,
       double indexBuildDiskS,
+      double upgradeStartS,
       double startS,
       double startDiskS,
       Maintenance maintenance,
@@ -50,7 +52,8 @@ public final class DiskBenchmark {
     log.createFiles();
     progress.accept("Building the index of " + log.countPieces() + " pieces");
     var buildDisk = new HardDiskModel(false);
-    log.openStore(buildDisk).close();
+    log.writeHints(buildDisk);
+    double upgradeStartS = measureStartSeconds(log);
 
     progress.accept("Starting, and then writing for " + durationS + " s during maintenance");
     var disk = new HardDiskModel(true);
@@ -66,20 +69,24 @@ public final class DiskBenchmark {
     }
 
     // A store saves nothing when it closes, so this is also the start after a crash.
-    startTimeNanos = System.nanoTime();
-    double restartS;
-    try (var _ = log.openStore(new HardDiskModel(true))) {
-      restartS = (System.nanoTime() - startTimeNanos) / 1e9;
-    }
+    double restartS = measureStartSeconds(log);
     try (PieceStore store = log.openStore(new HardDiskModel(false))) {
       return new Result(
           log.countPieces(),
           buildDisk.getBusyNanos() / 1e9,
+          upgradeStartS,
           startS,
           startDiskS,
           maintenance,
           restartS,
           workload.verifyStore(store));
+    }
+  }
+
+  private static double measureStartSeconds(SyntheticLog log) {
+    long startTimeNanos = System.nanoTime();
+    try (var _ = log.openStore(new HardDiskModel(true))) {
+      return (System.nanoTime() - startTimeNanos) / 1e9;
     }
   }
 }

@@ -2,6 +2,7 @@ package io.wimbrel.benchmarks.disk;
 
 import com.google.common.hash.Hashing;
 import io.wimbrel.host.store.DiskAccess;
+import io.wimbrel.host.store.HintWriter;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -53,25 +54,33 @@ record SyntheticLog(Path directory, int segmentCount) {
     }
   }
 
-  PieceStore openStore(DiskObserver disk) {
-    var access =
-        new DiskAccess() {
-          @Override
-          public FileChannel openFile(Path path, OpenOption... options) throws IOException {
-            return openChannel(disk, path, options);
-          }
+  void writeHints(DiskObserver disk) throws IOException {
+    try (var writer = new HintWriter(createAccess(disk), directory, 100)) {
+      writer.writeHints(_ -> {});
+    }
+  }
 
-          @Override
-          public long getUsableBytes(Path path) {
-            return EMULATED_FREE_BYTES;
-          }
-        };
+  PieceStore openStore(DiskObserver disk) {
     return PieceStore.open(
-        access,
+        createAccess(disk),
         directory,
         PieceStore.DEFAULT_SEGMENT_BYTES,
         InstantSource.system(),
         EventSink.DISABLED);
+  }
+
+  private DiskAccess createAccess(DiskObserver disk) {
+    return new DiskAccess() {
+      @Override
+      public FileChannel openFile(Path path, OpenOption... options) throws IOException {
+        return openChannel(disk, path, options);
+      }
+
+      @Override
+      public long getUsableBytes(Path path) {
+        return EMULATED_FREE_BYTES;
+      }
+    };
   }
 
   private FileChannel openChannel(DiskObserver disk, Path path, OpenOption... options)

@@ -34,7 +34,8 @@ final class DiskBenchCommand implements Callable<Integer> {
 
   private static String formatResult(DiskBenchmark.Result result) {
     return """
-    Start without index files  %,.0f s of disk time
+    Indexing for an upgrade    %,.0f s of disk time
+    First start after it       %.1f s
     Start; restart             %.1f s; %.1f s
     Maintenance                %.1f%% of disk time
     Longest write delay        %.0f ms
@@ -42,6 +43,7 @@ final class DiskBenchCommand implements Callable<Integer> {
     """
         .formatted(
             result.indexBuildDiskS(),
+            result.upgradeStartS(),
             result.startS(),
             result.restartS(),
             result.maintenance().diskTimePercent(),

@@ -1,5 +1,6 @@
 package io.wimbrel.host.store;
 
+import com.google.common.collect.Range;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -71,6 +72,10 @@ record IndexBlock(
       target.putLong(entry.epoch()).putInt((int) entry.state());
     }
     return target.putInt(computeChecksum(target)).flip();
+  }
+
+  Range<Integer> getRange() {
+    return Range.closedOpen(startOffset, endOffset);
   }
 
   boolean coversLocation(long location) {

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,16 @@ final class IndexFileReader implements Closeable {
       LOG.warn("Skipped {} bytes of torn or damaged blocks in {}", fileBytes - intactBytes, path);
     }
     return null;
+  }
+
+  /** Passes the blocks to consumer, and returns the number of their changes. */
+  long readRemainingBlocks(Consumer<IndexBlock> consumer) {
+    long changeCount = 0;
+    for (IndexBlock block = readNextBlock(); block != null; block = readNextBlock()) {
+      changeCount += block.pieces().size();
+      consumer.accept(block);
+    }
+    return changeCount;
   }
 
   @Override

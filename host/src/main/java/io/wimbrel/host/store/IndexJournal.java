@@ -50,12 +50,7 @@ final class IndexJournal implements AutoCloseable {
     for (int id : ids) {
       long changeCount = 0;
       try (IndexFileReader reader = openReader(id)) {
-        for (IndexBlock block = reader.readNextBlock();
-            block != null;
-            block = reader.readNextBlock()) {
-          changeCount += block.pieces().size();
-          consumer.accept(block);
-        }
+        changeCount = reader.readRemainingBlocks(consumer);
         if (id == ids.getLast()) {
           // The previous process may have left blocks in the page cache, on which this one builds.
           files.syncFile(id);

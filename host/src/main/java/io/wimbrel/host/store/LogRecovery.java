@@ -1,5 +1,7 @@
 package io.wimbrel.host.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the indexes from the index files, and scans the ranges of the log that no intact block
- * covers. That one rule handles a crash, a damaged index file and a log without index files.
+ * covers. That one rule handles a crash, a damaged index file and a log without index files. Hint
+ * files replace the scan of the ranges that they cover.
  */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -35,24 +38,20 @@ final class LogRecovery {
     this.journal = journal;
   }
 
-  void recoverLog() throws IOException {
+  void recoverLog(HintFiles hints) throws IOException {
     Map<Integer, RangeSet<Integer>> coveredRanges = new HashMap<>();
     journal.replayBlocks(block -> {
       block.pieces().forEach(index::applyChange);
-      coveredRanges
-          .computeIfAbsent(block.segmentId(), _ -> TreeRangeSet.create())
-          .add(Range.closedOpen(block.startOffset(), block.endOffset()));
-      Segment segment = log.findSegmentById(block.segmentId());
-      if (segment == null || block.sealed()) {
-        log.sealSegments(block.segmentId());
-      }
-      if (segment != null) {
-        segment.length = Math.max(segment.length, block.endOffset());
-        if (block.sealed()) {
-          uncheckedSegments.add(segment);
-        }
-      }
+      coverRange(block, coveredRanges);
     });
+    try {
+      if (hints.readBlocks(block -> importHints(block, coveredRanges))) {
+        journal.syncChanges();
+        hints.deleteFiles();
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot move the hint files into the index; uncovered ranges are scanned", e);
+    }
     List<Segment> segments = log.listSegments();
     for (Segment segment : segments) {
       try {
@@ -82,10 +81,46 @@ final class LogRecovery {
     return true;
   }
 
+  private void coverRange(IndexBlock block, Map<Integer, RangeSet<Integer>> coveredRanges) {
+    coveredRanges
+        .computeIfAbsent(block.segmentId(), _ -> TreeRangeSet.create())
+        .add(block.getRange());
+    Segment segment = log.findSegmentById(block.segmentId());
+    if (segment == null || block.sealed()) {
+      log.sealSegments(block.segmentId());
+    }
+    if (segment != null) {
+      segment.length = Math.max(segment.length, block.endOffset());
+      if (block.sealed()) {
+        uncheckedSegments.add(segment);
+      }
+    }
+  }
+
+  private void importHints(IndexBlock block, Map<Integer, RangeSet<Integer>> coveredRanges) {
+    Segment segment = log.findSegmentById(block.segmentId());
+    RangeSet<Integer> covered = coveredRanges.get(block.segmentId());
+    if (segment == null
+        || log.isActive(segment)
+        || (covered != null && covered.intersects(block.getRange()))) {
+      return;
+    }
+    journal.beginRange(segment, block.startOffset());
+    for (IndexedPiece piece : block.pieces()) {
+      index.installRecord(requireNonNullElse(index.findCurrentPiece(piece), piece));
+      journal.extendRange(piece.getEndOffset());
+    }
+    if (block.sealed()) {
+      journal.sealRange(block.endOffset());
+    } else {
+      journal.extendRange(block.endOffset());
+    }
+    coverRange(block, coveredRanges);
+  }
+
   /** Removes the pieces that a truncation has destroyed, so that inventories omit them. */
   private void checkLength(Segment segment) throws IOException {
-    int fileBytes =
-        Math.clamp(segment.getChannel().size(), Segment.HEADER_BYTES, Integer.MAX_VALUE);
+    int fileBytes = segment.readFileLength();
     if (fileBytes < segment.length) {
       LOG.error("{} must have {} bytes, but has {}", segment.path, segment.length, fileBytes);
       log.sealSegments(segment.id);
@@ -127,7 +162,7 @@ final class LogRecovery {
     }
     var scanner = new SegmentScanner(segment, startOffset, endOffset);
     if (startOffset == Segment.HEADER_BYTES) {
-      checkFormat(segment, scanner.readSegmentHeader());
+      scanner.checkFormat();
     }
     journal.beginRange(segment, startOffset);
     int damagedBytes = endOffset - startOffset;
@@ -171,26 +206,5 @@ final class LogRecovery {
     }
     index.installRecord(current == null ? piece : current);
     return true;
-  }
-
-  /** A valid record shows that an unexpected header is damage, and not another format. */
-  private static void checkFormat(Segment segment, long header) throws IOException {
-    boolean magicMatches = (int) (header >>> 32) == Segment.MAGIC;
-    if (magicMatches && (int) header == Segment.VERSION) {
-      return;
-    }
-    // A torn header has version 0.
-    if (magicMatches
-        && (int) header != 0
-        && new SegmentScanner(segment, Segment.HEADER_BYTES, segment.length).readNextHeader()
-            == null) {
-      throw new IllegalStateException(
-          "the format version of %s must be %d, but was %d"
-              .formatted(segment.path, Segment.VERSION, (int) header));
-    }
-    LOG.warn(
-        "{} has the damaged header {}; its intact records are served",
-        segment.path,
-        Long.toHexString(header));
   }
 }

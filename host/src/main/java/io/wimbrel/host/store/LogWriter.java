@@ -2,7 +2,6 @@ package io.wimbrel.host.store;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
-import io.wimbrel.protocol.v1.HostPiecesChanged;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,8 +65,7 @@ final class LogWriter {
       }
       failing = true;
     }
-    PieceEvents.recordChange(
-        events, HostPiecesChanged.Change.STORED, stored, PieceWrite::host, PieceWrite::key);
+    PieceEvents.recordWrites(events, stored);
     for (int i = 0; i < statuses.length; i++) {
       PieceWrite write = writes.get(i);
       write.host().releaseBytes(write.payload().remaining());

@@ -12,6 +12,14 @@ import java.util.regex.Pattern;
 
 /** The files of a directory whose names are a 10-digit id followed by suffix. */
 record NumberedFiles(DiskAccess disk, Path directory, String suffix) {
+  static NumberedFiles ofSegments(DiskAccess disk, Path directory) {
+    return new NumberedFiles(disk, directory, ".log");
+  }
+
+  static NumberedFiles ofIndex(DiskAccess disk, Path directory) {
+    return new NumberedFiles(disk, directory, ".index");
+  }
+
   /** Returns the ids in ascending order, without opening a file. */
   List<Integer> listIds() throws IOException {
     return DurableFiles.listDirectory(directory).stream()

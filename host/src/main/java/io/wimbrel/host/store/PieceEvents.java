@@ -4,7 +4,6 @@ import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import java.util.List;
-import java.util.function.Function;
 
 /** Builds the trace events that describe changes to pieces. */
 public final class PieceEvents {
@@ -12,29 +11,31 @@ public final class PieceEvents {
 
   public static void recordChange(
       EventSink events, HostPiecesChanged.Change change, HostIndex host, List<PieceKey> keys) {
-    recordChange(events, change, keys, _ -> host, key -> key);
+    if (!keys.isEmpty()) {
+      events.recordEvent(() -> {
+        var event = HostPiecesChanged.newBuilder().setChange(change);
+        keys.forEach(key -> addPiece(event, host, key));
+        return event.build();
+      });
+    }
   }
 
-  static <T> void recordChange(
-      EventSink events,
-      HostPiecesChanged.Change change,
-      List<T> pieces,
-      Function<T, HostIndex> toHost,
-      Function<T, PieceKey> toKey) {
-    if (pieces.isEmpty()) {
-      return;
+  static void recordWrites(EventSink events, List<PieceWrite> writes) {
+    if (!writes.isEmpty()) {
+      events.recordEvent(() -> {
+        var event = HostPiecesChanged.newBuilder().setChange(HostPiecesChanged.Change.STORED);
+        writes.forEach(
+            write -> addPiece(event.addEpochs(write.epoch()), write.host(), write.key()));
+        return event.build();
+      });
     }
-    events.recordEvent(() -> {
-      var event = HostPiecesChanged.newBuilder().setChange(change);
-      for (T piece : pieces) {
-        PieceKey key = toKey.apply(piece);
-        event
-            .addDiskIds(toHost.apply(piece).getDiskId())
-            .addShardIds(key.shardId())
-            .addChunkIds(key.chunkId())
-            .addPieceIndexes(key.pieceIndex());
-      }
-      return event.build();
-    });
+  }
+
+  private static void addPiece(HostPiecesChanged.Builder event, HostIndex host, PieceKey key) {
+    event
+        .addDiskIds(host.getDiskId())
+        .addShardIds(key.shardId())
+        .addChunkIds(key.chunkId())
+        .addPieceIndexes(key.pieceIndex());
   }
 }

@@ -69,14 +69,14 @@ public final class PieceStore implements AutoCloseable {
     this.directory = directory;
     this.lockFile = lockFile;
     this.segmentBytes = segmentBytes;
-    journal = new IndexJournal(new NumberedFiles(disk, directory, ".index"));
-    log = new PieceLog(new NumberedFiles(disk, directory, ".log"), segmentBytes, journal);
+    journal = new IndexJournal(NumberedFiles.ofIndex(disk, directory));
+    log = new PieceLog(NumberedFiles.ofSegments(disk, directory), segmentBytes, journal);
     index = new LogIndex(log, journal);
     writer = new LogWriter(log, index, events);
     stateChanges = new StateChangeQueue(index, journal, clock, events);
     var recovery = new LogRecovery(log, index, journal);
     try {
-      recovery.recoverLog();
+      recovery.recoverLog(new HintFiles(disk, directory));
     } catch (IOException | RuntimeException e) {
       journal.close();
       log.close();

@@ -72,6 +72,10 @@ final class Segment {
     return channel;
   }
 
+  int readFileLength() throws IOException {
+    return Math.clamp(getChannel().size(), HEADER_BYTES, Integer.MAX_VALUE);
+  }
+
   /** Opens a further channel, which the caller closes. */
   FileChannel openChannel(OpenOption... options) throws IOException {
     return files.openFile(id, options);

@@ -3,9 +3,12 @@ package io.wimbrel.host.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Iterates over a segment's records, and resumes at the next valid header after damaged bytes. */
 final class SegmentScanner {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentScanner.class);
   private static final int WINDOW_BYTES = 32 << 10;
 
   final Segment segment;
@@ -21,8 +24,25 @@ final class SegmentScanner {
     recordEnd = startOffset;
   }
 
-  long readSegmentHeader() {
-    return window.readRange(0, Segment.HEADER_BYTES).getLong();
+  /** A valid record shows that an unexpected header is damage, and not another format. */
+  void checkFormat() throws IOException {
+    long header = window.readRange(0, Segment.HEADER_BYTES).getLong();
+    boolean magicMatches = (int) (header >>> 32) == Segment.MAGIC;
+    if (magicMatches && (int) header == Segment.VERSION) {
+      return;
+    }
+    // A torn header has version 0.
+    if (magicMatches
+        && (int) header != 0
+        && new SegmentScanner(segment, Segment.HEADER_BYTES, endOffset).readNextHeader() == null) {
+      throw new IllegalStateException(
+          "the format version of %s must be %d, but was %d"
+              .formatted(segment.path, Segment.VERSION, (int) header));
+    }
+    LOG.warn(
+        "{} has the damaged header {}; its intact records are served",
+        segment.path,
+        Long.toHexString(header));
   }
 
   /** Returns the next header whose record lies wholly in the range, or null at the end. */
