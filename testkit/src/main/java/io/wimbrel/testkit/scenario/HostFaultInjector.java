@@ -96,9 +96,11 @@ final class HostFaultInjector extends FaultInjector {
         "churn",
         churn.computeOutagesPerSecond(scenario.hosts().count()),
         random,
-        _ -> {
+        time -> {
           List<LocalHost> hosts = listOnlineHosts();
-          if (hosts.isEmpty() || timeline.hasEnded()) {
+          if (hosts.isEmpty()
+              || timeline.hasEnded()
+              || scenario.events().stream().anyMatch(event -> churn.isPausedBy(event, time))) {
             return;
           }
           boolean returning = random.nextDouble() < churn.returnFraction();

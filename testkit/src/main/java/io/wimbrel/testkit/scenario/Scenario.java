@@ -177,8 +177,17 @@ public record Scenario(
     }
   }
 
-  /** Independent host outages throughout the run. */
-  public record Churn(Double offlinePercentPerHour, Double returnFraction, Double meanOfflineS) {
+  /**
+   * Independent host outages throughout the run.
+   *
+   * @param pauseBeforeOutageS if set, no host leaves from this long before each hosts_offline event
+   *     until its end, so that accelerated churn does not distort its time to safety
+   */
+  public record Churn(
+      Double offlinePercentPerHour,
+      Double returnFraction,
+      Double meanOfflineS,
+      @Nullable Double pauseBeforeOutageS) {
     public Churn {
       offlinePercentPerHour =
           requireRange(
@@ -190,6 +199,16 @@ public record Scenario(
           requireRange("return_fraction", requireNonNullElse(returnFraction, 0.0), 0, 1);
       meanOfflineS =
           requireRange("mean_offline_s", requireNonNullElse(meanOfflineS, 60.0), 0, MAX_SECONDS);
+      if (pauseBeforeOutageS != null) {
+        requireRange("pause_before_outage_s", pauseBeforeOutageS, 0, MAX_SECONDS);
+      }
+    }
+
+    boolean isPausedBy(ScenarioEvent event, double timeSeconds) {
+      return pauseBeforeOutageS != null
+          && event.action() == FaultAction.HOSTS_OFFLINE
+          && timeSeconds >= event.atS() - pauseBeforeOutageS
+          && (event.durationS() == null || timeSeconds < event.atS() + event.durationS());
     }
 
     double computeOutagesPerSecond(int hostCount) {

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +46,28 @@ class ScenarioTest {
       assertThat(files.filter(Files::isRegularFile).map(Scenario::readScenario).map(Scenario::name))
           .contains("mass-outage", "process-faults");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, hosts_offline, 5, 7.9, false",
+    "2, hosts_offline, 5, 8, true",
+    "2, hosts_offline, 5, 14.9, true",
+    "2, hosts_offline, 5, 15, false",
+    "2, hosts_offline, null, 19, true",
+    "2, hosts_full, 5, 11, false",
+    "null, hosts_offline, 5, 11, false"
+  })
+  void pausesChurnOnlyAroundOutages(
+      String pause, String action, String duration, double timeSeconds, boolean expectedPaused) {
+    Scenario scenario =
+        parseScenario(
+            "'churn': {'pause_before_outage_s': %s}, 'events': [{'at_s': 10, 'action': '%s', 'duration_s': %s}]"
+                .formatted(pause, action, duration));
+
+    assertThat(
+            requireNonNull(scenario.churn()).isPausedBy(scenario.events().getFirst(), timeSeconds))
+        .isEqualTo(expectedPaused);
   }
 
   @Test
