@@ -11,19 +11,17 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
- * Measures the network's limit for repair: every machine downloads piece-sized blocks from random
- * machines over plain TCP, without disk, cipher or coding. Start it on all machines with the same
- * start time. Arguments: ADDRESS START_UNIX_TIME_S DURATION_S CONCURRENCY PEER_ADDRESS...
+ * Measures the network's limit for repair: every machine downloads piece-sized blocks over
+ * CONCURRENCY plain TCP connections to random peers, without disk, cipher or coding. A connection
+ * keeps its peer, so a slow peer delays no other. Start it on all machines with the same start
+ * time, and with a CONCURRENCY of 0 on those that only send. Arguments: ADDRESS START_UNIX_TIME_S
+ * DURATION_S CONCURRENCY PEER_ADDRESS...
  */
 public final class MeshBenchmark {
   private static final int BLOCK_BYTES = 768 << 10;
@@ -32,38 +30,37 @@ public final class MeshBenchmark {
   /** Keeps serving peers whose clocks are behind. */
   private static final Duration LINGER = Duration.ofSeconds(2);
 
-  private final List<Endpoint> peers;
-  private final Map<Endpoint, Queue<SocketChannel>> idleConnections = new ConcurrentHashMap<>();
   private final ByteBuffer block =
       ByteBuffer.allocateDirect(BLOCK_BYTES).put(Secrets.generateBytes(BLOCK_BYTES)).flip();
-  private final AtomicLong blockCount = new AtomicLong();
+  private final AtomicLong byteCount = new AtomicLong();
   private final AtomicLong errorCount = new AtomicLong();
 
   private interface SocketTask {
     void run() throws IOException;
   }
 
-  private MeshBenchmark(List<Endpoint> peers) {
-    this.peers = peers;
-  }
+  private MeshBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    var benchmark = new MeshBenchmark(Stream.of(arguments).skip(4).map(Endpoint::parse).toList());
+    var peers = new ArrayList<>(Stream.of(arguments).skip(4).map(Endpoint::parse).toList());
+    Collections.shuffle(peers);
+    var benchmark = new MeshBenchmark();
     try (var server =
         ServerSocketChannel.open().bind(Endpoint.parse(arguments[0]).toBindAddress(), 4096)) {
       benchmark.startThread(() -> benchmark.acceptConnections(server));
       Waits.sleepFor(
           Duration.between(Instant.now(), Instant.ofEpochSecond(Long.parseLong(arguments[1]))));
       for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
-        benchmark.startThread(benchmark::downloadBlocks);
+        Endpoint peer = peers.get(index % peers.size());
+        benchmark.startThread(() -> benchmark.downloadBlocks(peer));
       }
       Waits.sleepFor(WARMUP);
       long startNanos = System.nanoTime();
-      benchmark.blockCount.set(0);
+      benchmark.byteCount.set(0);
       Waits.sleepFor(Duration.ofSeconds(Long.parseLong(arguments[2])));
       System.out.printf(
           "received_mb_per_s=%.1f errors=%d%n",
-          benchmark.blockCount.doubleValue() * BLOCK_BYTES * 1e3 / (System.nanoTime() - startNanos),
+          benchmark.byteCount.doubleValue() * 1e3 / (System.nanoTime() - startNanos),
           benchmark.errorCount.get());
       Waits.sleepFor(LINGER);
     }
@@ -90,33 +87,22 @@ public final class MeshBenchmark {
 
   private void serveBlocks(SocketChannel connection) throws IOException {
     try (connection) {
-      while (connection.read(ByteBuffer.allocate(1)) > 0) {
+      while (true) {
         connection.write(block.duplicate());
       }
     }
   }
 
-  private void downloadBlocks() throws IOException {
+  private void downloadBlocks(Endpoint peer) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocateDirect(BLOCK_BYTES);
-    while (true) {
-      Endpoint peer = peers.get(ThreadLocalRandom.current().nextInt(peers.size()));
-      Queue<SocketChannel> connections =
-          idleConnections.computeIfAbsent(peer, _ -> new ConcurrentLinkedQueue<>());
-      SocketChannel connection = connections.poll();
-      if (connection == null) {
-        connection =
-            SocketChannel.open(peer.toSocketAddress())
-                .setOption(StandardSocketOptions.TCP_NODELAY, true);
-      }
-      connection.write(ByteBuffer.allocate(1));
-      buffer.clear();
-      while (buffer.hasRemaining()) {
-        if (connection.read(buffer) < 0) {
+    try (var connection = SocketChannel.open(peer.toSocketAddress())) {
+      while (true) {
+        int count = connection.read(buffer.clear());
+        if (count < 0) {
           throw new EOFException(peer + " closed the connection");
         }
+        byteCount.addAndGet(count);
       }
-      blockCount.incrementAndGet();
-      connections.add(connection);
     }
   }
 }

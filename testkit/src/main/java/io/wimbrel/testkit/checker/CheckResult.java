@@ -59,7 +59,13 @@ public record CheckResult(
     List<StaleHealth> staleHealth,
     SteadyState steadyState,
     long eventCount,
+    LostLogs lostLogs,
     Series series) {
+  /**
+   * The processes whose machines were lost, and what could not be checked without their last
+   * events.
+   */
+  public record LostLogs(List<String> processes, long uncheckedPieces, long uncheckedGrants) {}
 
   /** How often a rule was evaluated, and how often it was violated. */
   public record Counts(long checked, long violations) {}

@@ -24,6 +24,9 @@ final class ClusterModel {
   /** Chunks that became unrecoverable through anything but an event of the scenario file. */
   final Set<ChunkModel> lostChunks = new LinkedHashSet<>();
 
+  /** The processes whose logs have ended because their machines were lost. */
+  final Set<String> lostProcesses = new LinkedHashSet<>();
+
   private final Int2ObjectMap<ShardModel> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<HostModel> hosts = new Int2ObjectOpenHashMap<>();
   private long time;

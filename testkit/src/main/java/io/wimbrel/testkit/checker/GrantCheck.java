@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.GrantsEndedEvent;
 import io.wimbrel.protocol.v1.GrantsReceivedEvent;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.protocol.v1.RepairsFinishedEvent;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.protocol.v1.TermEndedEvent;
 import io.wimbrel.protocol.v1.TermStartedEvent;
@@ -68,6 +69,7 @@ final class GrantCheck implements EventHandler {
   private final LongArrayList repairNanos = new LongArrayList();
   private long currentTerm;
   private int maxStartedCount;
+  private long assumedCount;
 
   GrantCheck(ClusterModel model, Adoptions adoptions, Releases releases, Findings findings) {
     this.adoptions = adoptions;
@@ -78,6 +80,10 @@ final class GrantCheck implements EventHandler {
 
   long getCurrentTerm() {
     return currentTerm;
+  }
+
+  long getAssumedCount() {
+    return assumedCount;
   }
 
   int getMaxStartedCount() {
@@ -105,6 +111,10 @@ final class GrantCheck implements EventHandler {
       case RepairsBegunEvent begun -> beginRepairs(begun);
       case RepairsFinishedEvent finished -> finishRepairs(finished);
       case GrantsEndedEvent ended -> endGrants(ended);
+      case ScenarioProcessFault _ when model.lostProcesses.contains(event.process()) ->
+          grants.values().stream()
+              .filter(grant -> !grant.finished && grant.workerName.equals(event.process()))
+              .forEach(this::assumeRepair);
       default -> {}
     }
   }
@@ -159,12 +169,24 @@ final class GrantCheck implements EventHandler {
       if (grants.put(id, grant) != null) {
         findings.addViolation(Rule.CONSISTENT_HISTORY, "%s was issued twice", id);
       }
+      if (model.lostProcesses.contains(grant.workerName)) {
+        assumeRepair(grant);
+      }
       if (!grant.superseded) {
         activeGrants.add(grant);
         countGrant(grant, 1);
       }
     }
     maxStartedCount = Math.max(maxStartedCount, activeGrants.size());
+  }
+
+  /** A worker can have begun and finished the grant after the end of its lost log. */
+  private void assumeRepair(GrantState grant) {
+    assumedCount++;
+    grant.finished = true;
+    if (grant.chunk != null) {
+      lastBegunGrants.putIfAbsent(grant.chunk, grant);
+    }
   }
 
   private void receiveGrants(GrantsReceivedEvent received, HistoryEvent event) {

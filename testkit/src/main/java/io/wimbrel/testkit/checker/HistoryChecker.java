@@ -15,6 +15,7 @@ public final class HistoryChecker {
   private final Findings findings;
   private final ClusterModel model;
   private final IntegrityCheck integrity;
+  private final LostHostWrites lostHostWrites;
   private final GrantCheck grants;
   private final PriorityCheck priority;
   private final QueueCheck queue;
@@ -40,6 +41,7 @@ public final class HistoryChecker {
     findings = new Findings(outline.loadingEnd);
     model = new ClusterModel(outline.parameters);
     integrity = new IntegrityCheck(outline, findings);
+    lostHostWrites = new LostHostWrites(model);
     var adoptions = new Adoptions(model, outline);
     var releases = new Releases(model);
     grants = new GrantCheck(model, adoptions, releases, findings);
@@ -71,6 +73,7 @@ public final class HistoryChecker {
         List.of(
             integrity,
             replicas,
+            lostHostWrites,
             new ReplacementCheck(model, outline, findings),
             falseDetections,
             releases,
@@ -171,6 +174,10 @@ public final class HistoryChecker {
         staleHealth.listResults(grants.getMaxStartedCount()),
         steadyState.getResult(),
         integrity.getEventCount(),
+        new CheckResult.LostLogs(
+            List.copyOf(model.lostProcesses),
+            lostHostWrites.getAssumedCount(),
+            grants.getAssumedCount()),
         series.getSeries());
   }
 }

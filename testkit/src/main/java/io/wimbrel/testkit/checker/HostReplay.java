@@ -144,7 +144,9 @@ final class HostReplay implements EventHandler {
     if (hosts.isEmpty() || !Reachability.blocksReads(fault)) {
       return;
     }
-    model.markInjected();
+    if (fault.getEventIndex() >= 0) {
+      model.markInjected();
+    }
     int delta = getCountDelta(fault.getPhase());
     for (HostModel host : hosts) {
       host.readFaultCount += delta;

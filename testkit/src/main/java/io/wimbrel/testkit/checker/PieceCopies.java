@@ -45,6 +45,10 @@ final class PieceCopies {
     return index >= 0;
   }
 
+  boolean hasCopy(int hostId, int piece) {
+    return findCopy(hostId, piece) >= 0;
+  }
+
   /** Returns whether the host acknowledged the copy and the cluster has not deleted it. */
   boolean isConfirmed(int hostId, int piece) {
     return (getFlags(hostId, piece) & TRASHED) == 0;

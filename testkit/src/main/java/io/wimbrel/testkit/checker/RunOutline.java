@@ -15,8 +15,10 @@ import io.wimbrel.testkit.history.HistoryReader;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -35,11 +37,17 @@ final class RunOutline {
   final Map<Integer, Fault<ScenarioHostFault>> hostFaults = new LinkedHashMap<>();
   final Map<Integer, Fault<ScenarioProcessFault>> processFaults = new LinkedHashMap<>();
 
+  /** The last event of each is the fault that records its loss. */
+  private final Set<String> lostProcesses = new HashSet<>();
+
   private RunOutline() {}
 
   static RunOutline readOutline(Path historyFile) {
     var outline = new RunOutline();
     HistoryReader.readHistory(historyFile, RUNNER::equals, outline::handleEvent);
+    if (!outline.lostProcesses.isEmpty()) {
+      HistoryReader.readHistory(historyFile, outline.lostProcesses::contains, outline::handleEvent);
+    }
     if (outline.parameters.getTotalPieces() == 0 || outline.loadingEnd == Times.NEVER) {
       throw new IllegalArgumentException(
           historyFile + " must contain the events ScenarioStarted and ScenarioLoadingEnded");
@@ -58,8 +66,12 @@ final class RunOutline {
       case ScenarioStarted started -> parameters = started;
       case ScenarioLoadingEnded _ -> loadingEnd = time;
       case ScenarioRunEnded _ -> runEnd = time;
-      case ScenarioFinished finished ->
-          incarnationCounts.putAll(finished.getIncarnationCountsMap());
+      case ScenarioFinished finished -> {
+        incarnationCounts.putAll(finished.getIncarnationCountsMap());
+        finished
+            .getLostLogsList()
+            .forEach(log -> lostProcesses.add(log.substring(0, log.lastIndexOf('.'))));
+      }
       case HostsRegistered hosts -> {
         for (int index = 0; index < hosts.getDiskIdsCount(); index++) {
           hostIdsByDiskId.put(hosts.getDiskIds(index), hosts.getHostIds(index));

@@ -250,7 +250,7 @@ public final class ClusterHosts implements AutoCloseable {
   }
 
   public boolean hasPendingFaults() {
-    return !pendingFaults.isEmpty();
+    return pendingFaults.stream().anyMatch(pending -> !processes.isLost(pending.process()));
   }
 
   private void deliverFault(NodeSpec process, HostFault fault, long startNanos) {
@@ -271,8 +271,12 @@ public final class ClusterHosts implements AutoCloseable {
     shaped = enabled;
     updateKernelLinks();
 
-    ConcurrentCalls.callTargets(
-        listResponsiveProcesses(), process -> getControl(process).setShaping(enabled));
+    callReachableProcesses(
+        listResponsiveProcesses(),
+        process -> {
+          getControl(process).setShaping(enabled);
+          return true;
+        });
   }
 
   private void updateKernelLinks() {
@@ -302,6 +306,7 @@ public final class ClusterHosts implements AutoCloseable {
     List<LocalHost> hosts = listHosts().stream().filter(host -> !host.offline()).toList();
     return () ->
         hosts.stream()
+            .filter(host -> !processes.isLost(host.process()))
             .map(host ->
                 requireNonNull(client.getView().getSnapshot().findHost(host.hostId())).getStatus())
             .allMatch(

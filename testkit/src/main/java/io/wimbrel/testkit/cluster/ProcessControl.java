@@ -22,6 +22,11 @@ public interface ProcessControl {
   /** Returns the names of the nodes that exited without being killed or stopped by this object. */
   List<String> listCrashedNodes();
 
+  /** Returns whether the node's machine is gone. */
+  default boolean isLost(NodeSpec node) {
+    return false;
+  }
+
   /** Starts those of nodes that are not running, and waits until all of them listen. */
   void startNodes(List<NodeSpec> nodes);
 

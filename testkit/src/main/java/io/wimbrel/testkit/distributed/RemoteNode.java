@@ -129,6 +129,10 @@ final class RemoteNode {
     return failed || (hasProcess() && System.nanoTime() - silenceStartNanos > duration.toNanos());
   }
 
+  synchronized boolean hasReportedSince(long timeNanos) {
+    return heartbeatNanos - timeNanos > 0;
+  }
+
   synchronized boolean hasRestartedUnexpectedly() {
     return restartedUnexpectedly;
   }

@@ -41,7 +41,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
     implements ProcessControl {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration CRASH_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LOSS_TIMEOUT = Duration.ofSeconds(30);
   private static final int SILENT_HEARTBEAT_COUNT = 5;
   private static final int MAX_LISTED_NAMES = 20;
 
@@ -75,7 +75,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
         response,
         () -> {
           getNode(block.getName()).recordContact();
-          EventLogBlocks.writeBlock(eventDirectory, block);
+          EventLogSender.writeBlock(eventDirectory, block);
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
   }
@@ -127,14 +127,28 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
 
   @Override
   public List<String> listCrashedNodes() {
-    return listNames(
-        specs, node -> node.hasRestartedUnexpectedly() || node.isSilentFor(CRASH_TIMEOUT));
+    return listNames(specs, RemoteNode::hasRestartedUnexpectedly);
+  }
+
+  @Override
+  public boolean isLost(NodeSpec node) {
+    return getNode(node).isSilentFor(LOSS_TIMEOUT);
+  }
+
+  /** Returns when the node has reported again, or is lost. */
+  public void awaitHeartbeat(NodeSpec node) {
+    long startNanos = System.nanoTime();
+    Waits.waitUntil(
+        node.name() + " reports",
+        START_TIMEOUT,
+        () -> getNode(node).hasReportedSince(startNanos) || isLost(node));
   }
 
   @Override
   public void startNodes(List<NodeSpec> nodes) {
     nodes.forEach(node -> getNode(node).allowStart());
-    awaitNodes(nodes, "started", RemoteNode::hasFinishedStarting);
+    awaitNodes(
+        nodes, "started", node -> node.hasFinishedStarting() || node.isSilentFor(LOSS_TIMEOUT));
   }
 
   @Override
@@ -203,15 +217,18 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
   /** Makes every node deliver its event logs and exit, and returns what the logs must contain. */
   public ScenarioFinished stopNodes() {
     stopping = true;
-    awaitNodes(specs, "stopped", node -> !node.hasProcess() || node.isSilentFor(CRASH_TIMEOUT));
+    awaitNodes(specs, "stopped", node -> !node.hasProcess() || node.isSilentFor(LOSS_TIMEOUT));
     var finished = ScenarioFinished.newBuilder();
-    streamLastHeartbeats(specs)
-        .forEach(heartbeat ->
-            finished
-                .putIncarnationCounts(heartbeat.getName(), heartbeat.getIncarnation() + 1)
-                .putRemoteEventCounts(
-                    heartbeat.getName() + "." + heartbeat.getIncarnation(),
-                    heartbeat.getEventCount()));
+    for (NodeSpec spec : specs) {
+      List<NodeHeartbeat> heartbeats = getNode(spec).listLastHeartbeats();
+      finished.putIncarnationCounts(spec.name(), heartbeats.size());
+      heartbeats.forEach(heartbeat ->
+          finished.putRemoteEventCounts(
+              spec.name() + "." + heartbeat.getIncarnation(), heartbeat.getEventCount()));
+      if (getNode(spec).hasProcess()) {
+        finished.addLostLogs(spec.name() + "." + heartbeats.getLast().getIncarnation());
+      }
+    }
     return finished.build();
   }
 

@@ -49,6 +49,9 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RUNNER_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A machine that is lost takes the events of about this time with it. */
+  private static final Duration LOG_INTERVAL = Duration.ofMillis(500);
+
   /**
    * These follow each other at once, because the slow first ones give loose bounds on the clock.
    */
@@ -57,6 +60,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   private final ScenarioNodeOptions options;
   private final RpcTransport transport;
   private final NodeHeartbeat.Builder heartbeat;
+  private final List<EventLogSender> earlierLogs = new ArrayList<>();
   private final NetworkTable networkTable = new NetworkTable();
   private final Semaphore heartbeatRequests = new Semaphore(INITIAL_HEARTBEAT_COUNT);
   private PartitionedPeers partitionedPeers = new PartitionedPeers(List.of(), List.of());
@@ -90,6 +94,19 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   public void runNode(Function<EventSink, BindableService> loaderFactory) {
     Exchange exchange = exchangeHeartbeat(Long.MAX_VALUE);
     var recorder = EventRecorder.open(options.eventDirectory(), options.name());
+    for (int incarnation = 0; incarnation < heartbeat.getIncarnation(); incarnation++) {
+      earlierLogs.add(createLogSender(incarnation));
+    }
+    EventLogSender log = createLogSender(heartbeat.getIncarnation());
+    Thread.ofPlatform()
+        .name("event-log-sender")
+        .daemon()
+        .start(() -> {
+          while (true) {
+            sendLogs(log, recorder);
+            Waits.sleepFor(LOG_INTERVAL);
+          }
+        });
     try (recorder) {
       boolean started = false;
       while (true) {
@@ -110,19 +127,29 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
         exchange = exchangeHeartbeat(RUNNER_TIMEOUT.toNanos());
       }
     }
-    EventLogBlocks.readBlocks(
-        options.eventDirectory(),
-        options.name(),
-        block ->
-            callRunner(
-                RUNNER_TIMEOUT.toNanos(),
-                stub -> stub.withCompression("gzip").storeEventLog(block)));
+    sendLogs(log, recorder);
     heartbeat.setEventCount(recorder.getEventCount()).setStopped(true);
     try {
       exchangeHeartbeat(0);
     } catch (IllegalStateException e) {
       LOGGER.debug("The runner exited before it answered the last heartbeat", e);
     }
+  }
+
+  private EventLogSender createLogSender(int incarnation) {
+    return new EventLogSender(
+        options.eventDirectory(),
+        options.name(),
+        incarnation,
+        block ->
+            callRunner(
+                RUNNER_TIMEOUT.toNanos(),
+                stub -> stub.withCompression("gzip").storeEventLog(block)));
+  }
+
+  private void sendLogs(EventLogSender log, EventRecorder recorder) {
+    earlierLogs.forEach(earlierLog -> earlierLog.sendBytes(Long.MAX_VALUE));
+    log.sendBytes(recorder.getByteCount());
   }
 
   @Override

@@ -21,11 +21,15 @@ final class EventLogCursor {
   private final Path file;
   private final String process;
   private final int incarnation;
+  private final boolean partial;
   private final MemorySegment log;
   private final List<Message> prototypes = new ArrayList<>();
   private long offset = EventLogFormat.FILE_HEADER_BYTES;
 
-  EventLogCursor(Path file, String process, int incarnation, Arena arena) throws IOException {
+  /** A partial log may end within a record. */
+  EventLogCursor(Path file, String process, int incarnation, boolean partial, Arena arena)
+      throws IOException {
+    this.partial = partial;
     this.file = file;
     this.process = process;
     this.incarnation = incarnation;
@@ -44,7 +48,7 @@ final class EventLogCursor {
     while (offset + RECORD_HEADER_BYTES <= log.byteSize()) {
       long start = offset;
       int size = log.get(JAVA_INT, start + EventLogFormat.SIZE_OFFSET);
-      if (size == 0) {
+      if (size == 0 || (partial && start + size > log.byteSize())) {
         break;
       }
       if (size < RECORD_HEADER_BYTES || start + size > log.byteSize()) {

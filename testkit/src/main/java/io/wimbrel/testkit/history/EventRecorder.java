@@ -91,6 +91,11 @@ public final class EventRecorder implements EventSink, AutoCloseable {
     return nextSequence;
   }
 
+  /** Returns the length of the log, all of whose records are complete. */
+  public synchronized long getByteCount() {
+    return windowStart + windowOffset;
+  }
+
   private void appendRecord(int typeIndex, long sequence, byte[] payload) {
     int size = RECORD_HEADER_BYTES + payload.length;
     reserveBytes(EventLogFormat.alignSize(size));

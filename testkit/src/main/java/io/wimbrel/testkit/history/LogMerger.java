@@ -2,7 +2,9 @@ package io.wimbrel.testkit.history;
 
 import com.google.protobuf.Message;
 import io.wimbrel.protocol.v1.ClockSampled;
+import io.wimbrel.protocol.v1.ScenarioFaultPhase;
 import io.wimbrel.protocol.v1.ScenarioFinished;
+import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import io.wimbrel.protocol.v1.ScenarioVerificationEnded;
 import java.io.IOException;
@@ -14,10 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -25,10 +29,12 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 
 /** Merges event logs into a history, in the order of the runner's clock. */
 public final class LogMerger {
+  /** The action of the fault that ends the log of a lost machine. */
+  public static final String LOSS_ACTION = "process_lost";
+
   private static final String RUNNER_LOG = "runner.0";
   private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(1);
 
@@ -36,12 +42,12 @@ public final class LogMerger {
   public record Summary(long eventCount, Histogram clockErrorNanos) {}
 
   private record LogFile(Path path, String process, int incarnation) {
-    EventLogCursor openCursor(Arena arena) throws IOException {
-      return new EventLogCursor(path, process, incarnation, arena);
+    String getName() {
+      return process + "." + incarnation;
     }
   }
 
-  private record LogHead(HistoryEvent event, EventLogCursor cursor, @Nullable ClockMapping clock) {}
+  private record LogHead(HistoryEvent event, LogFile log, EventLogCursor cursor) {}
 
   /** By PROCESS.INCARNATION. */
   private final Map<String, LogFile> logs = new TreeMap<>();
@@ -50,6 +56,7 @@ public final class LogMerger {
   private final Queue<LogHead> heads =
       new PriorityQueue<>(Comparator.comparingLong(head -> head.event().timeNanos()));
   private final Histogram clockErrorNanos = new Histogram(3);
+  private final Set<String> lostLogs = new HashSet<>();
   private long remoteEndNanos = Long.MAX_VALUE;
 
   private LogMerger() {}
@@ -93,7 +100,7 @@ public final class LogMerger {
         Matcher name = EventLogFormat.FILE_NAME.matcher(path.getFileName().toString());
         if (name.matches()) {
           var log = new LogFile(path, name.group(1), Integer.parseInt(name.group(2)));
-          LogFile other = logs.put(log.process() + "." + log.incarnation(), log);
+          LogFile other = logs.put(log.getName(), log);
           if (other != null && !other.equals(log)) {
             throw new IllegalArgumentException(
                 "%s and %s are logs of the same incarnation".formatted(other.path(), path));
@@ -119,6 +126,7 @@ public final class LogMerger {
     }
     // Nodes close their logs at different times, so a later event could lack its cause.
     remoteEndNanos = markers.get(1).timeNanos();
+    lostLogs.addAll(finished.getLostLogsList());
     var names = new TreeSet<>(logs.keySet());
     finished
         .getRemoteEventCountsMap()
@@ -132,7 +140,7 @@ public final class LogMerger {
       List<ClockSampled> samples =
           readEvents(
                   name,
-                  finished.getRemoteEventCountsOrDefault(name, 0),
+                  lostLogs.contains(name) ? 0 : finished.getRemoteEventCountsOrDefault(name, 0),
                   ClockSampled.class::isInstance)
               .stream()
               .map(event -> (ClockSampled) event.message())
@@ -152,6 +160,11 @@ public final class LogMerger {
     }
   }
 
+  private EventLogCursor openCursor(LogFile log, Arena arena) throws IOException {
+    return new EventLogCursor(
+        log.path(), log.process(), log.incarnation(), lostLogs.contains(log.getName()), arena);
+  }
+
   private LogFile getLog(String name) {
     LogFile log = logs.get(name);
     if (log == null) {
@@ -166,7 +179,7 @@ public final class LogMerger {
     var events = new ArrayList<HistoryEvent>();
     long eventCount = 0;
     try (var arena = Arena.ofConfined()) {
-      EventLogCursor cursor = getLog(name).openCursor(arena);
+      EventLogCursor cursor = openCursor(getLog(name), arena);
       for (HistoryEvent event = cursor.readEvent(); event != null; event = cursor.readEvent()) {
         eventCount++;
         if (filter.test(event.message())) {
@@ -187,28 +200,49 @@ public final class LogMerger {
     try (var arena = Arena.ofConfined();
         var writer = new HistoryWriter(historyFile)) {
       for (LogFile log : logs.values()) {
-        advanceCursor(log.openCursor(arena), clocks.get(log));
+        advanceCursor(log, openCursor(log, arena));
       }
       for (LogHead head = heads.poll(); head != null; head = heads.poll()) {
         writer.writeEvent(head.event());
         eventCount++;
-        advanceCursor(head.cursor(), head.clock());
+        if (!advanceCursor(head.log(), head.cursor()) && lostLogs.remove(head.log().getName())) {
+          writer.writeEvent(createLossEvent(head.event(), -1 - lostLogs.size()));
+          eventCount++;
+        }
       }
       writer.writeTrailer();
     }
     return new Summary(eventCount, clockErrorNanos);
   }
 
-  private void advanceCursor(EventLogCursor cursor, @Nullable ClockMapping clock)
-      throws IOException {
+  /** The faultId is negative, so that it differs from the runner's. */
+  private static HistoryEvent createLossEvent(HistoryEvent last, int faultId) {
+    return new HistoryEvent(
+        last.timeNanos(),
+        last.process(),
+        last.incarnation(),
+        last.sequence() + 1,
+        ScenarioProcessFault.newBuilder()
+            .setFaultId(faultId)
+            .setEventIndex(-1)
+            .setPhase(ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STARTING)
+            .setAction(LOSS_ACTION)
+            .addProcessNames(last.process())
+            .setDisk("empty")
+            .build());
+  }
+
+  /** Returns false at the end of the log's events. */
+  private boolean advanceCursor(LogFile log, EventLogCursor cursor) throws IOException {
     HistoryEvent event = cursor.readEvent();
     if (event == null) {
-      return;
+      return false;
     }
+    ClockMapping clock = clocks.get(log);
     if (clock != null) {
       ClockMapping.Estimate estimate = clock.convertTime(event.timeNanos());
       if (estimate.timeNanos() > remoteEndNanos) {
-        return;
+        return false;
       }
       if (estimate.maxErrorNanos() > MAX_CLOCK_ERROR.toNanos()) {
         throw new IllegalArgumentException(
@@ -230,6 +264,7 @@ public final class LogMerger {
               event.sequence(),
               event.message());
     }
-    heads.add(new LogHead(event, cursor, clock));
+    heads.add(new LogHead(event, log, cursor));
+    return true;
   }
 }

@@ -37,8 +37,7 @@ import java.util.stream.IntStream;
 
 /** Saves files with real pieces and a chosen health, in batches that bypass the gateway. */
 public final class NamespaceLoader {
-  /** On few cores, more writes in flight delay probes until hosts are marked offline. */
-  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors() < 8 ? 3 : 16;
+  private static final int THREAD_COUNT = 16;
 
   private static final int MAX_BATCH_CHUNKS = 768;
   private static final int MAX_BATCH_BYTES = 4 << 20;

@@ -3,96 +3,32 @@ package io.wimbrel.testkit.scenario;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.ClusterClient;
-import io.wimbrel.testkit.cluster.NodeSpec;
-import io.wimbrel.testkit.distributed.RemoteProcesses;
 import io.wimbrel.testkit.distributed.v1.FileLoaderServiceGrpc;
 import io.wimbrel.testkit.distributed.v1.LoadFilesRequest;
 import io.wimbrel.testkit.distributed.v1.LoadFilesResponse;
-import io.wimbrel.testkit.util.ConcurrentCalls;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
+import io.wimbrel.transfer.Transfers;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Loads a distributed scenario's files on its worker nodes, so that loading scales with them. */
 public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceImplBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(RemoteLoader.class);
-  private static final Duration TIMEOUT = Duration.ofDays(1);
 
-  /** The files that one worker loads. */
-  private static final class Assignment {
-    final NodeSpec worker;
-    final List<Integer> fileIndexes = new ArrayList<>();
-    final LoadFilesRequest.Builder request = LoadFilesRequest.newBuilder();
-    long chunkCount;
-
-    Assignment(NodeSpec worker) {
-      this.worker = worker;
-    }
-
-    void addFile(int fileIndex, PlannedFile file) {
-      fileIndexes.add(fileIndex);
-      chunkCount += file.chunkHealths().size();
-      request
-          .addFilesBuilder()
-          .setSubscriberIndex(file.subscriberIndex())
-          .setKey(file.key())
-          .setChunkHealths(file.chunkHealths())
-          .setContentSeed(file.contentSeed());
-    }
-  }
+  /** The connections that all calls share, because a cluster has thousands of hosts. */
+  private record Connections(ClusterClient client, Transfers transfers) {}
 
   private final ClusterConfig config;
   private final EventSink events;
+  private @Nullable Connections connections;
 
   public RemoteLoader(ClusterConfig config, EventSink events) {
     this.config = config;
     this.events = events;
-  }
-
-  /** Gives each worker a similar number of chunks, and returns the saved files in order. */
-  static List<StoredFile> distributeFiles(
-      RemoteProcesses processes, List<Subscriber> subscribers, List<PlannedFile> files) {
-    var assignments =
-        new PriorityQueue<Assignment>(
-            Comparator.comparingLong(assignment -> assignment.chunkCount));
-    processes.listNodes(Role.WORKER).forEach(worker -> assignments.add(new Assignment(worker)));
-    for (int index = 0; index < files.size(); index++) {
-      Assignment smallest = assignments.remove();
-      smallest.addFile(index, files.get(index));
-      assignments.add(smallest);
-    }
-    var storedFiles = new StoredFile[files.size()];
-    ConcurrentCalls.callTargets(
-        assignments,
-        assignment -> {
-          LoadFilesResponse response =
-              Rpcs.await(
-                  Rpcs.callUnary(
-                      processes.getControlChannel(assignment.worker),
-                      FileLoaderServiceGrpc.getLoadFilesMethod(),
-                      assignment.request.addAllSubscribers(subscribers).build(),
-                      TIMEOUT));
-          for (int index = 0; index < assignment.fileIndexes.size(); index++) {
-            int fileIndex = assignment.fileIndexes.get(index);
-            PlannedFile file = files.get(fileIndex);
-            storedFiles[fileIndex] =
-                new StoredFile(
-                    subscribers.get(file.subscriberIndex()),
-                    file.key(),
-                    response.getSizes(index),
-                    response.getContentHashes(index));
-          }
-        });
-    return List.of(storedFiles);
   }
 
   @Override
@@ -101,6 +37,10 @@ public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceI
   }
 
   private LoadFilesResponse saveFiles(LoadFilesRequest request) {
+    if (request.getFilesCount() == 0) {
+      closeConnections();
+      return LoadFilesResponse.getDefaultInstance();
+    }
     List<PlannedFile> files =
         request.getFilesList().stream()
             .map(file ->
@@ -111,13 +51,28 @@ public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceI
                     file.getContentSeed()))
             .toList();
     var response = LoadFilesResponse.newBuilder();
-    try (var client = new ClusterClient(config)) {
-      client.refreshSnapshot();
-      new NamespaceLoader(client, config.dataPieces() * config.pieceBytes(), events, LOGGER::info)
-          .loadFiles(request.getSubscribersList(), files)
-          .forEach(
-              file -> response.addSizes(file.sizeBytes()).addContentHashes(file.contentHash()));
-    }
+    Connections current = openConnections();
+    new NamespaceLoader(
+            current.client(), config.dataPieces() * config.pieceBytes(), events, LOGGER::debug)
+        .loadFiles(request.getSubscribersList(), files, current.transfers().getWriter())
+        .forEach(file -> response.addSizes(file.sizeBytes()).addContentHashes(file.contentHash()));
     return response.build();
+  }
+
+  private synchronized Connections openConnections() {
+    if (connections == null) {
+      var client = new ClusterClient(config);
+      client.refreshSnapshot();
+      connections = new Connections(client, Transfers.open(client.getContext(), client.getView()));
+    }
+    return connections;
+  }
+
+  private synchronized void closeConnections() {
+    if (connections != null) {
+      connections.transfers().close();
+      connections.client().close();
+      connections = null;
+    }
   }
 }

@@ -78,8 +78,12 @@ public record Scenario(
       @Nullable Integer host,
       @Nullable Integer workerMemoryMib,
       @Nullable Double workerBandwidthMbit,
-      @Nullable Double gatewayBandwidthMbit) {
+      @Nullable Double gatewayBandwidthMbit,
+      Integer maxLostProcesses) {
     public Cluster {
+      maxLostProcesses =
+          requireRange(
+              "max_lost_processes", requireNonNullElse(maxLostProcesses, 0), 0, MAX_PROCESS_COUNT);
       metadata = requireRange("metadata", requireNonNullElse(metadata, 3), 1, MAX_PROCESS_COUNT);
       scheduler = requireRange("scheduler", requireNonNullElse(scheduler, 2), 1, MAX_PROCESS_COUNT);
       worker = requireRange("worker", requireNonNullElse(worker, 2), 1, MAX_PROCESS_COUNT);

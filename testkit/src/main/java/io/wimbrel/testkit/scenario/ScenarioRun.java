@@ -71,8 +71,8 @@ final class ScenarioRun {
     List<PlannedFile> plannedFiles = NamespacePlanner.planFiles(scenario);
     List<StoredFile> files =
         cluster instanceof DistributedCluster distributedCluster
-            ? RemoteLoader.distributeFiles(
-                distributedCluster.getProcesses(), subscribers, plannedFiles)
+            ? new LoadingDispatcher(distributedCluster.getProcesses(), subscribers)
+                .loadFiles(plannedFiles, log)
             : loader.loadFiles(subscribers, plannedFiles);
     figures.put(
         "loading_s", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - loadingStartNanos) / 1e3);

@@ -144,6 +144,14 @@ public final class ScenarioRunner {
                 new ScenarioRun(scenario, cluster.getClient(), cluster, events, log)
                     .runPhases(cluster.listGatewayUris(), "subscriber");
             finished.mergeFrom(cluster.getProcesses().stopNodes());
+            if (finished.getLostLogsCount() > scenario.cluster().maxLostProcesses()) {
+              figures
+                  .withArrayProperty("errors")
+                  .add(
+                      "the processes of %s stopped reporting, but cluster.max_lost_processes is %d"
+                          .formatted(
+                              finished.getLostLogsList(), scenario.cluster().maxLostProcesses()));
+            }
             return figures;
           }
         });

@@ -67,7 +67,8 @@ final class TestHistory {
           "scheduler-0",
           "worker-0",
           "gateway-0",
-          "host-0");
+          "host-0",
+          "host-1");
 
   final List<HistoryEvent> events = new ArrayList<>();
   private final Path file;
@@ -335,6 +336,18 @@ final class TestHistory {
     addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_STARTING));
     addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_STARTED));
     return () -> addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_ENDED));
+  }
+
+  void loseProcess(String process) {
+    addEvent(
+        process,
+        ScenarioProcessFault.newBuilder()
+            .setFaultId(-nextId++)
+            .setEventIndex(-1)
+            .setAction("process_lost")
+            .setDisk("empty")
+            .addProcessNames(process)
+            .setPhase(SCENARIO_FAULT_PHASE_STARTING));
   }
 
   CheckResult checkHistory() {

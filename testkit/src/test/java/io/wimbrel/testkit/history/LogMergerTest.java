@@ -37,6 +37,10 @@ class LogMergerTest {
    */
   @BeforeEach
   void recordRun() throws IOException {
+    recordRun(List.of());
+  }
+
+  private void recordRun(List<String> lostLogs) throws IOException {
     try (var runner = EventRecorder.open(directory, "runner");
         var node = EventRecorder.open(directory.resolve("machine"), "worker-0")) {
       runner.recordEvent(ScenarioStarted::getDefaultInstance);
@@ -55,6 +59,7 @@ class LogMergerTest {
       recordOperation(node, 4);
       runner.recordEvent(() ->
           ScenarioFinished.newBuilder()
+              .addAllLostLogs(lostLogs)
               .putRemoteEventCounts("worker-0.0", node.getEventCount())
               .build());
     }
@@ -114,6 +119,22 @@ class LogMergerTest {
         getNodeLog(),
         Arrays.copyOf(Files.readAllBytes(getNodeLog()), EventLogFormat.FILE_HEADER_BYTES));
     assertThatThrownBy(this::mergeLogs).hasMessageContaining("reported 3 events, but it holds 0");
+  }
+
+  @Test
+  void endsLostLogWithFaultAfterItsLastCompleteEvent() throws IOException {
+    Files.delete(getNodeLog());
+    Files.delete(directory.resolve("runner.0.events"));
+    recordRun(List.of("worker-0.0"));
+    byte[] log = Files.readAllBytes(getNodeLog());
+    Files.write(getNodeLog(), Arrays.copyOf(log, log.length - Long.BYTES));
+    mergeLogs();
+    var events = new ArrayList<HistoryEvent>();
+    HistoryReader.readHistory(directory.resolve("history.jsonl"), "worker-0"::equals, events::add);
+    assertThat(events)
+        .map(event -> event.message().getDescriptorForType().getName())
+        .containsExactly("ClockSampled", "ClientInvoked", "ScenarioProcessFault");
+    assertThat(events).map(HistoryEvent::sequence).containsExactly(0L, 1L, 2L);
   }
 
   @Test
