@@ -36,6 +36,7 @@ final class ClusterCommand {
               defaultValue = "" + ClusterOptions.DEFAULT_HOST_COUNT,
               description = "The number of hosts of a new cluster.")
           int hostCount,
+      @Option(names = "--metadata-nodes", paramLabel = "N", defaultValue = "3", description = "The number of metadata nodes of a new cluster.") int metadataNodeCount,
       @Option(
               names = "--base-port",
               paramLabel = "P",
@@ -49,11 +50,12 @@ final class ClusterCommand {
               description = "A configuration value of a new cluster.")
           @Nullable Map<String, String> configValues) {
     checkRange("--hosts", hostCount, 1, MAX_HOST_COUNT);
+    checkRange("--metadata-nodes", metadataNodeCount, 1, 16);
     // Spare capacity in the host processes lets hosts join later.
     var options =
         new ClusterOptions()
             .withHostCount(hostCount)
-            .withBasePort(basePort)
+            .withBasePort(basePort).withProcessCount(Role.METADATA, metadataNodeCount)
             .withProcessCount(
                 Role.HOST, Math.ceilDiv(hostCount * 5 / 4, ClusterOptions.MAX_HOSTS_PER_PROCESS));
     if (configValues != null) {

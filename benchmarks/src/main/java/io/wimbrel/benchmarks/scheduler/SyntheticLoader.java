@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /** Fills a running cluster with files whose chunks have records but no pieces. */
 public final class SyntheticLoader {
   private static final int MAX_CHUNKS_PER_PART = 50_000_000;
-  private static final double MEAN_FILE_CHUNKS = 7.5;
+  public static final double MEAN_FILE_CHUNKS = 7.5;
   private static final int BATCH_CHUNK_COUNT = 2048;
   private static final int GROUP_FILE_COUNT = 128;
 
@@ -33,11 +33,14 @@ public final class SyntheticLoader {
    * @param steadyState health is uniform above the repair threshold; otherwise it is uniform from
    *     min_upload_pieces to the threshold, so every chunk needs repair
    */
-  public record Part(int chunkCount, boolean steadyState, long seed, int partIndex, int partCount) {
+  public record Part(int chunkCount, double meanFileChunks, boolean steadyState, long seed, int partIndex, int partCount) {
     public Part {
       checkRange("--parts", partCount, 1, 1000);
       checkRange("--part", partIndex, 0, partCount - 1);
       checkChunkCount(chunkCount, partCount);
+      if (!(meanFileChunks >= 1 && meanFileChunks <= 100)) {
+        throw new IllegalArgumentException("--file-chunks must be from 1 to 100, but was " + meanFileChunks);
+      }
     }
   }
 
@@ -59,7 +62,7 @@ public final class SyntheticLoader {
             ? new FilePlanner(config.repairThreshold() + 1, config.totalPieces(), part.seed())
             : new FilePlanner(config.minUploadPieces(), config.repairThreshold(), part.seed());
     SyntheticNamespace.createShards(
-            (int) (part.chunkCount() / MEAN_FILE_CHUNKS),
+            (int) (part.chunkCount() / part.meanFileChunks()),
             part.chunkCount(),
             part.partCount(),
             part.seed())
