@@ -13,7 +13,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} chunks are still at risk", runbook: chunks_unsafe}
       - alert: WimbrelRepairStalled
-        expr: max(wimbrel_cluster_degraded_chunks) > 0 unless max(rate(wimbrel_cluster_repaired_chunks_total[2m])) > 0
+        expr: max(wimbrel_cluster_degraded_chunks) > 0 unless max(rate(wimbrel_cluster_repair_commits_total[2m])) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} chunks need repair and none is being repaired", runbook: repair_stalled}

@@ -5,7 +5,7 @@ tests:
     interval: 30s
     input_series:
       - {series: wimbrel_cluster_degraded_chunks, values: "500x60"}
-      - {series: wimbrel_cluster_repaired_chunks_total, values: "0+100x20 2000x40"}
+      - {series: wimbrel_cluster_repair_commits_total, values: "0+100x20 2000x40"}
     alert_rule_test:
       - {eval_time: 10m, alertname: WimbrelRepairStalled, exp_alerts: []}
       - eval_time: 20m

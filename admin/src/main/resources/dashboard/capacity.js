@@ -6,19 +6,19 @@ import { formatBytes, formatCount, formatIdentifier, formatTime } from "./format
 
 const listUsages = (capacity) => [[createElement("b", {}, "Total"), capacity.total], ...Object.entries(capacity.providers).map(([name, usage]) => [createName(name), usage])];
 
-function createCapacityFigures({ data_bytes, surplus_bytes, total }) {
+function createCapacityFigures({ data_bytes, surplus_estimated, total }) {
   return createFigures({
     "Subscribers' data": formatBytes(data_bytes),
     "Stored pieces": formatBytes(total.stored_bytes),
-    "Of which surplus, estimated": formatBytes(surplus_bytes),
+    [surplus_estimated ? "Of which surplus, sampled" : "Of which surplus"]: formatBytes(total.surplus_bytes),
     Trash: formatBytes(total.trash_bytes),
     Free: formatBytes(total.free_bytes),
   });
 }
 
 function createSpaceTable(capacity) {
-  const createRow = ([name, usage]) => [name, formatCount(usage.hosts), ...[usage.stored_bytes, usage.trash_bytes, usage.free_bytes, usage.offline_bytes].map(formatBytes)];
-  return createLimitedTable(["Provider", "Hosts", "Stored", "Trash", "Free", "Stored offline"], listUsages(capacity), createRow);
+  const createRow = ([name, usage]) => [name, formatCount(usage.hosts), ...[usage.stored_bytes, usage.surplus_bytes, usage.trash_bytes, usage.free_bytes, usage.offline_bytes].map(formatBytes)];
+  return createLimitedTable(["Provider", "Hosts", "Stored", "Surplus", "Trash", "Free", "Stored offline"], listUsages(capacity), createRow);
 }
 
 function createTrafficTable(capacity) {

@@ -67,6 +67,16 @@ function formatRepairRate(status) {
   return status.repair_paused ? "paused" : formatCount(status.repairs_per_s) + (limit > 0 ? `, limited to ${formatBytes(limit)}/s` : "");
 }
 
+function describeSpread({ provider_cap, misplaced_chunks, concentrated_chunks, recounting }) {
+  if (recounting) return ["Recounting misplaced chunks after a change of providers."];
+  const waitingCount = concentrated_chunks - misplaced_chunks;
+  return [
+    `Pieces of a chunk per provider: at most ${provider_cap}. `,
+    misplaced_chunks > 0 ? createBadge(`${formatChunks(misplaced_chunks)} misplaced, to be moved`, "degraded") : "No chunk is misplaced.",
+    waitingCount > 0 ? ` ${formatChunks(waitingCount)} cannot meet max_pieces_per_provider until more providers accept pieces.` : "",
+  ];
+}
+
 export async function refreshStatus() {
   const status = await fetchResult("status");
   [latestStatus, statusTime, statusError] = [status, Date.now(), ""];
@@ -77,7 +87,7 @@ export async function refreshStatus() {
     "Repairs per second": formatRepairRate(status),
     "Queued / started": `${formatCount(status.queued_chunks)} / ${formatCount(status.started_chunks)}`,
     "Hosts online / offline": `${formatCount(status.hosts_online)} / ${formatCount(status.hosts_offline)}`,
-    ...(status.spread.misplaced_chunks > 0 && { "Misplaced chunks": formatCount(status.spread.misplaced_chunks) }),
+    "Misplaced chunks": status.spread.recounting ? "recounting" : formatCount(status.spread.misplaced_chunks),
     Workers: formatCount(status.workers),
     Stored: formatBytes(status.stored_bytes),
   };
@@ -85,5 +95,6 @@ export async function refreshStatus() {
   renderSummary();
   drawHistogram(status.health_histogram);
   renderHostFilters(status.hosts_by_condition);
+  refreshPanel("spread", status.spread, describeSpread);
   refreshPanel("alerts", status.alerts, createAlertList);
 }

@@ -16,17 +16,23 @@ import picocli.CommandLine.Option;
 @Command(
     name = "capacity",
     description =
-        "Show stored, trash and free bytes, and traffic by purpose, in total and by provider.")
+        "Show stored, surplus, trash and free bytes, and traffic by purpose, in total and by provider.")
 final class CapacityCommand extends ClientCommand implements Runnable {
   @Option(
       names = "--days",
       description = "Include the traffic of this many days (UTC), up to today.")
   private int days = CapacityQuery.DEFAULT_DAYS;
 
+  @Option(
+      names = "--exact",
+      description =
+          "Count a large surplus exactly instead of sampling it. This reads every chunk record that has one.")
+  private boolean exact;
+
   @Override
   public void run() {
     output.printResult(
-        cluster.runQuery(access -> CapacityQuery.fetchCapacity(access, days)),
+        cluster.runQuery(access -> CapacityQuery.fetchCapacity(access, days, exact)),
         CapacityCommand::formatResult);
   }
 
@@ -35,12 +41,15 @@ final class CapacityCommand extends ClientCommand implements Runnable {
         new ArrayList<>(result.providers().entrySet());
     rows.addFirst(Map.entry("(total)", result.total()));
     Set<String> purposes = result.total().trafficByPurpose().keySet();
-    return "Subscribers' data is %s. About %s of the stored pieces are surplus.%n%n%s%nTraffic of hosts since %s, sent / received:%n%s"
+    return "Subscribers' data is %s. Stored bytes include the surplus%s.%n%n%s%nTraffic of hosts since %s, sent / received:%n%s"
         .formatted(
             formatBytes(result.dataBytes()),
-            formatBytes(result.surplusBytes()),
+            result.surplusEstimated()
+                ? ", which is estimated from a sample; --exact counts it"
+                : "",
             TextFormat.formatTable(
-                List.of("PROVIDER", "HOSTS", "STORED", "TRASH", "FREE", "STORED OFFLINE"),
+                List.of(
+                    "PROVIDER", "HOSTS", "STORED", "SURPLUS", "TRASH", "FREE", "STORED OFFLINE"),
                 rows,
                 row -> formatSpace(row.getKey(), row.getValue())),
             result.trafficSince(),
@@ -68,6 +77,7 @@ final class CapacityCommand extends ClientCommand implements Runnable {
         name,
         usage.hosts(),
         formatBytes(usage.storedBytes()),
+        formatBytes(usage.surplusBytes()),
         formatBytes(usage.trashBytes()),
         formatBytes(usage.freeBytes()),
         formatBytes(usage.offlineBytes()));

@@ -36,7 +36,12 @@ final class ClusterCommand {
               defaultValue = "" + ClusterOptions.DEFAULT_HOST_COUNT,
               description = "The number of hosts of a new cluster.")
           int hostCount,
-      @Option(names = "--metadata-nodes", paramLabel = "N", defaultValue = "3", description = "The number of metadata nodes of a new cluster.") int metadataNodeCount,
+      @Option(
+              names = "--metadata-nodes",
+              paramLabel = "N",
+              defaultValue = "3",
+              description = "The number of metadata nodes of a new cluster.")
+          int metadataNodeCount,
       @Option(
               names = "--base-port",
               paramLabel = "P",
@@ -55,7 +60,8 @@ final class ClusterCommand {
     var options =
         new ClusterOptions()
             .withHostCount(hostCount)
-            .withBasePort(basePort).withProcessCount(Role.METADATA, metadataNodeCount)
+            .withBasePort(basePort)
+            .withProcessCount(Role.METADATA, metadataNodeCount)
             .withProcessCount(
                 Role.HOST, Math.ceilDiv(hostCount * 5 / 4, ClusterOptions.MAX_HOSTS_PER_PROCESS));
     if (configValues != null) {

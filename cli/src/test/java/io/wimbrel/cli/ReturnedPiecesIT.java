@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.FileChunk;
@@ -12,6 +13,7 @@ import io.wimbrel.testkit.util.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,7 @@ class ReturnedPiecesIT {
       assertThat(chunk.get("surplus").asInt()).isEqualTo(10);
       assertThat(runCommand(cluster, "status", "--json").get("surplus_pieces").asInt())
           .isEqualTo(10);
+      assertSurplusBelongsTo(cluster, absentHostIds, content.length);
       assertThat(
               runCommand(cluster, "gc", "--grace-s=0", "--json").get("referenced_pieces").asInt())
           .isEqualTo(40);
@@ -61,6 +64,26 @@ class ReturnedPiecesIT {
       assertThat(cluster.getDefaultBucket().getObject("file")).isEqualTo(content);
       assertThat(cluster.getClient().countMismatches()).isZero();
     }
+  }
+
+  private static void assertSurplusBelongsTo(
+      LocalCluster cluster, List<Integer> hostIds, int chunkLength) {
+    int pieceBytes =
+        PieceFormat.forChunk(cluster.getClient().getConfig().toErasureScheme(), chunkLength)
+            .getSealedBytes();
+    JsonNode capacity = runCommand(cluster, "capacity", "--json");
+    assertThat(capacity.get("surplus_estimated").asBoolean()).isFalse();
+    assertThat(capacity.at("/total/surplus_bytes").asInt()).isEqualTo(hostIds.size() * pieceBytes);
+    runCommand(cluster, "host", "list", "--json")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                host -> host.get("provider").asString(),
+                host -> hostIds.contains(host.get("id").asInt()) ? pieceBytes : 0,
+                Integer::sum))
+        .forEach((provider, expectedBytes) ->
+            assertThat(capacity.get("providers").get(provider).get("surplus_bytes").asInt())
+                .isEqualTo(expectedBytes));
   }
 
   /** Returns the recorded host ids by piece index. */

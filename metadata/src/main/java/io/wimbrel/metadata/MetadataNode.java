@@ -121,7 +121,7 @@ public final class MetadataNode implements Node {
   private void startServices() {
     groups.openGroups(raft::hostsGroup);
     raft.getServices().forEach(this::addService);
-    shards.createServices(alerts).forEach(this::addService);
+    shards.createServices(maintenance::listShardAlerts).forEach(this::addService);
     addService(featureLevelGuard);
     addService(keyBackup);
     addService(repairService);

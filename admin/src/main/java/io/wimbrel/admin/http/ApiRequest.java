@@ -56,7 +56,8 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
           HistoryQuery.listActions(access, getInteger("limit", DEFAULT_LIMIT));
       case "/api/v1/samples" -> HistoryQuery.listSamples(access, getText("range"));
       case "/api/v1/capacity" ->
-          CapacityQuery.fetchCapacity(access, getInteger("days", CapacityQuery.DEFAULT_DAYS));
+          CapacityQuery.fetchCapacity(
+              access, getInteger("days", CapacityQuery.DEFAULT_DAYS), getBoolean("exact"));
       default ->
           throw Status.NOT_FOUND.withDescription("unknown path " + path).asRuntimeException();
     };
@@ -86,6 +87,16 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
 
   private int getInteger(String name, int defaultValue) {
     return getValues(name).isEmpty() ? defaultValue : parseInteger(name, getText(name));
+  }
+
+  private boolean getBoolean(String name) {
+    return switch (getText(name)) {
+      case "true" -> true;
+      case "", "false" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              name + " must be true or false, but was '" + getText(name) + "'");
+    };
   }
 
   private static int parseInteger(String name, String value) {

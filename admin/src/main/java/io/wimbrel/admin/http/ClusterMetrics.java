@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.admin.query.ClusterStatus;
+import io.wimbrel.admin.query.SpreadStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,15 @@ final class ClusterMetrics {
     addGauge(registry, "queued.chunks", status.queuedChunks());
     addGauge(registry, "started.chunks", status.startedChunks());
     addGauge(registry, "blocked.chunks", status.blockedChunks());
+    SpreadStatus spread = status.spread();
+    Map.of(
+            "misplaced.chunks",
+            spread.misplacedChunks(),
+            "concentrated.chunks",
+            spread.concentratedChunks())
+        .forEach((name, count) ->
+            addGauge(registry, name, spread.recounting() ? Double.NaN : count.doubleValue()));
+    addGauge(registry, "provider.cap", spread.providerCap());
     addGauge(registry, "files", status.files());
     addGauge(registry, "stored.bytes", status.storedBytes());
     addGauge(registry, "surplus.pieces", status.surplusPieces());
@@ -53,6 +63,7 @@ final class ClusterMetrics {
       registry
           .counter("wimbrel.cluster.repaired.chunks")
           .increment((double) status.repairedChunks());
+      registry.counter("wimbrel.cluster.repair.commits").increment((double) status.repairCommits());
     }
     status.alerts().stream()
         .collect(Collectors.groupingBy(ClusterStatus.ActiveAlert::name, Collectors.counting()))

@@ -12,9 +12,13 @@ import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.ProviderTraffic;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
+import io.wimbrel.protocol.v1.Surplus;
+import io.wimbrel.protocol.v1.SurplusRequest;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +31,7 @@ import java.util.stream.Collectors;
 public final class CapacityQuery {
   public static final int DEFAULT_DAYS = 30;
   private static final int MAX_DAYS = 62;
+  private static final int SAMPLE_PIECES = 100_000;
 
   /** Directions are from the hosts' side. */
   public record Traffic(long sentBytes, long receivedBytes) {
@@ -39,12 +44,14 @@ public final class CapacityQuery {
    * The totals of hosts that are not removed.
    *
    * @param storedBytes pieces outside the trash on online hosts
+   * @param surplusBytes the part of storedBytes that chunks have beyond total_pieces
    * @param freeBytes on hosts that accept pieces
    * @param offlineBytes pieces outside the trash that offline hosts last reported
    */
   public record Usage(
       int hosts,
       long storedBytes,
+      long surplusBytes,
       long trashBytes,
       long freeBytes,
       long offlineBytes,
@@ -54,21 +61,23 @@ public final class CapacityQuery {
    * The cluster's usage.
    *
    * @param dataBytes subscribers' data before erasure coding
-   * @param surplusBytes live pieces beyond total_pieces, at the mean piece size; part of
-   *     storedBytes
+   * @param surplusEstimated whether surplus bytes come from a sample
    * @param trafficSince the first day, in UTC, whose traffic is included
    */
   public record Result(
       long dataBytes,
-      long surplusBytes,
+      boolean surplusEstimated,
       LocalDate trafficSince,
       Usage total,
       Map<String, Usage> providers) {}
 
   private CapacityQuery() {}
 
-  /** Includes the traffic of the last days calendar days, today included. */
-  public static Result fetchCapacity(ClusterAccess access, int days) {
+  /**
+   * Includes the traffic of the last days calendar days, today included. Unless exact is set, a
+   * large surplus is sampled.
+   */
+  public static Result fetchCapacity(ClusterAccess access, int days, boolean exact) {
     checkRange("days", days, 1, MAX_DAYS);
     LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(days - 1L);
     List<ProviderTraffic> traffic =
@@ -77,6 +86,13 @@ public final class CapacityQuery {
             .filter(day -> day.getEpochDay() >= firstDay.toEpochDay())
             .flatMap(day -> day.getTrafficList().stream())
             .toList();
+    List<Surplus> surpluses = fetchSurpluses(access, exact);
+    Map<Integer, Long> surplusByProviderId = new HashMap<>();
+    surpluses.forEach(shard ->
+        shard
+            .getBytesByProviderIdMap()
+            .forEach((providerId, byteCount) ->
+                surplusByProviderId.merge(providerId, byteCount, Long::sum)));
     List<HostRecord> hosts = fetchHosts(access);
     var hostsByProvider = hosts.stream().collect(Collectors.groupingBy(HostRecord::getProvider));
     var trafficByProvider =
@@ -87,18 +103,28 @@ public final class CapacityQuery {
           provider,
           sumUsage(
               hostsByProvider.getOrDefault(provider, List.of()),
-              trafficByProvider.getOrDefault(provider, List.of())));
+              trafficByProvider.getOrDefault(provider, List.of()),
+              surplusByProviderId));
     }
     List<ShardStatus> shards = access.fetchShardStatuses();
     long dataBytes = shards.stream().mapToLong(ShardStatus::getStoredBytes).sum();
-    double surplusPieces = (double) shards.stream().mapToLong(ShardStatus::getSurplusPieces).sum();
-    HealthHistogram histogram = ChunkCounts.sumShards(shards, access.getConfig()).histogram();
+
     return new Result(
         dataBytes,
-        Math.round(surplusPieces * histogram.computeMeanPieceBytes(dataBytes, access.getConfig())),
+        surpluses.stream().anyMatch(Surplus::getSampled),
         firstDay,
-        sumUsage(hosts, traffic),
+        sumUsage(hosts, traffic, surplusByProviderId),
         providers);
+  }
+
+  private static List<Surplus> fetchSurpluses(ClusterAccess access, boolean exact) {
+    var request =
+        SurplusRequest.newBuilder()
+            .setSamplePieces(exact ? 0 : SAMPLE_PIECES / access.getConfig().shardCount());
+    return access.runJobOnAllShards(
+        ShardHealthServiceGrpc.getComputeSurplusMethod(),
+        shardId -> request.setShardId(shardId).build(),
+        LossQuery.SCAN_TIMEOUT);
   }
 
   /** Host records hold space only to 1% of the capacity, so the last probes' answers replace it. */
@@ -130,7 +156,10 @@ public final class CapacityQuery {
         .toList();
   }
 
-  private static Usage sumUsage(List<HostRecord> hosts, List<ProviderTraffic> traffic) {
+  private static Usage sumUsage(
+      List<HostRecord> hosts,
+      List<ProviderTraffic> traffic,
+      Map<Integer, Long> surplusByProviderId) {
     Map<String, Traffic> trafficByPurpose = new TreeMap<>();
     traffic.forEach(row ->
         trafficByPurpose.merge(
@@ -140,6 +169,11 @@ public final class CapacityQuery {
     return new Usage(
         hosts.size(),
         sumBytes(hosts, HostStatus::getOnline, HostRecord::getStoredBytes),
+        hosts.stream()
+            .map(host -> host.getStatus().getProviderId())
+            .distinct()
+            .mapToLong(providerId -> surplusByProviderId.getOrDefault(providerId, 0L))
+            .sum(),
         sumBytes(hosts, HostStatus::getOnline, HostRecord::getTrashBytes),
         sumBytes(hosts, HostStatuses::acceptsPieces, HostRecord::getFreeBytes),
         sumBytes(hosts, status -> !status.getOnline(), HostRecord::getStoredBytes),

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param unsafeChunks recoverable chunks with fewer than min_upload_pieces live pieces
  * @param degradedChunks recoverable chunks at or below the repair threshold
  * @param unavailableChunks chunks with fewer than data_pieces live pieces, and undecodable ones
+ * @param repairedChunks completed repairs
+ * @param repairCommits those, their earlier stages, and adoptions
  * @param estimatedTimeToSafetyS null when health is unknown, no repair is progressing, or only
  *     unavailable chunks remain
  */
@@ -34,6 +36,7 @@ public record ClusterStatus(
     long unavailableChunks,
     SpreadStatus spread,
     long repairedChunks,
+    long repairCommits,
     double repairsPerS,
     @Nullable Double estimatedTimeToSafetyS,
     long hostsOnline,

@@ -105,6 +105,7 @@ public final class StatusQuery {
         unavailableCount,
         SpreadStatus.fromShards(shards, config.maxPiecesPerProvider()),
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
+        shards.stream().mapToLong(ShardStatus::getRepairCommits).sum(),
         scheduler.getRepairsPerS(),
         estimateSeconds(safety, unsafeCount, scheduler.getRepairsPerS()),
         hostCounts.getOrDefault(HostQuery.Condition.ONLINE, 0L),

@@ -51,7 +51,12 @@ public final class SchedulerBenchmark {
       SyntheticLoader.loadChunks(
           client,
           new SyntheticLoader.Part(
-              options.chunks(), SyntheticLoader.MEAN_FILE_CHUNKS, options.offlineHosts() > 0, options.seed(), 0, 1),
+              options.chunks(),
+              SyntheticLoader.MEAN_FILE_CHUNKS,
+              options.offlineHosts() > 0,
+              options.seed(),
+              0,
+              1),
           log);
 
       var measurement = new DrainMeasurement(client, cluster.getProcesses(), log, _ -> {});

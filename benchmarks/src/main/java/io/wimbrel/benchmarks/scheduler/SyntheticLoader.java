@@ -33,13 +33,20 @@ public final class SyntheticLoader {
    * @param steadyState health is uniform above the repair threshold; otherwise it is uniform from
    *     min_upload_pieces to the threshold, so every chunk needs repair
    */
-  public record Part(int chunkCount, double meanFileChunks, boolean steadyState, long seed, int partIndex, int partCount) {
+  public record Part(
+      int chunkCount,
+      double meanFileChunks,
+      boolean steadyState,
+      long seed,
+      int partIndex,
+      int partCount) {
     public Part {
       checkRange("--parts", partCount, 1, 1000);
       checkRange("--part", partIndex, 0, partCount - 1);
       checkChunkCount(chunkCount, partCount);
       if (!(meanFileChunks >= 1 && meanFileChunks <= 100)) {
-        throw new IllegalArgumentException("--file-chunks must be from 1 to 100, but was " + meanFileChunks);
+        throw new IllegalArgumentException(
+            "--file-chunks must be from 1 to 100, but was " + meanFileChunks);
       }
     }
   }

@@ -126,7 +126,12 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               required = true,
               description = "Chunk records to load, over all parts.")
           int chunkCount,
-      @Option(names = "--file-chunks", paramLabel = "MEAN", defaultValue = "" + SyntheticLoader.MEAN_FILE_CHUNKS, description = "Mean number of chunks per file.") double meanFileChunks,
+      @Option(
+              names = "--file-chunks",
+              paramLabel = "MEAN",
+              defaultValue = "" + SyntheticLoader.MEAN_FILE_CHUNKS,
+              description = "Mean number of chunks per file.")
+          double meanFileChunks,
       @Option(
               names = "--steady-state",
               description = "Load health above the repair threshold, instead of a backlog.")
@@ -149,7 +154,9 @@ public final class SchedulerBenchCommand implements Callable<Integer> {
               defaultValue = "0",
               description = "The part that this loader loads, from 0.")
           int partIndex) {
-    var part = new SyntheticLoader.Part(chunkCount, meanFileChunks, steadyState, loaderSeed, partIndex, partCount);
+    var part =
+        new SyntheticLoader.Part(
+            chunkCount, meanFileChunks, steadyState, loaderSeed, partIndex, partCount);
     try (var client = new ClusterClient(config.readConfig())) {
       SyntheticLoader.loadChunks(client, part, stepOutput::printProgress);
     }

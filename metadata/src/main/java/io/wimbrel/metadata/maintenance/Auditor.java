@@ -1,7 +1,10 @@
 package io.wimbrel.metadata.maintenance;
 
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -21,16 +24,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Samples pieces on every online host, in the shards that this node leads, and commits failed
  * audits, quarantines and releases. A visit starts by the clock alone: it waits for no listing and
- * no other host. Confined to one thread, except for {@link #getClearedHostIds}.
+ * no other host. Confined to one thread, except where a method says otherwise.
  */
 final class Auditor {
   private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
 
   /** More than three rounds. */
   static final Duration MAX_AUDIT_AGE = Duration.ofMinutes(3);
-
-  /** Ordinary churn leaves a far smaller fraction of the hosts unverified. */
-  private static final int UNVERIFIED_HOST_DIVISOR = 20;
 
   private final MaintenanceContext context;
   private final List<ShardInventory> inventories;
@@ -39,6 +39,8 @@ final class Auditor {
   private final Map<Integer, HostAudit> audits = new HashMap<>();
   private final Map<Integer, CompletableFuture<AuditVisit>> openVisits = new HashMap<>();
   private volatile Set<Integer> clearedHostIds = Set.of();
+  private volatile UnverifiedHosts unverifiedHosts = UnverifiedHosts.ALL;
+  private ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
   private long lastStepNanos;
 
   Auditor(MaintenanceContext context, List<ShardInventory> inventories, long nowNanos) {
@@ -68,7 +70,7 @@ final class Auditor {
                 .filter(hostId -> getAudit(hostId).mayProposeRelease(nowNanos))
                 .toList(),
             ledShards));
-    hosts.forEach(host -> startVisitIfDue(host, nowNanos));
+    hosts.forEach(host -> startVisitIfDue(host, !led.isEmpty(), nowNanos));
     updateAlerts(hosts);
     if (!changes.isEmpty()) {
       context.cluster().updateHosts(changes);
@@ -80,11 +82,23 @@ final class Auditor {
     return clearedHostIds;
   }
 
+  /** Returns the alert hosts_unverified if it applies to a shard's current hosts. Thread-safe. */
+  Optional<Alert> findUnverifiedAlert(HostStatusTable hosts) {
+    List<Integer> hostIds = unverifiedHosts.listAlertedHosts(hosts.getStatuses(), context.config());
+    return hostIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            Alert.newBuilder()
+                .setName(UnverifiedHosts.ALERT_NAME)
+                .setMessage(MaintenanceContext.describeHosts(hostIds, UnverifiedHosts.PROBLEM))
+                .build());
+  }
+
   private List<HostRecord> observeHosts(long nowNanos) {
+    boolean firstObservation = snapshot.getVersion() == 0;
+    snapshot = context.cluster().getSnapshot();
     List<HostRecord> hosts =
-        context.cluster().getSnapshot().getHosts().stream()
-            .filter(host -> !host.getStatus().getRemoved())
-            .toList();
+        snapshot.getHosts().stream().filter(host -> !host.getStatus().getRemoved()).toList();
     // The time for which this node was paused says nothing about the hosts.
     long elapsedNanos = Math.min(nowNanos - lastStepNanos, HostAudit.ROUND_DURATION.toNanos());
     lastStepNanos = nowNanos;
@@ -92,6 +106,10 @@ final class Auditor {
     for (HostRecord host : hosts) {
       hostIds.add(host.getStatus().getHostId());
       getAudit(host.getStatus().getHostId()).observeHost(host, nowNanos, elapsedNanos);
+      // The host may have returned while this node was down.
+      if (firstObservation && host.getStatus().getBootId() != 0) {
+        getAudit(host.getStatus().getHostId()).recordReturn();
+      }
     }
     audits.keySet().retainAll(hostIds);
     openVisits.keySet().retainAll(hostIds);
@@ -165,13 +183,13 @@ final class Auditor {
     return Optional.of(change.build());
   }
 
-  private void startVisitIfDue(HostRecord host, long nowNanos) {
+  private void startVisitIfDue(HostRecord host, boolean leading, long nowNanos) {
     int hostId = host.getStatus().getHostId();
     HostAudit audit = getAudit(hostId);
     if (HostRegistry.isReachable(host)
-        && audit.isDue(nowNanos)
+        && audit.isDue(leading, nowNanos)
         && !openVisits.containsKey(hostId)) {
-      AuditVisit.Plan plan = audit.startVisit(host, sampler.drawSamples(host), nowNanos);
+      AuditVisit.Plan plan = audit.startVisit(host, sampler.drawSamples(host), leading, nowNanos);
       openVisits.put(
           hostId,
           CompletableFuture.supplyAsync(
@@ -195,19 +213,17 @@ final class Auditor {
             .filter(hostId -> getAudit(hostId).getUnauditedNanos() > MAX_AUDIT_AGE.toNanos())
             .toList(),
         "count as live but have passed no audit for " + MAX_AUDIT_AGE.toMinutes() + " minutes");
-    List<Integer> liveIds =
-        statuses.stream().filter(HostStatuses::isLive).map(HostStatus::getHostId).toList();
-    List<Integer> unverifiedIds =
-        liveIds.stream().filter(hostId -> getAudit(hostId).isUnverified()).toList();
-    // The loss of at most marginCount hosts puts no repaired chunk at risk.
-    int marginCount = context.config().repairThreshold() + 1 - context.config().minUploadPieces();
+    unverifiedHosts =
+        new UnverifiedHosts(
+            snapshot,
+            audits.keySet().stream()
+                .filter(hostId -> getAudit(hostId).isUnverified())
+                .collect(Collectors.toUnmodifiableSet()));
     context.updateHostAlert(
-        "hosts_unverified",
+        UnverifiedHosts.ALERT_NAME,
         "cluster",
-        unverifiedIds.size() > Math.max(marginCount, liveIds.size() / UNVERIFIED_HOST_DIVISOR)
-            ? unverifiedIds
-            : List.of(),
-        "count as live but are suspect, or have passed no audit since they returned");
+        unverifiedHosts.listAlertedHosts(statuses, context.config()),
+        UnverifiedHosts.PROBLEM);
   }
 
   private HostAudit getAudit(int hostId) {

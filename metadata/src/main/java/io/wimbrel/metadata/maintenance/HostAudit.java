@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,11 +38,12 @@ final class HostAudit {
   private boolean lastVisitBad;
   private boolean sampled;
 
-  /** The host has been offline since its last clean visit began. */
+  /** The host has been offline, restarted or unobserved since its last clean visit began. */
   private boolean returned;
 
-  private boolean offlineDuringVisit;
+  private boolean visitVerifiesReturn;
   private boolean quarantined;
+  private @Nullable HostStatus status;
   private @Nullable PieceLocation unansweredPiece;
   private @Nullable AuditIncident incident;
 
@@ -54,14 +56,30 @@ final class HostAudit {
     return host.getFailedAuditCount() > 0 || host.getStatus().getQuarantined();
   }
 
+  /** Returns whether a host restarted, or left and returned, between two of its statuses. */
+  static boolean hasReturnedBetween(HostStatus earlier, HostStatus later) {
+    return later.getEventSequence() > earlier.getEventSequence()
+        && earlier.getBootId() != 0
+        && (later.getBootId() != earlier.getBootId()
+            || earlier.equals(
+                later.toBuilder().setEventSequence(earlier.getEventSequence()).build()));
+  }
+
+  /** Makes the host unverified until a visit that begins afterwards is clean. */
+  void recordReturn() {
+    returned = true;
+    visitVerifiesReturn = false;
+  }
+
   /** Follows the host's record, which has held for elapsedNanos. */
   void observeHost(HostRecord host, long nowNanos, long elapsedNanos) {
     quarantined = host.getStatus().getQuarantined();
     unauditedNanos += HostRegistry.isReachable(host) ? elapsedNanos : 0;
-    if (!HostRegistry.isReachable(host) && host.getStatus().getBootId() != 0) {
-      returned = true;
-      offlineDuringVisit = true;
+    if ((!HostRegistry.isReachable(host) && host.getStatus().getBootId() != 0)
+        || (status != null && hasReturnedBetween(status, host.getStatus()))) {
+      recordReturn();
     }
+    status = host.getStatus();
     if (isSuspect(host) && incident == null) {
       incident = new AuditIncident(nowNanos);
     } else if (!isSuspect(host) && incident != null) {
@@ -70,7 +88,8 @@ final class HostAudit {
     }
   }
 
-  boolean isDue(long nowNanos) {
+  /** With leading false the node leads no shard, so it has no sample that could verify a return. */
+  boolean isDue(boolean leading, long nowNanos) {
     if (unansweredPiece != null) {
       // Even if reads fail at once, a round ends before a quarantine, and shows a fault of this
       // node.
@@ -82,7 +101,9 @@ final class HostAudit {
             && !incident.isSampleClean()
             && !(quarantined && lastVisitBad && incident.requiresQuarantine());
     return nowNanos - visitStartNanos
-        >= (needsEvidence || (returned && !quarantined) ? SUSPECT_INTERVAL : ROUND_DURATION)
+        >= (needsEvidence || (returned && leading && !quarantined)
+                ? SUSPECT_INTERVAL
+                : ROUND_DURATION)
             .toNanos();
   }
 
@@ -90,9 +111,10 @@ final class HostAudit {
    * Plans a visit. After an unanswered read it asks for the same piece again, so that silence hides
    * no loss, and at client priority, so that a saturated link is not taken for a fault.
    */
-  AuditVisit.Plan startVisit(HostRecord host, List<PieceLocation> samples, long nowNanos) {
+  AuditVisit.Plan startVisit(
+      HostRecord host, List<PieceLocation> samples, boolean leading, long nowNanos) {
     visitStartNanos = nowNanos;
-    offlineDuringVisit = false;
+    visitVerifiesReturn = leading;
     sampled |= !samples.isEmpty();
     PieceLocation failedPiece = incident == null ? null : incident.findPieceToRecheck();
     return new AuditVisit.Plan(
@@ -115,7 +137,7 @@ final class HostAudit {
     }
     if (visit.isClean()) {
       unauditedNanos = 0;
-      returned = offlineDuringVisit;
+      returned &= !visitVerifiesReturn;
       return Outcome.NO_CHANGE;
     }
     if (unansweredCount >= QUARANTINE_UNANSWERED_COUNT

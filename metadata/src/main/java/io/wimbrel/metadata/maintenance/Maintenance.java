@@ -5,12 +5,14 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.backup.BackupDirectory;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
@@ -91,6 +93,15 @@ public final class Maintenance implements AutoCloseable {
     inventories.removeIf(inventory -> inventory.getShard().equals(shard));
     sweeps.remove(shard.getShardId());
     rechecks.remove(shard.getShardId());
+  }
+
+  /** Returns this node's alerts, and those that a shard's hosts raise before the next step. */
+  public List<Alert> listShardAlerts(HostStatusTable hosts) {
+    List<Alert> alerts = new ArrayList<>(context.alerts().listAlerts());
+    if (context.config().maintenanceEnabled()) {
+      auditor.findUnverifiedAlert(hosts).ifPresent(alerts::add);
+    }
+    return alerts;
   }
 
   public BindableService createService() {

@@ -47,11 +47,12 @@ record MaintenanceContext(
     if (hostIds.isEmpty()) {
       alerts.clearAlert(name, subject);
     } else {
-      alerts.raiseAlert(
-          name,
-          subject,
-          "%d hosts %s, including %s"
-              .formatted(hostIds.size(), problem, hostIds.stream().sorted().limit(20).toList()));
+      alerts.raiseAlert(name, subject, describeHosts(hostIds, problem));
     }
+  }
+
+  static String describeHosts(List<Integer> hostIds, String problem) {
+    return "%d hosts %s, including %s"
+        .formatted(hostIds.size(), problem, hostIds.stream().sorted().limit(20).toList());
   }
 }

@@ -70,7 +70,7 @@ final class CommandDispatcher {
       case COMMIT_REPAIRS ->
           new CommandResult.Repairs(
               pieces.commitRepairs(
-                  command.getCommitRepairs().getCommitsList(),
+                  command.getCommitRepairs(),
                   logIndex,
                   command.getCommitRepairs().getCommitsList().stream()
                           .allMatch(RepairCommit::getAdoption)

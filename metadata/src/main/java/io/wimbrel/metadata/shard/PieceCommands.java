@@ -1,8 +1,10 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.metadata.shard.v1.CommitRepairs;
 import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -45,9 +47,19 @@ final class PieceCommands {
     return records;
   }
 
+  /**
+   * Returns the lowest health that no first stage of a repair aims at. The leader puts it into the
+   * command, because replicas may have different thresholds.
+   */
+  static int computeCompletedHealth(ClusterConfig config) {
+    return Math.min(
+        config.totalPieces(), Math.max(config.repairThreshold(), config.minUploadPieces()) + 1);
+  }
+
   /** Returns a list that is filled when the deferred health updates run. */
   List<Shard.RepairResult> commitRepairs(
-      List<RepairCommit> commits, long logIndex, ReadPurpose purpose) {
+      CommitRepairs command, long logIndex, ReadPurpose purpose) {
+    List<RepairCommit> commits = command.getCommitsList();
     var records = readRecords(purpose, commits.stream().mapToInt(RepairCommit::getChunkIndex));
     List<Shard.RepairResult> results = new ArrayList<>(commits.size());
     for (RepairCommit commit : commits) {
@@ -77,7 +89,7 @@ final class PieceCommands {
         chunks.updateChunk(chunkIndex, record, repaired);
         untracedReplacements.add(new ShardChanges.Replacement(chunkIndex, repaired, pieceMask));
         if (new ChunkLocations(repaired).hasAnyHost(pieceMask)) {
-          context.counters.setRepairedChunks(context.counters.getRepairedChunks() + 1);
+          countCommit(commit, repaired, command.getCompletedHealth());
         }
         record = repaired;
       }
@@ -89,6 +101,14 @@ final class PieceCommands {
     }
     traceReplacements();
     return results;
+  }
+
+  private void countCommit(RepairCommit commit, ChunkRecord repaired, int completedHealth) {
+    context.counters.setRepairCommits(context.counters.getRepairCommits() + 1);
+    if (completedHealth > 0
+        && (commit.getAdoption() || context.hosts.computeHealth(repaired) < completedHealth)) {
+      context.counters.setPartialCommits(context.counters.getPartialCommits() + 1);
+    }
   }
 
   private void traceReplacements() {

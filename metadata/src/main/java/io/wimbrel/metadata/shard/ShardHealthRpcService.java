@@ -1,8 +1,8 @@
 package io.wimbrel.metadata.shard;
 
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.FileTotals;
 import io.wimbrel.protocol.v1.FileTotalsRequest;
@@ -16,10 +16,13 @@ import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
+import io.wimbrel.protocol.v1.Surplus;
+import io.wimbrel.protocol.v1.SurplusRequest;
 import io.wimbrel.protocol.v1.UnavailableFiles;
 import io.wimbrel.protocol.v1.UnavailableFilesRequest;
 import io.wimbrel.protocol.v1.WorstFiles;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -30,10 +33,13 @@ import java.util.function.IntFunction;
 final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServiceImplBase {
   private final IntFunction<ShardReplica> replicas;
   private final String nodeName;
-  private final AlertRegistry alerts;
+  private final Function<HostStatusTable, List<Alert>> alertSource;
 
-  ShardHealthRpcService(IntFunction<ShardReplica> replicas, String nodeName, AlertRegistry alerts) {
-    this.alerts = alerts;
+  ShardHealthRpcService(
+      IntFunction<ShardReplica> replicas,
+      String nodeName,
+      Function<HostStatusTable, List<Alert>> alertSource) {
+    this.alertSource = alertSource;
     this.replicas = replicas;
     this.nodeName = nodeName;
   }
@@ -43,11 +49,14 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
     respondWithQuery(
         request.getShardId(),
         observer,
+
+        // Under one lock, so that the alerts cover exactly the hosts that the histogram counts.
         state ->
-            new HealthQueries(state)
-                .getShardStatus(nodeName).toBuilder()
-                    .addAllLeaderAlerts(alerts.listAlerts())
-                    .build());
+            state.callLocked(_ ->
+                new HealthQueries(state)
+                    .getShardStatus(nodeName).toBuilder()
+                        .addAllLeaderAlerts(alertSource.apply(state.getHostTable()))
+                        .build()));
   }
 
   @Override
@@ -77,6 +86,12 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
         request.getShardId(),
         observer,
         state -> new LossQueries(state).listUnavailableFiles(request));
+  }
+
+  @Override
+  public void computeSurplus(SurplusRequest request, StreamObserver<Surplus> observer) {
+    respondWithQuery(
+        request.getShardId(), observer, state -> new SurplusQuery(state).computeSurplus(request));
   }
 
   @Override

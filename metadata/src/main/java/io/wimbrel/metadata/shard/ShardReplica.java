@@ -180,9 +180,11 @@ public final class ShardReplica implements Shard {
 
   @Override
   public CompletableFuture<List<RepairResult>> commitRepairs(List<RepairCommit> commits) {
-    var command =
-        ShardCommand.newBuilder()
-            .setCommitRepairs(CommitRepairs.newBuilder().addAllCommits(commits));
+    var repairs = CommitRepairs.newBuilder().addAllCommits(commits);
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+      repairs.setCompletedHealth(PieceCommands.computeCompletedHealth(stateMachine.getConfig()));
+    }
+    var command = ShardCommand.newBuilder().setCommitRepairs(repairs);
     return synchronizeHostsOf(
             commits.stream()
                 .flatMap(commit -> commit.getReplacementsList().stream())

@@ -6,10 +6,10 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.raft.ReplicatedLog;
 import java.time.Duration;
@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** The shard replicas of one metadata node, and their background tasks. Thread-safe. */
 public final class ShardReplicas implements AutoCloseable {
@@ -134,10 +135,10 @@ public final class ShardReplicas implements AutoCloseable {
     return replica;
   }
 
-  public List<BindableService> createServices(AlertRegistry alerts) {
+  public List<BindableService> createServices(Function<HostStatusTable, List<Alert>> alertSource) {
     return List.of(
         new NamespaceRpcService(this::getShard),
-        new ShardHealthRpcService(this::getShard, context.name(), alerts));
+        new ShardHealthRpcService(this::getShard, context.name(), alertSource));
   }
 
   @Override

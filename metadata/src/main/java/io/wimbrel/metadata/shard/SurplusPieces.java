@@ -23,7 +23,9 @@ public record SurplusPieces(Shard shard, int totalPieces) {
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
     int[] candidates =
         shard.callLocked(health ->
-            Arrays.stream(chunkIndexes).filter(index -> hasSurplus(health, index)).toArray());
+            Arrays.stream(chunkIndexes)
+                .filter(index -> hasSurplus(health, index, totalPieces))
+                .toArray());
     if (candidates.length == 0) {
       return CompletableFuture.completedFuture(0);
     }
@@ -55,7 +57,7 @@ public record SurplusPieces(Shard shard, int totalPieces) {
             results -> results.stream().mapToInt(Shard.RepairResult::replacedPieceCount).sum());
   }
 
-  private boolean hasSurplus(HealthView health, int chunkIndex) {
+  static boolean hasSurplus(HealthView health, int chunkIndex, int totalPieces) {
     int livePieceCount = health.getChunkHealth(chunkIndex);
     return livePieceCount > totalPieces && livePieceCount != ShardHealth.NO_HEALTH;
   }

@@ -101,6 +101,20 @@ class PieceCommandsTest extends ShardFixture {
   }
 
   @Test
+  void countsRepairInStagesOnceAndNoAdoption() {
+    FileChunk staged = shard.putChunk("staged", 1, 2, 3, 4);
+    FileChunk adopted = shard.putChunk("adopted", 1, 2, 3, 4, 5);
+
+    shard.commitRepair(shard.createCommit(adopted, 5, 6).setAdoption(true));
+    shard.commitRepair(shard.createCommit(staged, 4, 5));
+    assertThat(shard.getStatus().getRepairedChunks()).isZero();
+    shard.commitRepair(shard.createCommit(staged, 5, 6));
+
+    assertThat(shard.getStatus().getRepairedChunks()).isOne();
+    assertThat(shard.getStatus().getRepairCommits()).isEqualTo(3);
+  }
+
+  @Test
   void showsChunkAsDegradedUntilItsRepairCommits() {
     FileChunk chunk = shard.putChunk("a", 1, 2, 3, 4, 5);
     shard.stateMachine.callLocked(health -> health.popWorstChunks(1, 5));

@@ -61,7 +61,7 @@ class ShardModelTest extends ShardFixture {
           advanceFollower(step);
         }
       }
-      assertThat(shard.getStatus().getRepairedChunks()).isPositive();
+      assertThat(shard.getStatus().getRepairCommits()).isPositive();
     } finally {
       follower.close();
     }

@@ -115,6 +115,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   Priority writePriority = Priority.CLIENT;
   Shard shard;
   ShardInventory inventory;
+  Auditor auditor;
 
   private final AtomicInteger taskCount = new AtomicInteger();
   private final Queue<StalledResponse> stalledResponses = new ConcurrentLinkedQueue<>();
@@ -174,6 +175,13 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             new InventorySlots(),
             new RecheckLimiter(Integer.MAX_VALUE));
     restoreBackup(0);
+    // The node runs before the hosts register, so none of them counts as returned.
+    snapshot =
+        snapshot.applyUpdate(
+            ClusterUpdate.newBuilder()
+                .setVersion(ClusterVersion.newBuilder().setVersion(1))
+                .build());
+    auditor.runAudits(timeNanos.get());
     addHosts(8);
   }
 
@@ -255,10 +263,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                 });
     inventory = new ShardInventory(context, shard, timeNanos::get);
     shard.addListener(inventory);
+    auditor = new Auditor(context, List.of(inventory), timeNanos.get());
     jobs =
         List.of(
             _ -> inventory.reconcileDueHosts(),
-            new Auditor(context, List.of(inventory), timeNanos.get())::runAudits,
+            auditor::runAudits,
             new UnavailableSweep(context, shard, timeNanos.get())::runStep,
             new PieceRechecks(context, shard, timeNanos.get())::runStep);
     setLeading(true);
@@ -542,7 +551,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   private void publishHost(HostRecord.Builder host) {
     long version = snapshot.getVersion() + 1;
-    host.setVersion(version).getStatusBuilder().setEventSequence(version);
+    host.setVersion(version);
+    HostRecord previous = snapshot.findHost(host.getStatus().getHostId());
+    if (previous == null || !previous.getStatus().equals(host.getStatus())) {
+      host.getStatusBuilder().setEventSequence(version);
+    }
     snapshot =
         snapshot.applyUpdate(
             ClusterUpdate.newBuilder()

@@ -19,6 +19,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hosts that control their boot id, their listing and the timing of their answers. */
 class UntrustedHostTest {
@@ -73,6 +75,52 @@ class UntrustedHostTest {
     fixture.stallRequests("readPiece");
     fixture.runJobs(Duration.ofSeconds(60));
     assertThat(fixture.listAlertNames()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void reportsReturnedHostsBeforeTheNextAuditStep(int observedOfflineSeconds) {
+    assertHostsBecomeVerified();
+    fixture.setOnline(false, 1, 2, 3);
+    fixture.runJobs(Duration.ofSeconds(observedOfflineSeconds));
+    assertThat(hasUnverifiedAlert()).isFalse();
+    fixture.setOnline(true, 1, 2, 3);
+    assertThat(hasUnverifiedAlert()).isTrue();
+    assertHostsBecomeVerified();
+  }
+
+  @Test
+  void reportsHostsThatRestartedWithoutGoingOffline() {
+    assertHostsBecomeVerified();
+    for (int hostId = 1; hostId <= 3; hostId++) {
+      fixture.injectFault(hostId, Action.CORRUPT, 1);
+      fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setBootId(7).build());
+    }
+    for (int step = 0; step < 6; step++) {
+      assertThat(hasUnverifiedAlert()).isTrue();
+      fixture.runJobs(Duration.ofSeconds(1));
+    }
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+  }
+
+  @Test
+  void verifiesNoHostAfterNodeStartUntilItLeadsShard() {
+    fixture.restoreBackup(fixture.createBackup());
+    assertThat(hasUnverifiedAlert()).isTrue();
+    fixture.setLeading(false);
+    fixture.runJobs(Duration.ofSeconds(60));
+    fixture.setLeading(true);
+    assertThat(hasUnverifiedAlert()).isTrue();
+    assertHostsBecomeVerified();
+  }
+
+  private void assertHostsBecomeVerified() {
+    fixture.runJobs(Duration.ofSeconds(6));
+    assertThat(hasUnverifiedAlert()).isFalse();
+  }
+
+  private boolean hasUnverifiedAlert() {
+    return fixture.auditor.findUnverifiedAlert(fixture.shard.getHostTable()).isPresent();
   }
 
   @Test
