@@ -1,5 +1,6 @@
 package io.wimbrel.worker;
 
+import io.wimbrel.protocol.link.DecayingSum;
 import io.wimbrel.protocol.link.MovingAverage;
 import java.time.Duration;
 
@@ -31,19 +32,15 @@ final class RepairBudget {
 
   private static final double SAMPLE_WEIGHT = 0.1;
 
+  private final DecayingSum finishedBytes;
   private double meanRepairBytes;
   private double meanServiceNanos;
   private double meanDurationNanos;
   private double hostShare;
   private long pieceNanos;
 
-  /** An exponentially decaying sum of the finished repairs' bytes, as of finishedNanos. */
-  private double finishedBytes;
-
-  private long finishedNanos;
-
   RepairBudget(long nowNanos) {
-    finishedNanos = nowNanos;
+    finishedBytes = new DecayingSum(MIN_DURATION_NANOS, nowNanos);
   }
 
   /**
@@ -57,9 +54,8 @@ final class RepairBudget {
 
   /** Returns the budget, in repairs of the recent mean size. */
   int getLimit(boolean urgent, long nowNanos) {
-    double bytesPerNano = getFinishedBytes(nowNanos) / getDecayNanos();
     double finishedCount =
-        bytesPerNano
+        finishedBytes.getRatePerNano(nowNanos)
             * Math.max(MIN_DURATION_NANOS, meanServiceNanos)
             / Math.max(1, meanRepairBytes);
     Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
@@ -78,18 +74,10 @@ final class RepairBudget {
 
   /** Records a repair that took durationNanos, and would have taken serviceNanos on idle links. */
   void recordSuccess(long byteCount, long durationNanos, long serviceNanos, long nowNanos) {
-    finishedBytes = getFinishedBytes(nowNanos) + byteCount;
-    finishedNanos = nowNanos;
+    finishedBytes.addValue((double) byteCount, nowNanos);
     meanServiceNanos = MovingAverage.addSample(meanServiceNanos, serviceNanos, SAMPLE_WEIGHT);
     meanDurationNanos = MovingAverage.addSample(meanDurationNanos, durationNanos, SAMPLE_WEIGHT);
-  }
-
-  private double getFinishedBytes(long nowNanos) {
-    return finishedBytes * Math.exp((finishedNanos - nowNanos) / getDecayNanos());
-  }
-
-  /** Repairs that begin together end together, so a shorter average would inflate the rate. */
-  private double getDecayNanos() {
-    return Math.max(MIN_DURATION_NANOS, meanDurationNanos);
+    // Repairs that begin together end together, so a shorter average would inflate the rate.
+    finishedBytes.setTimeConstant(Math.max(MIN_DURATION_NANOS, meanDurationNanos));
   }
 }

@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.storage;
 
 import com.google.common.base.Ticker;
+import io.wimbrel.protocol.link.DecayingSum;
 import java.time.Duration;
 
 /**
@@ -13,26 +14,19 @@ final class BacklogLimit {
 
   private final long minimumBytes;
   private final Ticker clock;
-  private double finishedBytes;
-  private long updatedAtNanos;
+  private final DecayingSum finishedBytes;
 
   BacklogLimit(long minimumBytes, Ticker clock) {
     this.minimumBytes = minimumBytes;
     this.clock = clock;
-    updatedAtNanos = clock.read();
+    finishedBytes = new DecayingSum((double) TIME_CONSTANT.toNanos(), clock.read());
   }
 
   void recordFinishedBytes(long bytes) {
-    long nowNanos = clock.read();
-    finishedBytes =
-        bytes
-            + finishedBytes
-                * Math.exp((double) (updatedAtNanos - nowNanos) / TIME_CONSTANT.toNanos());
-    updatedAtNanos = nowNanos;
+    finishedBytes.addValue((double) bytes, clock.read());
   }
 
   long getLimitBytes() {
-    recordFinishedBytes(0);
-    return minimumBytes + (long) finishedBytes;
+    return minimumBytes + (long) finishedBytes.getSum(clock.read());
   }
 }

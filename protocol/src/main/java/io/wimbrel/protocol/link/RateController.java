@@ -56,14 +56,12 @@ final class RateController {
 
   private final Settings settings;
   private final QueueMeter queue;
+  private final DecayingSum deliveredBytes;
   private double capacity = MAX_CAPACITY;
   private double latencyNanos = MIN_LATENCY * TARGET_DELAY_NANOS;
 
   /** How long the rate has limited the flows without building a queue. */
   private double probingNanos;
-
-  /** An exponentially decaying sum of the delivered bytes, as of deliveryTimeNanos. */
-  private double recentBytes;
 
   private long deliveryTimeNanos;
   private boolean idle = true;
@@ -86,6 +84,7 @@ final class RateController {
   RateController(Settings settings, long nowNanos) {
     this.settings = settings;
     queue = new QueueMeter(settings);
+    deliveredBytes = new DecayingSum(ADAPTATION_NANOS, nowNanos);
     deliveryTimeNanos = nowNanos;
   }
 
@@ -134,7 +133,7 @@ final class RateController {
   /** Records that nothing is in flight, so the time until the next delivery measures no rate. */
   void markIdle(long nowNanos) {
     long idleNanos = Math.max(0, nowNanos - deliveryTimeNanos);
-    recentBytes *= Math.exp(-idleNanos / ADAPTATION_NANOS);
+    deliveredBytes.addValue(0, nowNanos);
     capacity = Math.min(MAX_CAPACITY, capacity * Math.pow(settings.idleGrowth(), idleNanos / 1e9));
     deliveryTimeNanos = nowNanos;
     idle = true;
@@ -153,7 +152,7 @@ final class RateController {
   void recordDelivery(Flow flow, int byteCount, long delayNanos, long nowNanos) {
     long elapsedNanos = Math.max(0, nowNanos - deliveryTimeNanos);
     deliveryTimeNanos += elapsedNanos;
-    recentBytes = recentBytes * Math.exp(-elapsedNanos / ADAPTATION_NANOS) + byteCount;
+    deliveredBytes.addValue(byteCount, deliveryTimeNanos);
     if (idle) {
       idle = false;
       queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
@@ -180,7 +179,7 @@ final class RateController {
   }
 
   private double getProvenBytes() {
-    return settings.initialWindowBytes() + 2 * recentBytes;
+    return settings.initialWindowBytes() + 2 * deliveredBytes.getLastSum();
   }
 
   private void finishRound(double rate) {
