@@ -73,7 +73,7 @@ final class LoadingDispatcher {
           .setSubscriberIndex(file.subscriberIndex())
           .setKey(file.key())
           .setChunkHealths(file.chunkHealths())
-          .setContentSeed(file.contentSeed());
+          .setContentSeed(file.contentSeed()).setOmittedBytes(file.omittedBytes());
     }
     return batches;
   }

@@ -190,7 +190,7 @@ public final class NamespaceLoader {
         var hash = new ContentHash();
         writesByFile.add(
             writeChunks(
-                file.chunkHealths(), epoch, new SplittableRandom(file.contentSeed()), hash));
+                file.chunkHealths(), file.omittedBytes(), epoch, new SplittableRandom(file.contentSeed()), hash));
         request.addFilesBuilder().setInfo(finishFile(file, hash));
       }
       for (int index = 0; index < files.size(); index++) {
@@ -232,7 +232,7 @@ public final class NamespaceLoader {
                 .setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber)))
                 .setPartNumber(1)
                 .setAttemptId(1);
-        writeChunks(file.chunkHealths().substring(start, end), getWriteEpoch(), content, hash)
+        writeChunks(file.chunkHealths().substring(start, end), end == chunkCount ? file.omittedBytes() : 0, getWriteEpoch(), content, hash)
             .forEach(write -> request.addChunks(Rpcs.await(write)));
         if (end == chunkCount) {
           FileInfo info = finishFile(file, hash);
@@ -255,7 +255,7 @@ public final class NamespaceLoader {
           new StoredFile(
               subscriber,
               file.key(),
-              (long) file.chunkHealths().size() * chunkBytes,
+              (long) file.chunkHealths().size() * chunkBytes - file.omittedBytes(),
               hash.finishHash());
       storedFiles.add(stored);
       return FileInfo.newBuilder()
@@ -267,10 +267,11 @@ public final class NamespaceLoader {
     }
 
     private List<CompletableFuture<NewChunk>> writeChunks(
-        ByteString healths, long epoch, RandomGenerator content, ContentHash hash) {
+        ByteString healths, int omittedBytes, long epoch, RandomGenerator content, ContentHash hash) {
       var writes = new ArrayList<CompletableFuture<NewChunk>>();
-      for (byte health : healths) {
-        byte[] plaintext = new byte[chunkBytes];
+      for (int index = 0; index < healths.size(); index++) {
+        int health = healths.byteAt(index);
+        byte[] plaintext = new byte[chunkBytes - (index == healths.size() - 1 ? omittedBytes : 0)];
         content.nextBytes(plaintext);
         hash.addBytes(plaintext);
         writes.add(

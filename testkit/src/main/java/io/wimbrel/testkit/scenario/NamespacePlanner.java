@@ -52,11 +52,21 @@ public final class NamespacePlanner {
                 subscriberIndex,
                 prefix + "file-" + files.size(),
                 ByteString.copyFrom(healths, chunkOffset, chunkCount),
-                random.nextLong()));
+                random.nextLong(),
+                drawOmittedBytes(scenario, random)));
         chunkOffset += chunkCount;
       }
     }
     return files;
+  }
+
+  /** The length of a file's last chunk is log-uniform. */
+  private static int drawOmittedBytes(Scenario scenario, RandomGenerator random) {
+    Integer minBytes = scenario.namespace().smallestChunkBytes();
+    int fullBytes = scenario.getChunkBytes();
+    return minBytes == null || minBytes >= fullBytes
+        ? 0
+        : fullBytes - (int) (minBytes * Math.pow((double) fullBytes / minBytes, random.nextDouble()));
   }
 
   /** Draws log-normal sizes with the exact total, and the exact maximum if one is given. */

@@ -7,6 +7,12 @@ import com.google.protobuf.ByteString;
  *
  * @param chunkHealths one byte per chunk: the number of pieces to store
  * @param contentSeed the seed of the file's pseudorandom content
+ * @param omittedBytes the last chunk is this much shorter than a full one
  */
 public record PlannedFile(
-    int subscriberIndex, String key, ByteString chunkHealths, long contentSeed) {}
+    int subscriberIndex, String key, ByteString chunkHealths, long contentSeed, int omittedBytes) {
+  /** Creates a file of full chunks. */
+  public PlannedFile(int subscriberIndex, String key, ByteString chunkHealths, long contentSeed) {
+    this(subscriberIndex, key, chunkHealths, contentSeed, 0);
+  }
+}

@@ -48,7 +48,8 @@ public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceI
                     file.getSubscriberIndex(),
                     file.getKey(),
                     file.getChunkHealths(),
-                    file.getContentSeed()))
+                    file.getContentSeed(),
+                    file.getOmittedBytes()))
             .toList();
     var response = LoadFilesResponse.newBuilder();
     Connections current = openConnections();

@@ -139,8 +139,10 @@ public record Scenario(
       Double subscriberZipf,
       Integer maxDepth,
       @Nullable Integer largestDirectoryFiles,
-      @Nullable Integer largestFileChunks) {
+      @Nullable Integer largestFileChunks,
+      @Nullable Integer smallestChunkBytes) {
     public Namespace {
+      checkRange("smallest_chunk_bytes", smallestChunkBytes, 1, Integer.MAX_VALUE);
       subscribers = requireRange("subscribers", requireNonNullElse(subscribers, 1), 1, 1_000_000);
       checkRange("chunks", chunks, 0, MAX_ENTRY_COUNT);
       files = requireRange("files", files == null ? chunks : files, 0, MAX_ENTRY_COUNT);

@@ -75,6 +75,18 @@ class PlannerTest {
   }
 
   @Test
+  void plansLogUniformLastChunks() {
+    Scenario scenario =
+        ScenarioTest.parseScenario("'namespace': {'files': 1000, 'smallest_chunk_bytes': 10}");
+
+    assertThat(NamespacePlanner.planFiles(scenario))
+        .map(file -> scenario.getChunkBytes() - file.omittedBytes())
+        .allMatch(length -> length >= 10 && length <= 10_240)
+        .filteredOn(length -> length < 320)
+        .hasSizeBetween(450, 550);
+  }
+
+  @Test
   void plansExactHostClassesAndEveryProvider() {
     Scenario scenario =
         ScenarioTest.parseScenario(
