@@ -1,8 +1,10 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.time.Duration;
@@ -55,6 +57,9 @@ public final class InMemoryHosts implements HostClient {
   /** The progress of every pending transfer. */
   volatile int transferredBytes;
 
+  /** The answer to every load query. */
+  volatile LinkLoad load = LinkLoad.UNKNOWN;
+
   private final Map<Location, byte[]> pieces = new ConcurrentHashMap<>();
 
   byte[] getPiece(int hostId, PieceKey key) {
@@ -68,6 +73,12 @@ public final class InMemoryHosts implements HostClient {
     return fault == Fault.SILENT || fault == Fault.UNREACHABLE
         ? CompletableFuture.failedFuture(new HostException(HostException.Code.TIMEOUT, "probe"))
         : probeGate.thenApply(_ -> new ProbeResult(BOOT_ID, 1, fault == Fault.FULL));
+  }
+
+  @Override
+  public CompletableFuture<LinkLoad> queryLoad(
+      HostRecord host, Direction direction, int byteCount, Priority priority, Duration timeout) {
+    return probeHost(host, timeout).thenApply(_ -> load);
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -44,12 +45,7 @@ class PieceOperationTest implements TaskTimer {
     fixture.injectFault(record, 10, 30, Fault.MISSING);
     fixture.hosts.timeoutsEnabled = false;
     fixture.hosts.transferredBytes = 150_000;
-    TransferContext context = createContext();
-    var chunk = new StoredChunk(SHARD_ID, 0, record, context.createCodec(record), (1L << 10) - 1);
-    CompletableFuture<PieceDownload.Result> download =
-        PieceDownload.forRepair(context, POLICY, chunk, 0)
-            .startOperation(new CompletableFuture<>());
-    await().until(() -> fixture.hosts.readCount.get() >= 10);
+    CompletableFuture<PieceDownload.Result> download = startDownload(record, 10);
 
     clockOffsetSeconds = 310;
     await().during(1, TimeUnit.SECONDS).until(() -> !download.isDone());
@@ -61,12 +57,40 @@ class PieceOperationTest implements TaskTimer {
   }
 
   @Test
+  void totalTimeoutReplacesSourcesWhoseReportedRateDefersTheHedgeForHours() {
+    ChunkRecord record = fixture.writeChunk(TransferFixture.createPlaintext(2_000_000));
+    fixture.injectFault(record, 0, 30, Fault.STALLED);
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.load = new LinkLoad(0, 1);
+    CompletableFuture<PieceDownload.Result> download = startDownload(record, 30);
+
+    clockOffsetSeconds = 240;
+    await().during(1, TimeUnit.SECONDS).until(() -> fixture.hosts.readCount.get() == 10);
+    fixture.hosts.faults.clear();
+    clockOffsetSeconds = 301;
+
+    assertThat(download.join().sufficient()).isTrue();
+    assertThat(Long.bitCount(download.join().transportErrorMask())).isEqualTo(10);
+  }
+
+  @Test
   void uploadWithoutPiecesReportsNoFullHosts() {
     TransferContext context = createContext();
     var plan = new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[CONFIG.totalPieces()][], 0, 0, 1);
     var upload = new PieceUpload(context, POLICY, plan, context.hosts().createPlacement(100, 1));
 
     assertThat(upload.startOperation(new CompletableFuture<>()).join().allHostsFull()).isFalse();
+  }
+
+  private CompletableFuture<PieceDownload.Result> startDownload(ChunkRecord record, int liveCount) {
+    TransferContext context = createContext();
+    var chunk =
+        new StoredChunk(SHARD_ID, 0, record, context.createCodec(record), (1L << liveCount) - 1);
+    CompletableFuture<PieceDownload.Result> download =
+        PieceDownload.forRepair(context, POLICY, chunk, 0)
+            .startOperation(new CompletableFuture<>());
+    await().until(() -> fixture.hosts.readCount.get() >= 10);
+    return download;
   }
 
   private TransferContext createContext() {

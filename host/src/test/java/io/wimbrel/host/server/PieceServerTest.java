@@ -20,6 +20,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PieceServerTest implements FrameCodec.Listener {
   private final HostRecord host = HostIdentities.createIdentity();
@@ -100,6 +102,28 @@ class PieceServerTest implements FrameCodec.Listener {
         }
         assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(payloadBytes);
       }
+    }
+  }
+
+  /** The offsets are those of the priority, the payload length's last byte and the tag. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, Frame.HEADER_BYTES - 1, Frame.HEADER_BYTES + Long.BYTES})
+  void closesTheConnectionAfterACorruptPriorityFrame(int corruptOffset) throws Exception {
+    try (var idleServer = new PieceServer(1, 1500, Duration.ofMinutes(1));
+        Socket socket = openSocket(openListener(idleServer))) {
+      FrameCodec codec = exchangeHellos(socket);
+      sendFrame(socket, codec, Frame.Type.PRIORITY, 0, 0);
+      sendFrame(socket, codec, Frame.Type.PROBE, 0, 0);
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS))
+          .as("request after a valid frame")
+          .isNotNull();
+
+      var frame = new Frame(Frame.Type.PRIORITY, Priority.CLIENT, 1, Frame.NO_KEY, 0, 0, 0);
+      ByteBuf bytes = codec.encodeFrame(Unpooled.buffer(), frame, Frame.NO_PAYLOAD);
+      bytes.setByte(corruptOffset, bytes.getByte(corruptOffset) ^ 1);
+      bytes.readBytes(socket.getOutputStream(), bytes.readableBytes()).release();
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
   }
 

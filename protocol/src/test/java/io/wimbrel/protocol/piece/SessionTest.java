@@ -69,6 +69,22 @@ class SessionTest implements Session.Listener, TaskTimer {
   }
 
   @Test
+  void ignoresAPriorityFrameFromTheHost() {
+    var head =
+        new Frame(Frame.Type.WRITE, Priority.MAINTENANCE, 1, Frame.NO_KEY, 0, 0, PAYLOAD_BYTES);
+    session
+        .getSender()
+        .sendPayload(head, PayloadSource.ofArray(new byte[PAYLOAD_BYTES], () -> false), () -> {});
+
+    receiveFrame(Frame.Type.PRIORITY, 0, 0);
+    assertThat(link.outbound().computeLoad(Priority.CLIENT, 1).backlogBytes()).isZero();
+
+    session.changePriority(1, Priority.CLIENT);
+    assertThat(link.outbound().computeLoad(Priority.CLIENT, 1).backlogBytes())
+        .isEqualTo(PAYLOAD_BYTES);
+  }
+
+  @Test
   void sendsOnlyWithinTheCreditAndRejectsAReceiptForMore() {
     var head = new Frame(Frame.Type.WRITE, Priority.CLIENT, 1, Frame.NO_KEY, 0, 0, PAYLOAD_BYTES);
     session

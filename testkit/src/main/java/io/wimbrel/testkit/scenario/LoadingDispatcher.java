@@ -73,7 +73,8 @@ final class LoadingDispatcher {
           .setSubscriberIndex(file.subscriberIndex())
           .setKey(file.key())
           .setChunkHealths(file.chunkHealths())
-          .setContentSeed(file.contentSeed()).setOmittedBytes(file.omittedBytes());
+          .setContentSeed(file.contentSeed())
+          .setOmittedBytes(file.omittedBytes());
     }
     return batches;
   }

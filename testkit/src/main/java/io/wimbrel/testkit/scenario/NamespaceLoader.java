@@ -190,7 +190,11 @@ public final class NamespaceLoader {
         var hash = new ContentHash();
         writesByFile.add(
             writeChunks(
-                file.chunkHealths(), file.omittedBytes(), epoch, new SplittableRandom(file.contentSeed()), hash));
+                file.chunkHealths(),
+                file.omittedBytes(),
+                epoch,
+                new SplittableRandom(file.contentSeed()),
+                hash));
         request.addFilesBuilder().setInfo(finishFile(file, hash));
       }
       for (int index = 0; index < files.size(); index++) {
@@ -232,7 +236,12 @@ public final class NamespaceLoader {
                 .setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber)))
                 .setPartNumber(1)
                 .setAttemptId(1);
-        writeChunks(file.chunkHealths().substring(start, end), end == chunkCount ? file.omittedBytes() : 0, getWriteEpoch(), content, hash)
+        writeChunks(
+                file.chunkHealths().substring(start, end),
+                end == chunkCount ? file.omittedBytes() : 0,
+                getWriteEpoch(),
+                content,
+                hash)
             .forEach(write -> request.addChunks(Rpcs.await(write)));
         if (end == chunkCount) {
           FileInfo info = finishFile(file, hash);
@@ -267,7 +276,11 @@ public final class NamespaceLoader {
     }
 
     private List<CompletableFuture<NewChunk>> writeChunks(
-        ByteString healths, int omittedBytes, long epoch, RandomGenerator content, ContentHash hash) {
+        ByteString healths,
+        int omittedBytes,
+        long epoch,
+        RandomGenerator content,
+        ContentHash hash) {
       var writes = new ArrayList<CompletableFuture<NewChunk>>();
       for (int index = 0; index < healths.size(); index++) {
         int health = healths.byteAt(index);

@@ -66,7 +66,8 @@ public final class NamespacePlanner {
     int fullBytes = scenario.getChunkBytes();
     return minBytes == null || minBytes >= fullBytes
         ? 0
-        : fullBytes - (int) (minBytes * Math.pow((double) fullBytes / minBytes, random.nextDouble()));
+        : fullBytes
+            - (int) (minBytes * Math.pow((double) fullBytes / minBytes, random.nextDouble()));
   }
 
   /** Draws log-normal sizes with the exact total, and the exact maximum if one is given. */
