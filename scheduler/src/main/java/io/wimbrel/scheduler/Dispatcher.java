@@ -112,22 +112,22 @@ final class Dispatcher {
    * return.
    */
   private PollGrantsResponse addBacklogState(PollGrantsResponse response, int safeHealth) {
-    var builder = response.toBuilder().setPaused(settings.getRepairPaused());
+    var builder = response.toBuilder().setWorkerCount(workers.getWorkerCount()).setPaused(settings.getRepairPaused());
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
-    builder.setUrgentBacklog(hasUrgentBacklog(safeHealth, response.getWorkerCount()));
+    builder.setUrgentBacklog(hasUrgentBacklog(safeHealth));
     return builder.build();
   }
 
   /** The heap can be empty between two refills, so the shards' reports count too. */
-  private boolean hasUrgentBacklog(int safeHealth, int workerCount) {
+  private boolean hasUrgentBacklog(int safeHealth) {
     long chunkCount = heap.countChunksBelow(safeHealth);
     for (TrackedShard shard : shards) {
       chunkCount +=
           shard.getReport().getSchedulableMinimum() < safeHealth ? shard.getRefillWeight() : 0;
     }
-    return chunkCount > 2L * workerCount;
+    return chunkCount > 2L * workers.getWorkerCount();
   }
 
   void runStep(long leaseDeadlineNanos) {

@@ -1,5 +1,7 @@
 package io.wimbrel.scheduler;
 
+import java.util.Arrays;
+import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.MarkedChunks;
 import io.wimbrel.protocol.v1.ShardSession;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -18,6 +20,7 @@ final class UploadHeap {
 
   private final TreeSet<SelectedChunk> chunks = new TreeSet<>(UploadHeap::compareChunks);
   private final List<Long2ObjectLinkedOpenHashMap<SelectedChunk>> chunksByShard = new ArrayList<>();
+  private final int[] countsByHealth = new int[Healths.NONE + 1];
   private final int[] reservedCounts;
   private int totalReservedCount;
   private long arrivalCount;
@@ -40,7 +43,7 @@ final class UploadHeap {
   }
 
   int countChunksBelow(int health) {
-    return (int) chunks.stream().takeWhile(chunk -> chunk.health() < health).count();
+    return Arrays.stream(countsByHealth, 0, Math.clamp(health, 0, countsByHealth.length)).sum();
   }
 
   int getFreeCapacity() {
@@ -79,6 +82,7 @@ final class UploadHeap {
               refill.getChunkIndexes(i),
               refill.getHealths(i));
       chunks.add(chunk);
+      countsByHealth[chunk.health()]++;
       chunksByShard.get(shardId).put(chunk.markId(), chunk);
     }
   }
@@ -96,7 +100,7 @@ final class UploadHeap {
   List<SelectedChunk> removeLeastHealthy(int maxCount, int maxHealth) {
     var removed = new ArrayList<SelectedChunk>();
     while (removed.size() < maxCount && hasChunkAtOrBelow(maxHealth)) {
-      removed.add(removeFromShardIndex(chunks.removeFirst()));
+      removed.add(removeFromIndexes(chunks.removeFirst()));
     }
     return removed;
   }
@@ -105,16 +109,16 @@ final class UploadHeap {
   List<SelectedChunk> removeHealthierThan(int maxCount, int health) {
     var removed = new ArrayList<SelectedChunk>();
     while (removed.size() < maxCount && !chunks.isEmpty() && chunks.last().health() > health) {
-      removed.add(removeFromShardIndex(chunks.removeLast()));
+      removed.add(removeFromIndexes(chunks.removeLast()));
     }
     return removed;
   }
 
   /** Returns the removed chunk, or null if it is not queued. */
   @Nullable SelectedChunk removeChunk(int shardId, long markId) {
-    SelectedChunk chunk = chunksByShard.get(shardId).remove(markId);
+    SelectedChunk chunk = chunksByShard.get(shardId).get(markId);
     if (chunk != null) {
-      chunks.remove(chunk);
+      chunks.remove(removeFromIndexes(chunk));
     }
     return chunk;
   }
@@ -130,8 +134,9 @@ final class UploadHeap {
     return chunksByShard.get(shardId).values();
   }
 
-  private SelectedChunk removeFromShardIndex(SelectedChunk chunk) {
+  private SelectedChunk removeFromIndexes(SelectedChunk chunk) {
     chunksByShard.get(chunk.shardId()).remove(chunk.markId());
+    countsByHealth[chunk.health()]--;
     return chunk;
   }
 }

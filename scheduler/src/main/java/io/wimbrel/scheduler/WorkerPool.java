@@ -103,7 +103,7 @@ final class WorkerPool {
     if (request.getFreeSlots() > 0) {
       responders.put(worker, responder);
     } else {
-      responder.accept(addWorkerCount(emptyResponse));
+      responder.accept(emptyResponse);
     }
   }
 
@@ -200,6 +200,10 @@ final class WorkerPool {
     responders.clear();
   }
 
+  int getWorkerCount() {
+    return workers.size();
+  }
+
   long getRepairedCount() {
     return repairedCount;
   }
@@ -227,12 +231,8 @@ final class WorkerPool {
   private void sendResponse(PolledWorker worker, PollGrantsResponse response) {
     Consumer<PollGrantsResponse> responder = responders.remove(worker);
     if (responder != null) {
-      responder.accept(addWorkerCount(response));
+      responder.accept(response);
     }
-  }
-
-  private PollGrantsResponse addWorkerCount(PollGrantsResponse response) {
-    return response.toBuilder().setWorkerCount(workers.size()).build();
   }
 
   private void revokeGrants(
