@@ -112,7 +112,10 @@ final class Dispatcher {
    * return.
    */
   private PollGrantsResponse addBacklogState(PollGrantsResponse response, int safeHealth) {
-    var builder = response.toBuilder().setWorkerCount(workers.getWorkerCount()).setPaused(settings.getRepairPaused());
+    var builder =
+        response.toBuilder()
+            .setWorkerCount(workers.getWorkerCount())
+            .setPaused(settings.getRepairPaused());
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }

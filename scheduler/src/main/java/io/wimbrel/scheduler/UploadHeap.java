@@ -1,11 +1,11 @@
 package io.wimbrel.scheduler;
 
-import java.util.Arrays;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.MarkedChunks;
 import io.wimbrel.protocol.v1.ShardSession;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;

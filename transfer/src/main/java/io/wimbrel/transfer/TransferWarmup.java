@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  * path. An idle process would otherwise interpret the most urgent repairs of an outage.
  */
 final class TransferWarmup implements HostClient, EvidenceReporter {
-  private static final int ITERATION_COUNT = 1500;
+  static final int ITERATION_COUNT = 1500;
   private static final int HOST_COUNT = 256;
   private static final int PIECE_BYTES = 300;
 
@@ -35,12 +35,14 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
     storedPieces = new byte[totalPieces][];
   }
 
-  static void runWarmup(ClusterConfig config, CompletableFuture<Boolean> startsIdle) {
+  /** Returns the number of chunks that were written, read and completely repaired. */
+  static int runWarmup(ClusterConfig config, CompletableFuture<Boolean> startsIdle) {
     CodecWarmup.awaitWarmup();
     if (!startsIdle.join()) {
-      return;
+      return 0;
     }
     TransferWarmup hosts = new TransferWarmup(config.totalPieces());
+    int repairedCount = 0;
     try (Transfers transfers =
         Transfers.startThreads(config, new byte[32], hosts, hosts, new SimpleMeterRegistry())) {
       transfers.updateHosts(
@@ -70,13 +72,16 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
         transfers.getReader().readChunk(0, 0, readRecord, 0, plaintext.length).join();
         BegunRepair admission =
             BegunRepair.newBuilder().setRecord(record).setLiveMask(liveMask).build();
-        transfers
-            .getRepairer()
-            .repairChunk(
-                new RepairRequest(0, 0, admission, 0, () -> Staging.COMPLETE, false), _ -> {})
-            .join();
+        RepairResult result =
+            transfers
+                .getRepairer()
+                .repairChunk(
+                    new RepairRequest(0, 0, admission, 0, () -> Staging.COMPLETE, false), _ -> {})
+                .join();
+        repairedCount += result.outcome() == RepairResult.Outcome.COMPLETE ? 1 : 0;
       }
     }
+    return repairedCount;
   }
 
   private static HostRecord createHost(int hostId) {

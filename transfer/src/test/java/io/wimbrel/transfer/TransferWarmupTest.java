@@ -1,6 +1,6 @@
 package io.wimbrel.transfer;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
@@ -11,11 +11,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransferWarmupTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void completesWithAndWithoutSparePieces(int repairThreshold) {
+  void repairsEveryChunkWithAndWithoutSparePieces(int repairThreshold) {
     ClusterConfig config =
         ConfigFiles.createStandaloneConfig(
             ConfigFiles.createErasureOverrides(2, 4, 3, repairThreshold));
-    assertThatCode(() -> TransferWarmup.runWarmup(config, CompletableFuture.completedFuture(true)))
-        .doesNotThrowAnyException();
+    assertThat(TransferWarmup.runWarmup(config, CompletableFuture.completedFuture(true)))
+        .isEqualTo(TransferWarmup.ITERATION_COUNT);
   }
 }
