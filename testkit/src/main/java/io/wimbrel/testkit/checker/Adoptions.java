@@ -7,8 +7,10 @@ import io.wimbrel.protocol.v1.PieceAdoptionProposed;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -19,7 +21,7 @@ final class Adoptions implements EventHandler {
   private final ClusterModel model;
   private final RunOutline outline;
   private final Set<Copy> proposals = new HashSet<>();
-  private final Set<Integer> fencedShardIds = new HashSet<>();
+  private final Map<Integer, Long> fenceEpochsByShardId = new HashMap<>();
 
   /** When hosts acknowledged each uncommitted copy of a committed chunk. */
   private final ListMultimap<Copy, Long> workerWriteTimes = ArrayListMultimap.create();
@@ -43,24 +45,30 @@ final class Adoptions implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    if (change.getEpochsChanged().getMinimumEpoch() > 1) {
-      fencedShardIds.add(shard.id);
+    if (change.hasEpochsChanged()) {
+      fenceEpochsByShardId.put(shard.id, change.getEpochsChanged().getMinimumEpoch());
     }
-    Replacement.listReplacements(shard, change.getPiecesReplaced())
-        .forEach(replacement -> listCopies(replacement).forEach(workerWriteTimes::removeAll));
+    for (Replacement replacement : Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+      for (Copy copy : listCopies(replacement)) {
+        workerWriteTimes.removeAll(copy);
+        proposals.remove(copy);
+      }
+    }
   }
 
   /**
-   * Returns whether the only new piece of replacement was proposed for adoption into a chunk that
-   * has been unavailable, or whose shard has committed a fence.
+   * Returns whether the only new piece of replacement was proposed for adoption since its last
+   * commit, and is below the shard's fence or belongs to a chunk that has been unavailable.
    */
   boolean mayBeAdoption(Replacement replacement) {
-    if (!replacement.chunk().wasUnavailable
-        && !fencedShardIds.contains(replacement.chunk().shardId)) {
+    List<Copy> copies = listCopies(replacement);
+    if (copies.size() != 1 || !proposals.containsAll(copies)) {
       return false;
     }
-    List<Copy> copies = listCopies(replacement);
-    return copies.size() == 1 && proposals.containsAll(copies);
+    ChunkModel chunk = replacement.chunk();
+    Copy copy = copies.getFirst();
+    long fenceEpoch = fenceEpochsByShardId.getOrDefault(chunk.shardId, 0L);
+    return chunk.wasUnavailable || chunk.copies.isFenced(copy.hostId(), copy.pieceIndex(), fenceEpoch);
   }
 
   /**

@@ -79,7 +79,7 @@ final class HostReplay implements EventHandler {
           model.getShard(changed.getShardIds(index)).getChunk(changed.getChunkIds(index));
       int piece = changed.getPieceIndexes(index);
       switch (change) {
-        case STORED -> chunk.copies.addCopy(hostId, piece, afterLoading);
+        case STORED -> chunk.copies.addCopy(hostId, piece, getEpoch(changed, index), afterLoading);
         case TRASHED, EXPIRED -> {
           // Collection is the cluster's own choice, so it excuses no failed read of a removed
           // chunk.
@@ -98,6 +98,11 @@ final class HostReplay implements EventHandler {
         model.updateChunk(chunk, () -> chunk.updateValidity(piece));
       }
     }
+  }
+
+  /** Returns 0 for a history of an earlier version, which recorded no epochs. */
+  private static long getEpoch(HostPiecesChanged stored, int index) {
+    return stored.getEpochsCount() == 0 ? 0 : stored.getEpochs(index);
   }
 
   private void applyHostFault(ScenarioHostFault fault) {

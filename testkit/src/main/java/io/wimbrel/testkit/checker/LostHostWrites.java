@@ -55,7 +55,7 @@ final class LostHostWrites implements EventHandler {
     if (hostId != 0
         && model.lostProcesses.contains(model.getHost(hostId).processName)
         && !chunk.copies.hasCopy(hostId, piece)) {
-      chunk.copies.addCopy(hostId, piece, true);
+      chunk.copies.addCopy(hostId, piece, 0, true);
       assumedCount++;
     }
   }

@@ -3,6 +3,7 @@ package io.wimbrel.testkit.checker;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The copies of one chunk's pieces that hosts acknowledged, whether or not they were committed. */
 final class PieceCopies {
@@ -25,12 +26,20 @@ final class PieceCopies {
    */
   private final IntArrayList copies;
 
+  /** The last run of copies that were first written with one epoch. */
+  private @Nullable EpochRun lastRun;
+
+  private record EpochRun(int firstIndex, long epoch, @Nullable EpochRun previous) {}
+
   PieceCopies(int expectedCount) {
     copies = new IntArrayList(expectedCount);
   }
 
-  void addCopy(int hostId, int piece, boolean afterLoading) {
+  void addCopy(int hostId, int piece, long epoch, boolean afterLoading) {
     if (!updateFlags(hostId, piece, 0, DEFECTS)) {
+      if (lastRun == null || lastRun.epoch() != epoch) {
+        lastRun = new EpochRun(copies.size(), epoch, lastRun);
+      }
       copies.add(
           (encodeKey(hostId, piece) << FLAG_BITS) | (afterLoading ? STORED_AFTER_LOADING : 0));
     }
@@ -52,6 +61,16 @@ final class PieceCopies {
   /** Returns whether the host acknowledged the copy and the cluster has not deleted it. */
   boolean isConfirmed(int hostId, int piece) {
     return (getFlags(hostId, piece) & TRASHED) == 0;
+  }
+
+  /** Returns whether the copy exists and was first written with an epoch below fenceEpoch. */
+  boolean isFenced(int hostId, int piece, long fenceEpoch) {
+    int index = findCopy(hostId, piece);
+    EpochRun run = lastRun;
+    while (run != null && run.firstIndex() > index) {
+      run = run.previous();
+    }
+    return run != null && run.epoch() < fenceEpoch;
   }
 
   /** Returns whether a read of the copy returns the bytes that were written. */

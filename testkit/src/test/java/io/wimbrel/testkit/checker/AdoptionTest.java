@@ -2,10 +2,8 @@ package io.wimbrel.testkit.checker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.wimbrel.protocol.v1.EpochsChanged;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.PieceAdoptionProposed;
-import io.wimbrel.protocol.v1.ShardChange;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,11 +41,29 @@ final class AdoptionTest {
   @Test
   void acceptsAdoptionForRecoverableChunkAfterFence() {
     addChunk(10);
-    history.commitChange(
-        ShardChange.newBuilder()
-            .setEpochsChanged(EpochsChanged.newBuilder().setWriteEpoch(2).setMinimumEpoch(2)));
+    history.commitFence();
+    storePiece(32);
     adoptPiece(31);
     history.assertViolations();
+  }
+
+  @Test
+  void rejectsAdoptionOfPieceWrittenAfterFence() {
+    addChunk(10);
+    history.commitFence();
+    storePiece(32);
+    proposePiece(32);
+    history.commitReplacement(1, 1L << 29, List.of(32));
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
+  }
+
+  @Test
+  void rejectsSecondCommitOfOneProposal() {
+    addChunk(9);
+    adoptPiece(31);
+    history.commitOnline(31, 31, false);
+    history.commitReplacement(1, 1L << 29, List.of(31));
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.ClientInvoked;
+import io.wimbrel.protocol.v1.EpochsChanged;
 import io.wimbrel.protocol.v1.FileDeleted;
 import io.wimbrel.protocol.v1.FileSaved;
 import io.wimbrel.protocol.v1.GrantOutcome;
@@ -75,6 +76,7 @@ final class TestHistory {
   private final Map<String, Long> eventCounts = new HashMap<>();
   private long time;
   private long logIndex;
+  private long writeEpoch = 1;
   private int nextId = 1;
 
   TestHistory(Path directory) {
@@ -146,6 +148,14 @@ final class TestHistory {
         .forEach(index -> addEvent("metadata-" + index, entry.toBuilder()));
   }
 
+  /** Starts a new write epoch, and fences the earlier ones. */
+  void commitFence() {
+    writeEpoch++;
+    commitChange(
+        ShardChange.newBuilder()
+            .setEpochsChanged(EpochsChanged.newBuilder().setWriteEpoch(writeEpoch).setMinimumEpoch(writeEpoch)));
+  }
+
   void commitOnline(int firstHostId, int lastHostId, boolean online) {
     commitStatuses(firstHostId, lastHostId, HostStatus.newBuilder().setOnline(online));
   }
@@ -164,7 +174,8 @@ final class TestHistory {
             .addDiskIds(hostId)
             .addShardIds(0)
             .addChunkIds(chunkId)
-            .addPieceIndexes(piece));
+            .addPieceIndexes(piece)
+            .addEpochs(writeEpoch));
   }
 
   /** Changes the first pieceCount pieces on the hosts to which they were uploaded. */
