@@ -48,7 +48,8 @@ final class Adoptions implements EventHandler {
     if (change.hasEpochsChanged()) {
       fenceEpochsByShardId.put(shard.id, change.getEpochsChanged().getMinimumEpoch());
     }
-    for (Replacement replacement : Replacement.listReplacements(shard, change.getPiecesReplaced())) {
+    for (Replacement replacement :
+        Replacement.listReplacements(shard, change.getPiecesReplaced())) {
       for (Copy copy : listCopies(replacement)) {
         workerWriteTimes.removeAll(copy);
         proposals.remove(copy);
@@ -68,7 +69,8 @@ final class Adoptions implements EventHandler {
     ChunkModel chunk = replacement.chunk();
     Copy copy = copies.getFirst();
     long fenceEpoch = fenceEpochsByShardId.getOrDefault(chunk.shardId, 0L);
-    return chunk.wasUnavailable || chunk.copies.isFenced(copy.hostId(), copy.pieceIndex(), fenceEpoch);
+    return chunk.wasUnavailable
+        || chunk.copies.isFenced(copy.hostId(), copy.pieceIndex(), fenceEpoch);
   }
 
   /**

@@ -1,7 +1,9 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.ScenarioProcessFault;
+import io.wimbrel.testkit.history.LogMerger;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -10,6 +12,9 @@ import java.util.stream.Stream;
 final class Reachability {
   /** The time that a replica gets after a fault to catch up and to elect a leader. */
   private static final long RECOVERY_NANOS = 10 * Times.SECOND;
+
+  /** The time for an election, and then for the scheduler's lease. */
+  private static final long FAILOVER_NANOS = 2 * RECOVERY_NANOS;
 
   private static final String METADATA = "metadata";
   private static final String SCHEDULER = "scheduler";
@@ -54,8 +59,17 @@ final class Reachability {
   boolean hasControlPlaneFault(long from, long to) {
     return faults.stream()
         .filter(fault -> fault.start <= to && from < getRecoveryTime(fault))
+        .filter(fault -> !hasFailedOver(fault, from, to))
         .flatMap(fault -> fault.description.getProcessNamesList().stream())
         .anyMatch(name -> name.startsWith(METADATA) || name.startsWith(SCHEDULER));
+  }
+
+  /** A lost machine never recovers, but delays reports only until the others have taken over. */
+  private boolean hasFailedOver(Fault<ScenarioProcessFault> fault, long from, long to) {
+    return fault.description.getAction().equals(LogMerger.LOSS_ACTION)
+        && from >= fault.start + FAILOVER_NANOS
+        && isMetadataReachable(from, to, SCHEDULER)
+        && listProcesses(SCHEDULER).anyMatch(name -> isConnected(name, from, to, METADATA));
   }
 
   private boolean isConnected(String process, long from, long to, String... peerRoles) {
@@ -93,18 +107,23 @@ final class Reachability {
         < Math.min(replicas.getReplicaCount(firstStart), listProcesses(METADATA).count());
   }
 
-  /** A restarted replica needs an answer from both peers, so it also waits for their faults. */
+  /**
+   * A restarted replica also waits for its peers' faults, except for one peer in a group of five.
+   */
   private long getRecoveryTime(Fault<ScenarioProcessFault> fault) {
+    if (!affectsMetadata(fault) || !fault.description.getAction().equals("process_kill")) {
+      return fault.end + RECOVERY_NANOS;
+    }
     long end = fault.end;
-    if (affectsMetadata(fault) && fault.description.getAction().equals("process_kill")) {
-      for (Fault<ScenarioProcessFault> other : faults) {
-        if (isReplicaOutage(other)
-            && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)) {
-          end = Math.max(end, other.end);
-        }
+    var unavailableNames = new HashSet<>(fault.description.getProcessNamesList());
+    for (Fault<ScenarioProcessFault> other : faults) {
+      if (isReplicaOutage(other) && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)) {
+        end = Math.max(end, other.end);
+        unavailableNames.addAll(other.description.getProcessNamesList());
       }
     }
-    return end + RECOVERY_NANOS;
+    boolean waits = 2 * unavailableNames.size() > replicas.getReplicaCount(fault.start);
+    return (waits ? end : fault.end) + RECOVERY_NANOS;
   }
 
   private Stream<String> listProcesses(String role) {

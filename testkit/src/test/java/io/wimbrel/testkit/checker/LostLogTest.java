@@ -57,6 +57,27 @@ final class LostLogTest {
     repairWithoutWorkerEvents("gateway-0").assertViolations(Rule.CONSISTENT_HISTORY);
   }
 
+  @Test
+  void acceptsStaleReportDuringFailoverFromLostMetadataNode() {
+    history.loseProcess("metadata-1");
+    history.advanceTime(15);
+    history.reportShard(255, List.of());
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsStaleReportAfterOneOfFiveNodesIsLostAndAnotherHasRestarted() {
+    history.replicateEntry(5);
+    int grantId = history.grantChunk(1, 24);
+    history.advanceTime(21);
+    history.loseProcess("metadata-1");
+    history.killProcesses("same", "metadata-2").run();
+    history.advanceTime(31);
+    history.endGrant(grantId, GrantOutcome.GRANT_OUTCOME_LOST);
+    history.reportShard(255, List.of());
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
+  }
+
   private TestHistory repairWithoutWorkerEvents(String lostProcess) {
     int grantId = history.grantChunk(1, 24);
     history.loseProcess(lostProcess);

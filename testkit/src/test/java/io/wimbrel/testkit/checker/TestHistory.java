@@ -74,6 +74,7 @@ final class TestHistory {
   final List<HistoryEvent> events = new ArrayList<>();
   private final Path file;
   private final Map<String, Long> eventCounts = new HashMap<>();
+  private final ScenarioFinished.Builder finished = ScenarioFinished.newBuilder();
   private long time;
   private long logIndex;
   private long writeEpoch = 1;
@@ -153,7 +154,8 @@ final class TestHistory {
     writeEpoch++;
     commitChange(
         ShardChange.newBuilder()
-            .setEpochsChanged(EpochsChanged.newBuilder().setWriteEpoch(writeEpoch).setMinimumEpoch(writeEpoch)));
+            .setEpochsChanged(
+                EpochsChanged.newBuilder().setWriteEpoch(writeEpoch).setMinimumEpoch(writeEpoch)));
   }
 
   void commitOnline(int firstHostId, int lastHostId, boolean online) {
@@ -350,6 +352,7 @@ final class TestHistory {
   }
 
   void loseProcess(String process) {
+    finished.addLostLogs(process + ".0");
     addEvent(
         process,
         ScenarioProcessFault.newBuilder()
@@ -363,7 +366,6 @@ final class TestHistory {
 
   CheckResult checkHistory() {
     addEvent("runner", ScenarioRunEnded.newBuilder());
-    var finished = ScenarioFinished.newBuilder();
     PROCESSES.forEach(process -> finished.putIncarnationCounts(process, 1));
     addEvent("runner", finished);
     return checkUnfinishedHistory();
