@@ -107,8 +107,9 @@ final class RateController {
         2 * capacity * (latencyNanos + probingNanos));
   }
 
-  int getSliceBytes() {
-    double byteCount = Math.min(capacity * getTargetNanos() / 2, getProvenBytes() / 16);
+  /** A slice lasts the target delay, because each costs a receipt and credit at both ends. */
+int getSliceBytes() {
+    double byteCount = Math.min(capacity * getTargetNanos() , getProvenBytes() / 16);
     return Math.clamp(
         (long) byteCount, LinkScheduler.MIN_SLICE_BYTES, LinkScheduler.MAX_SLICE_BYTES);
   }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.FileRegion;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class FrameWriter {
   private @Nullable ByteBuf buffer;
   private @Nullable ByteBuf fullBuffer;
   private boolean flushNeeded;
+private boolean corked;
 
   public FrameWriter(Channel channel, FrameCodec codec) {
     this.channel = channel;
@@ -44,10 +46,12 @@ public final class FrameWriter {
     return written;
   }
 
-  /** Writes the payload of the preceding frame, and releases it. */
+  /** Writes the payload of the preceding frame, and releases it. {@link #flushAndTrack} must follow. */
   public void writeRegion(FileRegion region) {
-    writeBuffer();
-    var _ = channel.write(region, channel.voidPromise());
+    // The header and the region are separate system calls, which would otherwise be two packets.
+corked = corked || channel.config().setOption(EpollChannelOption.TCP_CORK, true);
+writeBuffer();
+var _ = channel.write(region, channel.voidPromise());
   }
 
   /**
@@ -56,7 +60,12 @@ public final class FrameWriter {
   ChannelFuture flushAndTrack() {
     flushNeeded = false;
     writeBuffer();
-    return channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+    ChannelFuture flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
+if (corked) {
+corked = false;
+channel.config().setOption(EpollChannelOption.TCP_CORK, false);
+}
+return flushed;
   }
 
   public void flushFrames() {
