@@ -108,8 +108,8 @@ final class RateController {
   }
 
   /** A slice lasts the target delay, because each costs a receipt and credit at both ends. */
-int getSliceBytes() {
-    double byteCount = Math.min(capacity * getTargetNanos() , getProvenBytes() / 16);
+  int getSliceBytes() {
+    double byteCount = Math.min(capacity * getTargetNanos(), getProvenBytes() / 16);
     return Math.clamp(
         (long) byteCount, LinkScheduler.MIN_SLICE_BYTES, LinkScheduler.MAX_SLICE_BYTES);
   }

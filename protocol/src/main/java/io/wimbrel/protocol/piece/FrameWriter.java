@@ -22,7 +22,7 @@ public final class FrameWriter {
   private @Nullable ByteBuf buffer;
   private @Nullable ByteBuf fullBuffer;
   private boolean flushNeeded;
-private boolean corked;
+  private boolean corked;
 
   public FrameWriter(Channel channel, FrameCodec codec) {
     this.channel = channel;
@@ -46,12 +46,14 @@ private boolean corked;
     return written;
   }
 
-  /** Writes the payload of the preceding frame, and releases it. {@link #flushAndTrack} must follow. */
+  /**
+   * Writes the payload of the preceding frame, and releases it. {@link #flushAndTrack} must follow.
+   */
   public void writeRegion(FileRegion region) {
     // The header and the region are separate system calls, which would otherwise be two packets.
-corked = corked || channel.config().setOption(EpollChannelOption.TCP_CORK, true);
-writeBuffer();
-var _ = channel.write(region, channel.voidPromise());
+    corked = corked || channel.config().setOption(EpollChannelOption.TCP_CORK, true);
+    writeBuffer();
+    var _ = channel.write(region, channel.voidPromise());
   }
 
   /**
@@ -61,11 +63,11 @@ var _ = channel.write(region, channel.voidPromise());
     flushNeeded = false;
     writeBuffer();
     ChannelFuture flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
-if (corked) {
-corked = false;
-channel.config().setOption(EpollChannelOption.TCP_CORK, false);
-}
-return flushed;
+    if (corked) {
+      corked = false;
+      channel.config().setOption(EpollChannelOption.TCP_CORK, false);
+    }
+    return flushed;
   }
 
   public void flushFrames() {

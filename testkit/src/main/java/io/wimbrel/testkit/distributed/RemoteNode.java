@@ -111,7 +111,7 @@ final class RemoteNode {
   }
 
   /** Returns whether an incarnation exists that was neither killed nor stopped. */
-  synchronized boolean hasProcess() {
+  private synchronized boolean hasProcess() {
     return heartbeat.getIncarnation() > killedIncarnation && !heartbeat.getStopped();
   }
 
@@ -125,8 +125,17 @@ final class RemoteNode {
   }
 
   synchronized boolean isSilentFor(Duration duration) {
+    return failed || (hasProcess() && hasNoContactFor(duration));
+  }
+
+  /** Unlike isSilentFor, this includes a killed node whose next incarnation has not reported. */
+  synchronized boolean hasNoContactFor(Duration duration) {
     long silenceStartNanos = isPaused() ? conditions.getPauseEndNs() : heartbeatNanos;
-    return failed || (hasProcess() && System.nanoTime() - silenceStartNanos > duration.toNanos());
+    return isRegistered() && System.nanoTime() - silenceStartNanos > duration.toNanos();
+  }
+
+  synchronized boolean hasStopped() {
+    return heartbeat.getStopped();
   }
 
   synchronized boolean hasReportedSince(long timeNanos) {

@@ -132,7 +132,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
 
   @Override
   public boolean isLost(NodeSpec node) {
-    return getNode(node).isSilentFor(LOSS_TIMEOUT);
+    return getNode(node).hasNoContactFor(LOSS_TIMEOUT);
   }
 
   /** Returns when the node has reported again, or is lost. */
@@ -148,7 +148,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
   public void startNodes(List<NodeSpec> nodes) {
     nodes.forEach(node -> getNode(node).allowStart());
     awaitNodes(
-        nodes, "started", node -> node.hasFinishedStarting() || node.isSilentFor(LOSS_TIMEOUT));
+        nodes, "started", node -> node.hasFinishedStarting() || node.hasNoContactFor(LOSS_TIMEOUT));
   }
 
   @Override
@@ -217,7 +217,10 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
   /** Makes every node deliver its event logs and exit, and returns what the logs must contain. */
   public ScenarioFinished stopNodes() {
     stopping = true;
-    awaitNodes(specs, "stopped", node -> !node.hasProcess() || node.isSilentFor(LOSS_TIMEOUT));
+    awaitNodes(
+        specs,
+        "stopped",
+        node -> !node.isRegistered() || node.hasStopped() || node.hasNoContactFor(LOSS_TIMEOUT));
     var finished = ScenarioFinished.newBuilder();
     for (NodeSpec spec : specs) {
       List<NodeHeartbeat> heartbeats = getNode(spec).listLastHeartbeats();
@@ -225,7 +228,7 @@ public final class RemoteProcesses extends NodeRegistryServiceGrpc.NodeRegistryS
       heartbeats.forEach(heartbeat ->
           finished.putRemoteEventCounts(
               spec.name() + "." + heartbeat.getIncarnation(), heartbeat.getEventCount()));
-      if (getNode(spec).hasProcess()) {
+      if (!heartbeats.isEmpty() && !getNode(spec).hasStopped()) {
         finished.addLostLogs(spec.name() + "." + heartbeats.getLast().getIncarnation());
       }
     }

@@ -156,7 +156,7 @@ final class ProcessFaultInjector extends FaultInjector {
         synchronized (this) {
           List<NodeSpec> nodes =
               processes.listNodes(role).stream()
-                  .filter(remoteProcesses::isSilent)
+                  .filter(node -> remoteProcesses.isSilent(node) && !processes.isLost(node))
                   .limit(event.count())
                   .toList();
           if (nodes.size() == event.count()) {
