@@ -73,7 +73,10 @@ public final class MetadataNode implements Node {
   private final MutableHandlerRegistry services = new MutableHandlerRegistry();
   private final MembershipFile membership;
   private final ClusterView view;
-  private final NettyHostClient hostClient;
+
+  /** Has its own connections, so that no probe waits behind a listing or an audited piece. */
+  private final NettyHostClient probeClient;
+
   private final RaftRuntime raft;
   private final LocalGroups groups;
   private final ShardReplicas shards;
@@ -92,7 +95,8 @@ public final class MetadataNode implements Node {
     view =
         resources.addResource(
             ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
-    hostClient = NettyHostClient.open(context, view);
+    probeClient = resources.addResource(NettyHostClient.open(context, view));
+    NettyHostClient hostClient = NettyHostClient.open(context, view);
     Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
     raft = new RaftRuntime(context, alerts);
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
@@ -100,7 +104,7 @@ public final class MetadataNode implements Node {
     featureLevelGuard =
         new FeatureLevelGuard(
             () -> Math.max(view.getSnapshot().getFeatureLevel(), shards.getHighestFeatureLevel()));
-    detector = resources.addResource(new FailureDetector(context, view, hostClient, alerts));
+    detector = resources.addResource(new FailureDetector(context, view, probeClient, alerts));
     repairService =
         new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
     maintenance = resources.addResource(Maintenance.start(context, view, hostClient, alerts));
@@ -128,7 +132,7 @@ public final class MetadataNode implements Node {
     addService(new RelayService(context.transport(), context.metadata().getPlacementCache()));
     addService(maintenance.createService());
     addService(
-        new NodeRpcService(new SilenceConfirmer(view::getSnapshot, hostClient), detector, alerts));
+        new NodeRpcService(new SilenceConfirmer(view::getSnapshot, probeClient), detector, alerts));
     var server =
         context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
     resources.addResource(

@@ -28,7 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The piece protocol over one connection per host. Open one per process. */
+/** The piece protocol over one connection per host. A process's transfers share one client. */
 public final class NettyHostClient implements InventoryClient {
   private final List<CallDispatcher> dispatchers = new ArrayList<>();
 
