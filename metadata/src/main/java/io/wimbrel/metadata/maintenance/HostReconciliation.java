@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 final class HostReconciliation {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Bounds how long a host holds a slot. The next attempt does the remaining work. */
+  /** Bounds how long a host holds slots in a pass. The next attempt does the remaining work. */
   static final Duration HOST_TIMEOUT = Duration.ofMinutes(2);
 
   /** Nine times the pieces of a full-size host. Bounds the CPU time that a listing can use. */
@@ -45,7 +45,7 @@ final class HostReconciliation {
 
   private final InventoryPass pass;
   private final PieceAdoption adoption;
-  private final HostDeadline deadline = HostDeadline.startTimer(HOST_TIMEOUT);
+  private final HostDeadline deadline;
   private final HostRecord host;
   private final InventoryReport.Builder report;
   private final Shard shard;
@@ -64,7 +64,9 @@ final class HostReconciliation {
       InventoryPass pass,
       HostReferences references,
       HostRecord host,
+      HostDeadline deadline,
       InventoryReport.Builder report) {
+    this.deadline = deadline;
     this.pass = pass;
     this.references = references;
     this.host = host;
@@ -230,10 +232,10 @@ final class HostReconciliation {
 
   private void collectGarbage() {
     boolean dryRun = pass.options.mode() == Mode.DRY_RUN;
-    var trashed =
         changeEntries(
             garbage,
             pass.trashBudget,
+ entry -> report.setTrashedPieces(report.getTrashedPieces() + 1).setTrashedBytes(report.getTrashedBytes() + entry.length()),
             entries ->
                 client.trashPieces(
                     host,
@@ -242,30 +244,28 @@ final class HostReconciliation {
                     pass.options.fenceEpoch(),
                     dryRun,
                     REQUEST_TIMEOUT));
-    report.setTrashedPieces(trashed.getCount()).setTrashedBytes(trashed.getSum());
     if (pass.earlyExpiry != null) {
       pass.earlyExpiry.expireTrash(host, trash, deadline, report);
       return;
     }
     Duration retention = Duration.ofSeconds(pass.context.config().trashRetentionS());
-    var deleted =
         changeEntries(
             trash,
             pass.deletionBudget,
+ entry -> report.setDeletedPieces(report.getDeletedPieces() + 1).setDeletedBytes(report.getDeletedBytes() + entry.length()),
             entries ->
                 client.expirePieces(
                     host, shard.getShardId(), entries, retention, dryRun, REQUEST_TIMEOUT));
-    report.setDeletedPieces(deleted.getCount()).setDeletedBytes(deleted.getSum());
   }
 
-  /** Sends entries while budget lasts, and returns statistics of the changed pieces' lengths. */
-  private LongSummaryStatistics changeEntries(
+  /** Sends entries while budget lasts, and passes the changed ones to listener. */
+  private void changeEntries(
       List<InventoryEntry> entries,
       PieceBudget budget,
+      Consumer<InventoryEntry> listener,
       Function<List<InventoryEntry>, CompletableFuture<List<InventoryEntry>>> request) {
-    var changed = new LongSummaryStatistics();
     int start = 0;
-    try (PieceBudget.HostShare share = budget.openShare()) {
+    try (PieceBudget.HostShare share = budget.openShare(host.getStatus().getHostId())) {
       while (start < entries.size()) {
         int count = share.takePieces(Math.min(REQUEST_ENTRY_COUNT, entries.size() - start));
         if (count == 0) {
@@ -274,12 +274,11 @@ final class HostReconciliation {
         InventoryPass.checkLeadership(shard);
         List<InventoryEntry> result =
             deadline.awaitResponse(request.apply(entries.subList(start, start + count)));
-        result.stream().limit(count).forEach(entry -> changed.accept(entry.length()));
+        result.stream().limit(count).forEach(listener);
         share.returnPieces(Math.max(0, count - result.size()));
         start += count;
       }
     }
     report.setDeferredPieces(report.getDeferredPieces() + entries.size() - start);
-    return changed;
   }
 }

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
+import java.time.Duration;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
@@ -60,10 +61,7 @@ final class InventoryPass {
   final @Nullable EarlyExpiry earlyExpiry;
   private final ReconciliationSchedule schedule;
   private final Supplier<Long> committedFence;
-
-  /** Taken before the node's slots, so that concurrent passes share those equally. */
-  private final InventorySlots slots = new InventorySlots();
-
+  private final InventorySlots.PassQueue slots;
   private final List<HostRecord> hosts;
   private final long startSequence;
 
@@ -89,6 +87,7 @@ final class InventoryPass {
     this.shard = shard;
     this.schedule = schedule;
     this.options = options;
+    slots = context.inventorySlots().createQueue();
     trashBudget = new PieceBudget(options.maxPieces, hosts.size());
     deletionBudget = new PieceBudget(options.maxPieces, hosts.size());
     committedFence = Suppliers.memoize(() -> Rpcs.await(shard.fenceEpochs(0)))::get;
@@ -115,26 +114,39 @@ final class InventoryPass {
    * be read or this replica stops leading.
    */
   CompletableFuture<InventoryReport> startScanningPass() {
+    return startBatch(hosts);
+  }
+
+  /** Hosts whose references do not fit on the disk follow in further batches, on the executor. */
+  private CompletableFuture<InventoryReport> startBatch(List<HostRecord> candidates) {
+    if (candidates.isEmpty()) {
+      return CompletableFuture.completedFuture(InventoryReport.getDefaultInstance());
+    }
+    ReferenceBatch batch = scanChunkTable(candidates);
+    List<HostRecord> remaining = candidates.subList(batch.getHosts().size(), candidates.size());
+    return reconcileHosts(batch.getHosts(), batch::readReferences)
+        .whenComplete((_, _) -> batch.close())
+        .whenComplete((_, error) -> failAttempts(error == null ? List.of() : remaining))
+        .thenComposeAsync(
+            first -> startBatch(remaining).thenApply(rest -> InventoryReports.addReports(first, rest)),
+            context.executor());
+  }
+
+  private ReferenceBatch scanChunkTable(List<HostRecord> candidates) {
     ReadPurpose purpose =
         options.mode == Mode.RECONCILE
             ? ReadPurpose.RECONCILIATION
             : ReadPurpose.GARBAGE_COLLECTION;
-    var total = CompletableFuture.completedFuture(InventoryReport.getDefaultInstance());
-    List<HostRecord> remaining = hosts;
     try {
-      while (!remaining.isEmpty()) {
-        InventoryReport previous = Rpcs.await(total);
-        ReferenceBatch batch = ReferenceBatch.scanChunkTable(this, purpose, remaining);
-        remaining = remaining.subList(batch.getHosts().size(), remaining.size());
-        total =
-            reconcileHosts(batch.getHosts(), batch::readReferences)
-                .whenComplete((_, _) -> batch.close())
-                .thenApply(report -> InventoryReports.addReports(previous, report));
-      }
-    } finally {
-      remaining.forEach(host -> schedule.finishAttempt(host, startSequence, Outcome.FAILED, 0));
+      return ReferenceBatch.scanChunkTable(this, purpose, candidates);
+    } catch (RuntimeException e) {
+      failAttempts(candidates);
+      throw e;
     }
-    return total;
+  }
+
+  private void failAttempts(List<HostRecord> failedHosts) {
+    failedHosts.forEach(host -> schedule.finishAttempt(host, startSequence, Outcome.FAILED, 0));
   }
 
   /** Reads each host's references through the host index, which is cheaper for a few hosts. */
@@ -172,14 +184,9 @@ final class InventoryPass {
       List<HostRecord> batchHosts, Function<HostRecord, HostReferences> references) {
     var total = CompletableFuture.completedFuture(InventoryReport.getDefaultInstance());
     for (HostRecord host : batchHosts) {
-      boolean slow = schedule.isSlow(host);
-      Supplier<InventoryReport> task =
-          () -> context.inventorySlots().callWithSlot(slow, () -> reconcileHost(host, references));
       total =
           total.thenCombine(
-              CompletableFuture.supplyAsync(
-                  () -> slots.callWithSlot(slow, task), context.executor()),
-              InventoryReports::addReports);
+              new HostAttempt(host, references).startAttempt(), InventoryReports::addReports);
     }
     return total.thenApply(report -> {
       checkLeadership(shard);
@@ -187,25 +194,62 @@ final class InventoryPass {
     });
   }
 
-  private InventoryReport reconcileHost(
-      HostRecord host, Function<HostRecord, HostReferences> references) {
-    int hostId = host.getStatus().getHostId();
-    long startNanos = System.nanoTime();
-    var report = InventoryReport.newBuilder();
-    Outcome outcome = Outcome.FAILED;
-    try {
-      if (!Thread.currentThread().isInterrupted()
-          && shard.isLeader()
-          && context.cluster().findReachableHost(hostId) != null) {
-        outcome =
-            new HostReconciliation(this, references.apply(host), host, report).reconcileHost();
-        return report.setCheckedHosts(1).build();
-      }
-    } catch (HostException e) {
-      LOG.debug("Shard {} skips host {}: {}", shard.getShardId(), hostId, e.getMessage());
-    } finally {
-      schedule.finishAttempt(host, startSequence, outcome, System.nanoTime() - startNanos);
+  /** One host's reconciliation, which starts again whenever its slot is revoked. */
+  private final class HostAttempt {
+    private final HostRecord host;
+    private final int hostId;
+    private final Function<HostRecord, HostReferences> references;
+    private final InventoryReport.Builder report = InventoryReport.newBuilder();
+    private Duration usedTime = Duration.ZERO;
+
+    HostAttempt(HostRecord host, Function<HostRecord, HostReferences> references) {
+      this.host = host;
+      this.references = references;
+      hostId = host.getStatus().getHostId();
     }
-    return report.setSkippedHosts(1).build();
+
+    CompletableFuture<InventoryReport> startAttempt() {
+      return requestSlot()
+          .whenComplete((outcome, error) ->
+              schedule.finishAttempt(
+                  host, startSequence, error == null ? outcome : Outcome.FAILED, usedTime.toNanos()))
+          .thenApply(outcome ->
+              (outcome == Outcome.FAILED ? report.setSkippedHosts(1) : report.setCheckedHosts(1))
+                  .build());
+    }
+
+    private CompletableFuture<Outcome> requestSlot() {
+      return slots
+          .acquireSlot(hostId, HostReconciliation.HOST_TIMEOUT.minus(usedTime))
+          .thenComposeAsync(this::reconcileHost, context.executor());
+    }
+
+    private CompletableFuture<Outcome> reconcileHost(InventorySlots.Slot slot) {
+      Outcome outcome = Outcome.FAILED;
+      boolean revoked = false;
+      try (slot) {
+        if (!Thread.currentThread().isInterrupted()
+            && shard.isLeader()
+            && context.cluster().findReachableHost(hostId) != null) {
+          outcome =
+              new HostReconciliation(
+                      InventoryPass.this, references.apply(host), host, slot.deadline, report)
+                  .reconcileHost();
+        }
+      } catch (HostException e) {
+        LOG.debug("Shard {} skips host {}: {}", shard.getShardId(), hostId, e.getMessage());
+        revoked = slot.deadline.isRevoked();
+      }
+      usedTime = usedTime.plus(slot.getAge());
+      if (!revoked) {
+        return CompletableFuture.completedFuture(outcome);
+      }
+      // The next listing counts again whatever has not changed on the host.
+      if (options.mode == Mode.DRY_RUN) {
+        report.clear();
+      }
+      report.clearDeferredPieces();
+      return requestSlot();
+    }
   }
 }

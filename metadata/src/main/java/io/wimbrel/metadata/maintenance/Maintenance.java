@@ -69,7 +69,7 @@ public final class Maintenance implements AutoCloseable {
             node.events(),
             node.dataDirectory(),
             executor,
-            new InventorySlots(),
+            new InventorySlots(System::nanoTime),
             new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND));
     var maintenance = new Maintenance(context, executor);
     if (node.config().maintenanceEnabled()) {
@@ -158,6 +158,7 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void startTasks() {
+    tasks.add(PeriodicTask.start("inventory-slots", STEP_DELAY.dividedBy(4), context.inventorySlots()::revokeSlots));
     tasks.add(
         PeriodicTask.start(
             "space-reclamation",

@@ -1,5 +1,7 @@
 package io.wimbrel.metadata.maintenance;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,20 +12,25 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PieceBudget {
   private final long sharePieceCount;
   private final AtomicLong commonPieceCount;
+  private final Set<Integer> openedHostIds = ConcurrentHashMap.newKeySet();
 
   PieceBudget(long maxPieces, int hostCount) {
     sharePieceCount = maxPieces / (2L * Math.max(1, hostCount));
     commonPieceCount = new AtomicLong(maxPieces - sharePieceCount * hostCount);
   }
 
-  /** Call it at most once per host. */
-  HostShare openShare() {
-    return new HostShare();
+  /** Only a host's first share has reserved pieces. */
+  HostShare openShare(int hostId) {
+    return new HostShare(openedHostIds.add(hostId) ? sharePieceCount : 0);
   }
 
   /** One host's part of the budget. Closing it leaves the rest to other hosts. Not thread-safe. */
   final class HostShare implements AutoCloseable {
-    private long remainingCount = sharePieceCount;
+    private long remainingCount;
+
+    private HostShare(long reservedCount) {
+      remainingCount = reservedCount;
+    }
 
     /** Returns how many pieces, up to maxCount, may be changed. */
     int takePieces(int maxCount) {

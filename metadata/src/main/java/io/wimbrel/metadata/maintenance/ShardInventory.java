@@ -1,5 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.base.Throwables;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
@@ -64,7 +68,10 @@ final class ShardInventory implements ShardListener {
   private final Shard shard;
   private final LongSupplier clockNanos;
   private final EarlyExpiryAlert earlyExpiryAlert;
-  private final Object passLock = new Object();
+
+  /** Held from the start of a pass over all hosts until its last host has ended. */
+  private final Semaphore passPermit = new Semaphore(1);
+
   private volatile TermState term;
 
   ShardInventory(MaintenanceContext context, Shard shard, LongSupplier clockNanos) {
@@ -182,20 +189,13 @@ final class ShardInventory implements ShardListener {
             scanning || hosts.size() <= MAX_INDEXED_HOST_COUNT ? hosts : hosts.subList(0, 1));
     var _ =
         (scanning ? pass.startScanningPass() : pass.startIndexedPass())
-            .whenComplete((report, error) -> {
-              if (error == null) {
-                logReport(Mode.RECONCILE, report, startNanos);
-              } else {
-                LOG.warn(
-                    "Shard {} failed a RECONCILE pass: {}", shard.getShardId(), error.toString());
-              }
-            });
+            .whenComplete((report, error) -> logPass(Mode.RECONCILE, startNanos, report, error));
     if (scanning) {
       state.scanTimeNanos = startNanos + (PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
     }
   }
 
-  /** Takes the next step of scheduled collection, if it is due. Call it from one thread. */
+  /** Takes the next step of scheduled collection, and waits for no host. Call it from one thread. */
   void collectIfDue() {
     TermState state = term;
     if (!shard.isLeader() || clockNanos.getAsLong() - state.collectTimeNanos < 0) {
@@ -207,9 +207,8 @@ final class ShardInventory implements ShardListener {
       state.collectTimeNanos = clockNanos.getAsLong() + FENCE_GRACE.toNanos();
       return;
     }
-    try {
-      collectGarbage(epoch, 0);
-    } finally {
+    if (passPermit.tryAcquire()) {
+      var _ = startCollection(epoch, 0).whenComplete((_, _) -> passPermit.release());
       state.pendingEpoch = 0;
       state.collectTimeNanos = clockNanos.getAsLong() + getIntervalNanos() - FENCE_GRACE.toNanos();
     }
@@ -227,59 +226,67 @@ final class ShardInventory implements ShardListener {
   InventoryReport runRequestedPass(InventoryPassRequest request) {
     InventoryPass.checkLeadership(shard);
     return switch (request.getMode()) {
-      case RECONCILE -> runFullPass(Mode.RECONCILE, 0, 0);
-      case DRY_RUN -> runFullPass(Mode.DRY_RUN, Long.MAX_VALUE, request.getMaxPieces());
+      case RECONCILE -> awaitPass(() -> startFullPass(Mode.RECONCILE, 0, 0));
+      case DRY_RUN -> awaitPass(() -> startFullPass(Mode.DRY_RUN, Long.MAX_VALUE, request.getMaxPieces()));
       case COLLECT -> {
         Executor afterGrace =
             CompletableFuture.delayedExecutor(request.getGraceS(), TimeUnit.SECONDS);
         long epoch =
             Rpcs.await(shard.advanceWriteEpoch().thenApplyAsync(started -> started, afterGrace));
-        yield collectGarbage(epoch, request.getMaxPieces());
+        yield awaitPass(() -> startCollection(epoch, request.getMaxPieces()));
       }
       case UNRECOGNIZED ->
           throw new IllegalArgumentException("unknown mode " + request.getModeValue());
     };
   }
 
-  private InventoryReport collectGarbage(long epoch, long maxPieces) {
+  private InventoryReport awaitPass(Supplier<CompletableFuture<InventoryReport>> starter) {
+    passPermit.acquireUninterruptibly();
     try {
-      InventoryReport report =
-          runFullPass(Mode.COLLECT, Rpcs.await(shard.fenceEpochs(epoch)), maxPieces);
-      if (report.getDeferredPieces() > 0) {
-        raiseAlert(
-            "reached its cap and left " + report.getDeferredPieces() + " pieces for the next pass");
-      } else {
-        context.alerts().clearAlert("gc_incomplete", getAlertSubject());
-      }
-      return report;
-    } catch (RuntimeException e) {
-      if (shard.isLeader()) {
-        raiseAlert("failed: " + e.getMessage());
-      }
-      throw e;
+      return Rpcs.await(starter.get());
+    } finally {
+      passPermit.release();
     }
   }
 
-  private InventoryReport runFullPass(Mode mode, long fenceEpoch, long maxPieces) {
+  /** Reports every failure through the result. */
+  private CompletableFuture<InventoryReport> startCollection(long epoch, long maxPieces) {
+    return CompletableFuture.completedFuture(epoch)
+        .thenCompose(_ -> startFullPass(Mode.COLLECT, Rpcs.await(shard.fenceEpochs(epoch)), maxPieces))
+        .whenComplete((report, error) -> {
+          if (error != null) {
+            if (shard.isLeader()) {
+              raiseAlert("failed: " + Throwables.getRootCause(error).getMessage());
+            }
+          } else if (report.getDeferredPieces() > 0) {
+            raiseAlert(
+                "reached its cap and left " + report.getDeferredPieces() + " pieces for the next pass");
+          } else {
+            context.alerts().clearAlert("gc_incomplete", getAlertSubject());
+          }
+        });
+  }
+
+  private CompletableFuture<InventoryReport> startFullPass(Mode mode, long fenceEpoch, long maxPieces) {
     List<HostRecord> hosts = new ArrayList<>(context.cluster().listReachableHosts());
     // A random order spreads the cap over all hosts.
     Collections.shuffle(hosts);
-    return runPass(InventoryPass.Options.createFullPass(shard, mode, fenceEpoch, maxPieces), hosts);
+    return startPass(InventoryPass.Options.createFullPass(shard, mode, fenceEpoch, maxPieces), hosts);
   }
 
-  /** Scans the chunk table, and blocks until every host has completed or failed. Thread-safe. */
-  InventoryReport runPass(InventoryPass.Options options, List<HostRecord> hosts) {
-    synchronized (passLock) {
-      long startNanos = clockNanos.getAsLong();
-      InventoryReport report =
-          Rpcs.await(
-              new InventoryPass(context, shard, getSchedule(), options, hosts).startScanningPass());
-      logReport(options.mode(), report, startNanos);
-      return report;
+  /** Scans the chunk table. The result completes when every host has completed or failed. */
+  CompletableFuture<InventoryReport> startPass(InventoryPass.Options options, List<HostRecord> hosts) {
+    long startNanos = clockNanos.getAsLong();
+    return CompletableFuture.completedFuture(new InventoryPass(context, shard, getSchedule(), options, hosts))
+        .thenCompose(InventoryPass::startScanningPass)
+        .whenComplete((report, error) -> logPass(options.mode(), startNanos, report, error));
+  }
+
+  private void logPass(Mode mode, long startNanos, InventoryReport report, @Nullable Throwable error) {
+    if (error != null) {
+      LOG.warn("Shard {} failed a {} pass: {}", shard.getShardId(), mode, error.toString());
+      return;
     }
-  }
-
-  private void logReport(Mode mode, InventoryReport report, long startNanos) {
     LOG.info(
         "Shard {} finished a {} pass in {} ms: {}",
         shard.getShardId(),

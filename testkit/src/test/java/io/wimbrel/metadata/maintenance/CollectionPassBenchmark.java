@@ -139,7 +139,7 @@ class CollectionPassBenchmark {
         EventSink.DISABLED,
         directory,
         executor,
-        new InventorySlots(),
+        new InventorySlots(System::nanoTime),
         new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND));
   }
 

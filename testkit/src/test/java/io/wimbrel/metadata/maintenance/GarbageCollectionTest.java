@@ -87,7 +87,7 @@ class GarbageCollectionTest {
     for (Runnable interruption : List.of(readError, () -> fixture.setLeading(false))) {
       fixture.scanListener = () -> fixture.scanListener = interruption;
       var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20, 0);
-      assertThatThrownBy(() -> fixture.inventory.runPass(options, fixture.listReachableHosts()))
+      assertThatThrownBy(() -> fixture.inventory.startPass(options, fixture.listReachableHosts()).join())
           .hasMessageFindingMatch("injected|does not lead");
       assertThat(fixture.countStoredPieces()).isEqualTo(38);
     }
@@ -114,7 +114,7 @@ class GarbageCollectionTest {
     var scanCount = new AtomicInteger();
     fixture.scanListener = scanCount::incrementAndGet;
     var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 7, maxSpillFraction);
-    var report = fixture.inventory.runPass(options, fixture.listReachableHosts());
+    var report = fixture.inventory.startPass(options, fixture.listReachableHosts()).join();
     fixture.scanListener = () -> {};
     assertThat(report.getReferencedPieces()).isEqualTo(36);
     assertThat(report.getTrashedPieces()).isEqualTo(4);
@@ -198,8 +198,7 @@ class GarbageCollectionTest {
         };
 
     var report =
-        CompletableFuture.supplyAsync(
-            () -> fixture.inventory.runPass(InventoryPass.Options.RECONCILE, hosts));
+        fixture.inventory.startPass(InventoryPass.Options.RECONCILE, hosts);
     boolean allStarted = otherHostsStarted.await(30, TimeUnit.SECONDS);
     blockedHostReleased.complete(null);
 

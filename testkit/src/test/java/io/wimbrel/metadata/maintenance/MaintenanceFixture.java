@@ -93,6 +93,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   /** A response that times out on the simulated clock. A task that waits for it counts as idle. */
   private final class StalledResponse extends CompletableFuture<Object> {
     final long timeoutNanos = timeNanos.get() + TimeUnit.SECONDS.toNanos(25);
+
+    @Override
+    public boolean cancel(boolean mayInterrupt) {
+      stalledResponses.remove(this);
+      return super.cancel(mayInterrupt);
+    }
   }
 
   final ClusterConfig config = createConfig();
@@ -172,7 +178,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             EventSink.DISABLED,
             directory,
             this::startTask,
-            new InventorySlots(),
+            new InventorySlots(timeNanos::get),
             new RecheckLimiter(Integer.MAX_VALUE));
     restoreBackup(0);
     // The node runs before the hosts register, so none of them counts as returned.
@@ -266,6 +272,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     auditor = new Auditor(context, List.of(inventory), timeNanos.get());
     jobs =
         List.of(
+            _ -> context.inventorySlots().revokeSlots(),
             _ -> inventory.reconcileDueHosts(),
             auditor::runAudits,
             new UnavailableSweep(context, shard, timeNanos.get())::runStep,
@@ -479,7 +486,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     });
   }
 
-  private void awaitIdleTasks() {
+  void awaitIdleTasks() {
     long startNanos = System.nanoTime();
     while (taskCount.get() > stalledResponses.size()) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
