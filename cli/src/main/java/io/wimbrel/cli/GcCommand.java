@@ -3,9 +3,11 @@ package io.wimbrel.cli;
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
 import io.wimbrel.admin.control.InventoryControl;
+import io.wimbrel.protocol.chunk.WriteEpochs;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -51,7 +53,8 @@ final class GcCommand extends ClientCommand implements Runnable {
         InventoryPassRequest.newBuilder()
             .setMode(mode)
             .setMaxPieces(maxPieces)
-            .setGraceS(graceSeconds)
+            .setGraceS(
+                (int) WriteEpochs.computeFenceDelay(Duration.ofSeconds(graceSeconds)).toSeconds())
             .build();
     InventoryReport report = cluster.runQuery(access -> InventoryControl.runPass(access, request));
     Map<String, Object> result = new LinkedHashMap<>(Map.of("dry_run", dryRun));

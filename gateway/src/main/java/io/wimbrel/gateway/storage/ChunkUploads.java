@@ -1,8 +1,8 @@
 package io.wimbrel.gateway.storage;
 
+import io.wimbrel.protocol.chunk.WriteEpochs;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.ChunkWriter;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,8 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * have answered, so it never waits for an S3 client.
  */
 final class ChunkUploads {
-  private static final Duration EPOCH_CACHE_LIFETIME = Duration.ofSeconds(1);
-
   private record CachedEpoch(long epoch, long requestedAtNanos) {}
 
   private final ChunkWriter writer;
@@ -64,7 +62,8 @@ final class ChunkUploads {
   private long getEpoch(Bucket bucket) {
     long nowNanos = System.nanoTime();
     CachedEpoch cached = epochsByShard.get(bucket.getShardId());
-    if (cached == null || nowNanos - cached.requestedAtNanos() > EPOCH_CACHE_LIFETIME.toNanos()) {
+    if (cached == null
+        || nowNanos - cached.requestedAtNanos() > WriteEpochs.CACHE_LIFETIME.toNanos()) {
       cached = new CachedEpoch(bucket.getWriteEpoch(), nowNanos);
       epochsByShard.put(bucket.getShardId(), cached);
     }

@@ -17,9 +17,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -232,30 +232,36 @@ final class HostReconciliation {
 
   private void collectGarbage() {
     boolean dryRun = pass.options.mode() == Mode.DRY_RUN;
-        changeEntries(
-            garbage,
-            pass.trashBudget,
- entry -> report.setTrashedPieces(report.getTrashedPieces() + 1).setTrashedBytes(report.getTrashedBytes() + entry.length()),
-            entries ->
-                client.trashPieces(
-                    host,
-                    shard.getShardId(),
-                    entries,
-                    pass.options.fenceEpoch(),
-                    dryRun,
-                    REQUEST_TIMEOUT));
+    changeEntries(
+        garbage,
+        pass.trashBudget,
+        entry ->
+            report
+                .setTrashedPieces(report.getTrashedPieces() + 1)
+                .setTrashedBytes(report.getTrashedBytes() + entry.length()),
+        entries ->
+            client.trashPieces(
+                host,
+                shard.getShardId(),
+                entries,
+                pass.options.fenceEpoch(),
+                dryRun,
+                REQUEST_TIMEOUT));
     if (pass.earlyExpiry != null) {
       pass.earlyExpiry.expireTrash(host, trash, deadline, report);
       return;
     }
     Duration retention = Duration.ofSeconds(pass.context.config().trashRetentionS());
-        changeEntries(
-            trash,
-            pass.deletionBudget,
- entry -> report.setDeletedPieces(report.getDeletedPieces() + 1).setDeletedBytes(report.getDeletedBytes() + entry.length()),
-            entries ->
-                client.expirePieces(
-                    host, shard.getShardId(), entries, retention, dryRun, REQUEST_TIMEOUT));
+    changeEntries(
+        trash,
+        pass.deletionBudget,
+        entry ->
+            report
+                .setDeletedPieces(report.getDeletedPieces() + 1)
+                .setDeletedBytes(report.getDeletedBytes() + entry.length()),
+        entries ->
+            client.expirePieces(
+                host, shard.getShardId(), entries, retention, dryRun, REQUEST_TIMEOUT));
   }
 
   /** Sends entries while budget lasts, and passes the changed ones to listener. */

@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.maintenance;
 
-import java.time.Duration;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
@@ -15,6 +14,7 @@ import io.wimbrel.transfer.host.HostException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -128,7 +128,8 @@ final class InventoryPass {
         .whenComplete((_, _) -> batch.close())
         .whenComplete((_, error) -> failAttempts(error == null ? List.of() : remaining))
         .thenComposeAsync(
-            first -> startBatch(remaining).thenApply(rest -> InventoryReports.addReports(first, rest)),
+            first ->
+                startBatch(remaining).thenApply(rest -> InventoryReports.addReports(first, rest)),
             context.executor());
   }
 
@@ -212,7 +213,10 @@ final class InventoryPass {
       return requestSlot()
           .whenComplete((outcome, error) ->
               schedule.finishAttempt(
-                  host, startSequence, error == null ? outcome : Outcome.FAILED, usedTime.toNanos()))
+                  host,
+                  startSequence,
+                  error == null ? outcome : Outcome.FAILED,
+                  usedTime.toNanos()))
           .thenApply(outcome ->
               (outcome == Outcome.FAILED ? report.setSkippedHosts(1) : report.setCheckedHosts(1))
                   .build());

@@ -1,16 +1,16 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.collect.Comparators;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -112,12 +112,16 @@ final class InventorySlots {
     return new PassQueue();
   }
 
-  /** Charges the held slots, and revokes those over the limit. Call it several times per QUANTUM. */
+  /**
+   * Charges the held slots, and revokes those over the limit. Call it several times per QUANTUM.
+   */
   synchronized void revokeSlots() {
     heldSlots.forEach(slot -> slot.setCharge(Comparators.max(QUANTUM, slot.getAge())));
     if (clockNanos.getAsLong() - decayTimeNanos >= USAGE_HALF_LIFE.toNanos()) {
       decayTimeNanos = clockNanos.getAsLong();
-      accountsByHostId.values().removeIf(host -> host.usageNanos == 0 && host.waitingRequests.isEmpty());
+      accountsByHostId
+          .values()
+          .removeIf(host -> host.usageNanos == 0 && host.waitingRequests.isEmpty());
       accountsByHostId.values().forEach(host -> host.addUsage(-Math.ceilDiv(host.usageNanos, 2)));
     }
     revokeNextSlot();

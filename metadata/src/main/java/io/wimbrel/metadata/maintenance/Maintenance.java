@@ -158,7 +158,9 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void startTasks() {
-    tasks.add(PeriodicTask.start("inventory-slots", STEP_DELAY.dividedBy(4), context.inventorySlots()::revokeSlots));
+    tasks.add(
+        PeriodicTask.start(
+            "inventory-slots", STEP_DELAY.dividedBy(4), context.inventorySlots()::revokeSlots));
     tasks.add(
         PeriodicTask.start(
             "space-reclamation",

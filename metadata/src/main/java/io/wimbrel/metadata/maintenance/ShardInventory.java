@@ -1,14 +1,12 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.base.Throwables;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.WriteEpochs;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -21,9 +19,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ShardInventory implements ShardListener {
   private static final Logger LOG = LoggerFactory.getLogger(ShardInventory.class);
 
-  /** Gateways cache the write epoch for 10 s, and a transfer may take most of the rest. */
-  static final Duration FENCE_GRACE = Duration.ofSeconds(60);
+  static final Duration FENCE_GRACE = WriteEpochs.computeFenceDelay(Duration.ofSeconds(60));
 
   /** Shorter than gc_interval_s, so that frequent leader changes cannot prevent collection. */
   private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(10);
@@ -195,7 +195,9 @@ final class ShardInventory implements ShardListener {
     }
   }
 
-  /** Takes the next step of scheduled collection, and waits for no host. Call it from one thread. */
+  /**
+   * Takes the next step of scheduled collection, and waits for no host. Call it from one thread.
+   */
   void collectIfDue() {
     TermState state = term;
     if (!shard.isLeader() || clockNanos.getAsLong() - state.collectTimeNanos < 0) {
@@ -227,7 +229,8 @@ final class ShardInventory implements ShardListener {
     InventoryPass.checkLeadership(shard);
     return switch (request.getMode()) {
       case RECONCILE -> awaitPass(() -> startFullPass(Mode.RECONCILE, 0, 0));
-      case DRY_RUN -> awaitPass(() -> startFullPass(Mode.DRY_RUN, Long.MAX_VALUE, request.getMaxPieces()));
+      case DRY_RUN ->
+          awaitPass(() -> startFullPass(Mode.DRY_RUN, Long.MAX_VALUE, request.getMaxPieces()));
       case COLLECT -> {
         Executor afterGrace =
             CompletableFuture.delayedExecutor(request.getGraceS(), TimeUnit.SECONDS);
@@ -252,7 +255,8 @@ final class ShardInventory implements ShardListener {
   /** Reports every failure through the result. */
   private CompletableFuture<InventoryReport> startCollection(long epoch, long maxPieces) {
     return CompletableFuture.completedFuture(epoch)
-        .thenCompose(_ -> startFullPass(Mode.COLLECT, Rpcs.await(shard.fenceEpochs(epoch)), maxPieces))
+        .thenCompose(
+            _ -> startFullPass(Mode.COLLECT, Rpcs.await(shard.fenceEpochs(epoch)), maxPieces))
         .whenComplete((report, error) -> {
           if (error != null) {
             if (shard.isLeader()) {
@@ -260,29 +264,36 @@ final class ShardInventory implements ShardListener {
             }
           } else if (report.getDeferredPieces() > 0) {
             raiseAlert(
-                "reached its cap and left " + report.getDeferredPieces() + " pieces for the next pass");
+                "reached its cap and left "
+                    + report.getDeferredPieces()
+                    + " pieces for the next pass");
           } else {
             context.alerts().clearAlert("gc_incomplete", getAlertSubject());
           }
         });
   }
 
-  private CompletableFuture<InventoryReport> startFullPass(Mode mode, long fenceEpoch, long maxPieces) {
+  private CompletableFuture<InventoryReport> startFullPass(
+      Mode mode, long fenceEpoch, long maxPieces) {
     List<HostRecord> hosts = new ArrayList<>(context.cluster().listReachableHosts());
     // A random order spreads the cap over all hosts.
     Collections.shuffle(hosts);
-    return startPass(InventoryPass.Options.createFullPass(shard, mode, fenceEpoch, maxPieces), hosts);
+    return startPass(
+        InventoryPass.Options.createFullPass(shard, mode, fenceEpoch, maxPieces), hosts);
   }
 
   /** Scans the chunk table. The result completes when every host has completed or failed. */
-  CompletableFuture<InventoryReport> startPass(InventoryPass.Options options, List<HostRecord> hosts) {
+  CompletableFuture<InventoryReport> startPass(
+      InventoryPass.Options options, List<HostRecord> hosts) {
     long startNanos = clockNanos.getAsLong();
-    return CompletableFuture.completedFuture(new InventoryPass(context, shard, getSchedule(), options, hosts))
+    return CompletableFuture.completedFuture(
+            new InventoryPass(context, shard, getSchedule(), options, hosts))
         .thenCompose(InventoryPass::startScanningPass)
         .whenComplete((report, error) -> logPass(options.mode(), startNanos, report, error));
   }
 
-  private void logPass(Mode mode, long startNanos, InventoryReport report, @Nullable Throwable error) {
+  private void logPass(
+      Mode mode, long startNanos, InventoryReport report, @Nullable Throwable error) {
     if (error != null) {
       LOG.warn("Shard {} failed a {} pass: {}", shard.getShardId(), mode, error.toString());
       return;

@@ -67,8 +67,10 @@ class InventorySlotsTest {
     addAttempts(0, STALLING_HOST_COUNT, STALL_DURATION);
 
     // One quantum for each of 400 hosts takes 12.5 s.
-    assertThat(runUntilComplete(List.of(new Attempt(queues.getFirst(), 1000, STEP)))).isLessThan(Duration.ofSeconds(15));
-    assertThat(runUntilComplete(List.of(new Attempt(slots.createQueue(), 1001, STEP)))).isLessThanOrEqualTo(InventorySlots.QUANTUM.plus(STEP));
+    assertThat(runUntilComplete(List.of(new Attempt(queues.getFirst(), 1000, STEP))))
+        .isLessThan(Duration.ofSeconds(15));
+    assertThat(runUntilComplete(List.of(new Attempt(slots.createQueue(), 1001, STEP))))
+        .isLessThanOrEqualTo(InventorySlots.QUANTUM.plus(STEP));
   }
 
   @Test

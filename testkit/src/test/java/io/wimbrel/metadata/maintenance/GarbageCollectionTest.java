@@ -68,7 +68,7 @@ class GarbageCollectionTest {
     NewChunk beforeEpoch = fixture.storeChunk(101, 100, 1, 2, 3, 4);
     advanceCollection(Duration.ofHours(1));
     NewChunk afterEpoch = fixture.storeChunk(102, 100, 1, 2, 3, 4);
-    advanceCollection(Duration.ofSeconds(59));
+    advanceCollection(Duration.ofSeconds(60));
     assertThat(fixture.commitFile("before", beforeEpoch)).isEmpty();
     advanceCollection(Duration.ofSeconds(1));
     assertThat(fixture.commitFile("after", afterEpoch)).isEmpty();
@@ -87,7 +87,8 @@ class GarbageCollectionTest {
     for (Runnable interruption : List.of(readError, () -> fixture.setLeading(false))) {
       fixture.scanListener = () -> fixture.scanListener = interruption;
       var options = new InventoryPass.Options(Mode.COLLECT, fence, 1000, 20, 0);
-      assertThatThrownBy(() -> fixture.inventory.startPass(options, fixture.listReachableHosts()).join())
+      assertThatThrownBy(
+              () -> fixture.inventory.startPass(options, fixture.listReachableHosts()).join())
           .hasMessageFindingMatch("injected|does not lead");
       assertThat(fixture.countStoredPieces()).isEqualTo(38);
     }
@@ -197,8 +198,7 @@ class GarbageCollectionTest {
           }
         };
 
-    var report =
-        fixture.inventory.startPass(InventoryPass.Options.RECONCILE, hosts);
+    var report = fixture.inventory.startPass(InventoryPass.Options.RECONCILE, hosts);
     boolean allStarted = otherHostsStarted.await(30, TimeUnit.SECONDS);
     blockedHostReleased.complete(null);
 
@@ -209,5 +209,6 @@ class GarbageCollectionTest {
   private void advanceCollection(Duration duration) {
     fixture.timeNanos.addAndGet(duration.toNanos());
     fixture.inventory.collectIfDue();
+    fixture.awaitIdleTasks();
   }
 }
