@@ -1,7 +1,7 @@
 // Shows space and traffic, in total and by provider, and usage by subscriber.
 
 import { fetchResult } from "./api.js";
-import { createElement, createFigures, createLimitedTable, createName, refreshPanel } from "./elements.js";
+import { createElement, createFigures, createName, createPagedTable, refreshPanel } from "./elements.js";
 import { formatBytes, formatCount, formatIdentifier, formatTime } from "./format.js";
 
 const listUsages = (capacity) => [[createElement("b", {}, "Total"), capacity.total], ...Object.entries(capacity.providers).map(([name, usage]) => [createName(name), usage])];
@@ -18,7 +18,7 @@ function createCapacityFigures({ data_bytes, surplus_estimated, total }) {
 
 function createSpaceTable(capacity) {
   const createRow = ([name, usage]) => [name, formatCount(usage.hosts), ...[usage.stored_bytes, usage.surplus_bytes, usage.trash_bytes, usage.free_bytes, usage.offline_bytes].map(formatBytes)];
-  return createLimitedTable(["Provider", "Hosts", "Stored", "Surplus", "Trash", "Free", "Stored offline"], listUsages(capacity), createRow);
+  return createPagedTable(["Provider", "Hosts", "Stored", "Surplus", "Trash", "Free", "Stored offline"], listUsages(capacity), createRow);
 }
 
 function createTrafficTable(capacity) {
@@ -27,7 +27,7 @@ function createTrafficTable(capacity) {
   const createRow = ([name, usage]) => [name, ...purposes.map((purpose) => formatTraffic(usage.traffic_by_purpose[purpose]))];
   return [
     createElement("p", {}, `Sent / received by hosts since ${capacity.traffic_since}.`),
-    ...createLimitedTable(["Provider", ...purposes.map(formatIdentifier)], purposes.length > 0 ? listUsages(capacity) : [], createRow),
+    ...createPagedTable(["Provider", ...purposes.map(formatIdentifier)], purposes.length > 0 ? listUsages(capacity) : [], createRow),
   ];
 }
 
@@ -40,6 +40,6 @@ export function refreshSubscribers() {
   const createRow = (subscriber) => [createName(subscriber.name), formatCount(subscriber.files), formatBytes(subscriber.bytes)];
   return refreshPanel("subscribers", fetchResult("subscribers").then((subscribers) => ({ subscribers, time: Date.now() })), ({ subscribers, time }) => [
     createElement("p", {}, `As of ${formatTime(time)}.`),
-    ...createLimitedTable(["Subscriber", "Files", "Size"], subscribers, createRow),
+    ...createPagedTable(["Subscriber", "Files", "Size"], subscribers, createRow, (subscriber) => subscriber.name),
   ]);
 }

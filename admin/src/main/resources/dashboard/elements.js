@@ -7,6 +7,7 @@ export const COLORS = { unavailable: "#6b1d8a", unsafe: "#c62828", degraded: "#b
 
 const renderedResults = new Map();
 const latestRequests = new Map();
+const tableStates = {};
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -35,10 +36,26 @@ export const createLink = (label, onclick) => createElement("button", { classNam
 export const createLimitNote = (rowCount) => (rowCount < MAX_ROW_COUNT ? "" : createElement("p", {}, `Only the first ${MAX_ROW_COUNT} are shown.`));
 export const createFigures = (figures) => Object.entries(figures).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)));
 
-// For a complete list, whose length is known.
-export function createLimitedTable(header, items, createRow) {
-  const note = items.length > MAX_ROW_COUNT ? createElement("p", {}, `The first ${MAX_ROW_COUNT} of ${formatCount(items.length)} are shown.`) : "";
-  return [note, createTable(header, items.slice(0, MAX_ROW_COUNT).map(createRow))];
+// Pages through a complete list. With getName it has a search field. A refresh keeps the page and the search.
+export function createPagedTable(header, items, createRow, getName) {
+  const state = (tableStates[header] ??= { pageIndex: 0, search: "" });
+  const page = createElement("div", {});
+  const showPage = (pageIndex) => {
+    const matches = state.search ? items.filter((item) => getName(item).includes(state.search.trim().toLowerCase())) : items;
+    state.pageIndex = pageIndex * MAX_ROW_COUNT < matches.length ? pageIndex : 0;
+    const startIndex = state.pageIndex * MAX_ROW_COUNT;
+    const endIndex = Math.min(matches.length, startIndex + MAX_ROW_COUNT);
+    const createButton = (label, step, disabled) => createElement("button", { disabled, onclick: () => showPage(state.pageIndex + step) }, label);
+    const range = ` ${formatCount(startIndex + 1)} to ${formatCount(endIndex)} of ${formatCount(matches.length)} `;
+    const pager = createElement("p", { hidden: matches.length <= MAX_ROW_COUNT }, createButton("Previous", -1, startIndex === 0), range, createButton("Next", 1, endIndex === matches.length));
+    page.replaceChildren(pager, createTable(header, matches.slice(startIndex, endIndex).map(createRow)));
+  };
+  const oninput = (event) => {
+    state.search = event.target.value;
+    showPage(0);
+  };
+  showPage(state.pageIndex);
+  return [getName ? createElement("input", { type: "search", placeholder: "Search by name", ariaLabel: "Search by name", value: state.search, oninput }) : "", page];
 }
 
 // An unchanged result is not rendered again, which preserves focus, selection and open details.

@@ -1,7 +1,7 @@
 // Shows providers and the filtered list of hosts.
 
 import { fetchResult } from "./api.js";
-import { createBadge, createElement, createLimitedTable, createLink, createName, getElement, refreshPanel } from "./elements.js";
+import { createBadge, createElement, createLink, createName, createPagedTable, getElement, refreshPanel } from "./elements.js";
 import { escapeName, formatBytes, formatCount, formatIdentifier, formatTime } from "./format.js";
 import { ATTENTION_FILTER, CONDITIONS, getSelection, updateSelection } from "./selection.js";
 
@@ -33,7 +33,7 @@ export function refreshHosts() {
   const createRow = (host) => [host.id, createName(host.address), createName(host.provider), formatBytes(host.free_bytes), `${host.latency_ms} ms`, host.conditions.map((name) => formatCondition(host, name)).join(", ")];
   return refreshPanel("hosts", fetchResult("hosts", filter).then((hosts) => ({ filter, hosts })), ({ hosts }) => [
     createElement("p", {}, "Showing ", createElement("b", {}, describeFilter(filter)), "."),
-    ...createLimitedTable(["Id", "Address", "Provider", "Free", "Latency", "Conditions"], hosts, createRow),
+    ...createPagedTable(["Id", "Address", "Provider", "Free", "Latency", "Conditions"], hosts, createRow),
   ]);
 }
 
@@ -53,5 +53,5 @@ function createProviderRow(provider) {
 
 export function refreshProviders() {
   const header = ["Provider", "Hosts", "Offline", "Slow", "Full", "Failing audits", "Free online"];
-  return refreshPanel("providers", fetchResult("providers"), (providers) => createLimitedTable(header, providers, createProviderRow));
+  return refreshPanel("providers", fetchResult("providers"), (providers) => createPagedTable(header, providers, createProviderRow));
 }

@@ -1,7 +1,7 @@
 // Shows who has unavailable files, and which hosts to bring back. These queries scan files, so they run only on request.
 
 import { downloadFile, fetchResult } from "./api.js";
-import { MAX_ROW_COUNT, createElement, createLimitedTable, createLink, createName, createTable, getElement, refreshPanel } from "./elements.js";
+import { MAX_ROW_COUNT, createElement, createLink, createName, createPagedTable, createTable, getElement, refreshPanel } from "./elements.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
 import { createCertaintyWarning, createHealthBadge, createPathLink } from "./health.js";
 import { createHostIdsLink } from "./hosts.js";
@@ -18,7 +18,7 @@ function createSubscriberTable(report) {
   return [
     createCertaintyWarning(report),
     createElement("p", {}, `Unavailable files at ${formatTime(report.time)}: ${formatCount(report.unavailable_files)} (${formatBytes(report.unavailable_bytes)}).`),
-    ...createLimitedTable(["Subscriber", "Unavailable files", "Unavailable bytes"], report.subscribers, createRow),
+    ...createPagedTable(["Subscriber", "Unavailable files", "Unavailable bytes"], report.subscribers, createRow, (subscriber) => subscriber.name),
   ];
 }
 
@@ -51,8 +51,8 @@ export async function refreshLossFiles() {
 
 function exportCsv(name, parameters) {
   getElement("loss-export").textContent = "Exporting…";
-  downloadFile(`loss/${name}.csv`, parameters)
-    .then(() => "", (error) => `The export failed: ${error.message}`)
+  downloadFile(`loss/${name}.csv`, parameters, (byteCount) => (getElement("loss-export").textContent = `Exporting… ${formatBytes(byteCount)}`))
+    .then(() => "", (error) => `The export failed: ${error.message}. The command "wimbrel loss --csv" writes any size.`)
     .then((message) => (getElement("loss-export").textContent = message));
 }
 

@@ -58,7 +58,7 @@ export function reportStatusError(error) {
 }
 
 function formatTimeToSafety(status) {
-  if (status.estimated_time_to_safety_s !== null) return formatDuration(status.estimated_time_to_safety_s);
+  if (status.estimated_time_to_safety_s !== null) return formatDuration(status.estimated_time_to_safety_s) + (status.unavailable_chunks > 0 ? ", except unavailable data" : "");
   return status.safety === "unavailable" && status.unsafe_chunks === 0 ? "data unavailable" : "unknown";
 }
 
@@ -87,9 +87,9 @@ export async function refreshStatus() {
     "Repairs per second": formatRepairRate(status),
     "Queued / started": `${formatCount(status.queued_chunks)} / ${formatCount(status.started_chunks)}`,
     "Hosts online / offline": `${formatCount(status.hosts_online)} / ${formatCount(status.hosts_offline)}`,
-    "Misplaced chunks": status.spread.recounting ? "recounting" : formatCount(status.spread.misplaced_chunks),
+    ...(status.spread.misplaced_chunks > 0 && { "Misplaced chunks": formatCount(status.spread.misplaced_chunks) }),
     Workers: formatCount(status.workers),
-    Stored: formatBytes(status.stored_bytes),
+    Data: formatBytes(status.stored_bytes),
   };
   getElement("figures").replaceChildren(...createFigures(figures));
   renderSummary();

@@ -18,7 +18,8 @@ public final class AdminServer implements Node {
   static {
     // The JDK's server reads its limits from system properties, and has none by default.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("sun.net.httpserver.maxRspTime", "180");
+    // The export of 40 million unavailable files takes minutes, and longer over a slow link.
+    System.setProperty("sun.net.httpserver.maxRspTime", "3600");
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("jdk.httpserver.maxConnections", "256");
   }

@@ -72,6 +72,10 @@ final class LossCommand extends ClientCommand implements Runnable {
     if (Files.exists(target) && !Files.isRegularFile(target, LinkOption.NOFOLLOW_LINKS)) {
       throw new IllegalArgumentException("--csv must name a regular file, but was " + target);
     }
+    if (!Files.isDirectory(target.toAbsolutePath().resolveSibling("."))) {
+      throw new IllegalArgumentException(
+          "--csv must be in an existing directory, but was " + target);
+    }
     Path partial = Path.of(target + ".partial");
     try {
       try (Writer writer = Files.newBufferedWriter(partial)) {
@@ -90,7 +94,7 @@ final class LossCommand extends ClientCommand implements Runnable {
     }
   }
 
-  static String formatUsage(List<LossQuery.Usage> subscribers) {
+  private static String formatUsage(List<LossQuery.Usage> subscribers) {
     return TextFormat.formatTable(
         List.of("SUBSCRIBER", "FILES", "SIZE", "UNAVAILABLE FILES", "UNAVAILABLE SIZE"),
         subscribers,
@@ -108,12 +112,13 @@ final class LossCommand extends ClientCommand implements Runnable {
       return "No saved file is recorded as unavailable.";
     }
     LossQuery.Recovery recovery = report.recovery();
-    return "Unavailable files: %,d (%s). Affected subscribers: %,d.%n%n%s%nReadable if all offline hosts return: %,d.%s%n%n%s"
+    // The totals follow the subscribers, who can fill thousands of lines.
+    return "%s%nUnavailable files: %,d (%s). Affected subscribers: %,d.%nReadable if all offline hosts return: %,d.%s%n%n%s"
         .formatted(
+            formatUsage(report.subscribers()),
             report.unavailableFiles(),
             TextFormat.formatBytes(report.unavailableBytes()),
             report.subscribers().size(),
-            formatUsage(report.subscribers()),
             recovery.recoverableFiles(),
             recovery.estimated()
                 ? " This and the following counts are estimated from a sample."

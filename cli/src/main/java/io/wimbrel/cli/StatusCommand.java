@@ -144,9 +144,10 @@ final class StatusCommand extends ClientCommand implements Runnable {
     if (status.unsafeChunks() > 0) {
       Double estimate = status.estimatedTimeToSafetyS();
       findings.add(
-          "%s at risk, time to safety %s"
+          "%s at risk, %s %s"
               .formatted(
                   formatCount(status.unsafeChunks(), "chunk"),
+                  findings.isEmpty() ? "time to safety" : "time to their safety",
                   estimate == null ? "unknown" : "about " + TextFormat.formatDuration(estimate)));
     }
 

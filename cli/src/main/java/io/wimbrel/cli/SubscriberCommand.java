@@ -36,7 +36,13 @@ final class SubscriberCommand {
 
   @Command(name = "usage", description = "Count each subscriber's saved files and their bytes.")
   void listUsage(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
-    output.printResult(cluster.runQuery(LossQuery::listUsage), LossCommand::formatUsage);
+    output.printResult(
+        cluster.runQuery(LossQuery::listUsage),
+        rows ->
+            TextFormat.formatTable(
+                List.of("SUBSCRIBER", "FILES", "SIZE"),
+                rows,
+                row -> List.of(row.name(), row.files(), TextFormat.formatBytes(row.bytes()))));
   }
 
   @Command(

@@ -156,6 +156,8 @@ class OperatorIT {
     assertThat(queryJson("host list --condition draining").findValues("id"))
         .isNotEmpty()
         .isEqualTo(expectedIds);
+    assertThat(queryJson("actions --limit 1").findValuesAsString("command"))
+        .containsExactly("host drain --provider provider-1");
     queryJson("host cancel-drain --provider provider-1");
     assertThat(queryJson("host list --condition draining")).isEmpty();
     runCommand("host drain --provider none").assertFailure(2, "no host has provider 'none'");
@@ -283,6 +285,7 @@ class OperatorIT {
 
       browser.waitForText("#traffic", "client");
       browser.waitForText("#subscribers", "backup");
+      assertTablesArePagedAndSearchable(browser);
       browser.clickElement("#loss-tab");
       browser.waitForText("#loss-subscribers", ": 0 (0 B)");
 
@@ -293,6 +296,22 @@ class OperatorIT {
       browser.waitForCondition(
           "!document.querySelector('#login').hidden && sessionStorage.length === 0 && !document.body.textContent.includes('provider-')");
     }
+  }
+
+  private static void assertTablesArePagedAndSearchable(HeadlessBrowser browser) {
+    browser.evaluateScript(
+        """
+        import("./elements.js").then(({ createPagedTable, getElement }) => {
+          const names = Array.from({ length: 150 }, (_, index) => `name-${index}`);
+          getElement("subscribers").replaceChildren(...createPagedTable(["Name"], names, (name) => [name], (name) => name));
+        })
+        """);
+    browser.waitForText("#subscribers", "1 to 100 of 150");
+    browser.clickElement("#subscribers button:last-child");
+    browser.waitForText("#subscribers td", "name-100");
+    browser.evaluateScript(
+        "Object.assign(document.querySelector('#subscribers input'), { value: 'NAME-42' }).dispatchEvent(new Event('input'))");
+    browser.waitForText("#subscribers td", "name-42");
   }
 
   private static List<Integer> uploadFile(String key) {

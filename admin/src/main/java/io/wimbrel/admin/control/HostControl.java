@@ -1,5 +1,6 @@
 package io.wimbrel.admin.control;
 
+import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -15,7 +16,10 @@ import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
@@ -138,14 +142,29 @@ public final class HostControl {
     recordAction(access, action, hostIds);
   }
 
+  /** Names a provider instead of its hosts if the action covered them all. */
   private static void recordAction(
       ClusterAccess access, String action, Collection<Integer> hostIds) {
-    ActionLog.recordAction(
-        access,
-        hostIds.stream()
-            .sorted()
-            .map(String::valueOf)
-            .collect(Collectors.joining(",", "host " + action + " ", "")));
+    Set<Integer> remainingIds = new TreeSet<>(hostIds);
+    Map<String, Set<Integer>> idsByProvider =
+        access.getLastSnapshot().getHosts().stream()
+            .filter(host -> !host.getProvider().isEmpty())
+            .filter(host ->
+                !host.getStatus().getRemoved()
+                    || remainingIds.contains(host.getStatus().getHostId()))
+            .collect(
+                Collectors.groupingBy(
+                    HostRecord::getProvider,
+                    TreeMap::new,
+                    Collectors.mapping(host -> host.getStatus().getHostId(), Collectors.toSet())));
+    var command = new StringBuilder("host " + action);
+    idsByProvider.forEach((provider, ids) -> {
+      if (ids.size() > 1 && remainingIds.containsAll(ids)) {
+        remainingIds.removeAll(ids);
+        command.append(" --provider ").append(provider);
+      }
+    });
+    ActionLog.recordAction(access, (command + " " + Joiner.on(',').join(remainingIds)).strip());
   }
 
   private static UpdateHostsRequest.Builder createRequest(

@@ -55,6 +55,10 @@ public final class ClusterAccess {
     return current;
   }
 
+  public ClusterSnapshot getLastSnapshot() {
+    return snapshot;
+  }
+
   public Subscriber fetchSubscriber(String name) {
     Subscriber subscriber = fetchSnapshot().findSubscriber(name);
     if (subscriber == null) {

@@ -147,7 +147,7 @@ public final class ExplainQuery {
     } else if (state == ChunkState.CHUNK_STATE_QUEUED) {
       return new Diagnosis(
           "queued",
-          "It is in the upload heap, and starts after less healthy chunks."
+          "It is in the scheduler's queue, and starts after less healthy chunks."
               + describeLimit(status));
     }
     String reason =

@@ -24,7 +24,10 @@ public final class LossQuery {
   private static final int SAMPLE_CHUNKS = 50_000;
   private static final int MAX_RANKED_HOSTS = 20;
 
-  /** One subscriber's saved files. The bytes of an unavailable file count in full. */
+  /** One subscriber's saved files. */
+  public record StoredFiles(String name, long files, long bytes) {}
+
+  /** As StoredFiles, with the losses. The bytes of an unavailable file count in full. */
   public record Usage(
       String name, long files, long bytes, long unavailableFiles, long unavailableBytes) {}
 
@@ -89,10 +92,11 @@ public final class LossQuery {
   }
 
   /** Lists every subscriber, by descending bytes. */
-  public static List<Usage> listUsage(ClusterAccess access) {
+  public static List<StoredFiles> listUsage(ClusterAccess access) {
     List<FileTotals> shards = fetchTotals(access, FileTotalsRequest.newBuilder());
     return streamUsage(access.fetchSnapshot(), shards)
         .sorted(Comparator.comparingLong(Usage::bytes).reversed().thenComparing(Usage::name))
+        .map(usage -> new StoredFiles(usage.name(), usage.files(), usage.bytes()))
         .toList();
   }
 

@@ -92,6 +92,10 @@ final class CommandDispatcher {
         deletion.purgeChunks();
         yield new CommandResult.Completed();
       }
+      case COUNT_FILES -> {
+        new UsageTable(context).countFiles();
+        yield new CommandResult.Completed();
+      }
       case UPDATE_EPOCHS -> updateEpochs(command.getUpdateEpochs(), logIndex);
       case OPERATION_NOT_SET ->
           throw new IllegalStateException(

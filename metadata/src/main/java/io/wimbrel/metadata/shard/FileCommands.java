@@ -39,6 +39,7 @@ final class FileCommands {
   private final DirectoryTable directories;
   private final ChunkTable chunks;
   private final ChunkDeletion deletion;
+  private final UsageTable usage;
 
   FileCommands(
       ApplyContext context, DirectoryTable directories, ChunkTable chunks, ChunkDeletion deletion) {
@@ -46,6 +47,7 @@ final class FileCommands {
     this.directories = directories;
     this.chunks = chunks;
     this.deletion = deletion;
+    usage = new UsageTable(context);
   }
 
   /** Returns one error per file, empty where it was saved. */
@@ -171,12 +173,14 @@ final class FileCommands {
     if (file != null) {
       deletion.deleteExtents(subscriberId, file.getInfo().getKey(), file.getExtentsList());
       directories.removeFileNode(subscriberId, file.getInfo().getKey(), file.getFileIndex());
+      usage.removeFile(subscriberId, file.getInfo().getKey(), file.getInfo().getSize());
       context.counters.setFileCount(context.counters.getFileCount() - 1);
     }
   }
 
   /** Makes the owner's key name the extents, under a new version. */
   FileInfo saveFile(ChunkTable.Owner owner, FileInfo info, List<Extent> extents, long[] chunkIds) {
+    usage.addFile(owner.subscriberId(), owner.key(), info.getSize());
     long version = context.counters.getLastFileVersion() + 1;
     context.counters.setLastFileVersion(version).setFileCount(context.counters.getFileCount() + 1);
     FileInfo saved = info.toBuilder().setVersion(version).build();

@@ -6,16 +6,21 @@ import io.wimbrel.health.IndexCheck;
 import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
+import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.metadata.shard.v1.UsageRow;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ShardCheck;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -89,6 +94,7 @@ final class ShardChecker {
       checker.recountChunksAndFiles(indexCheck);
       indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
+      checker.compareUsage();
       checker.compareSpread(state, stateMachine.getConfig().maxPiecesPerProvider());
       return checker.compareWithCache(state);
     }
@@ -219,6 +225,30 @@ final class ShardChecker {
               "entry count of directory " + index, directory.getEntryCount(), entryCounts[index]);
           result.setDirectoryCount(result.getDirectoryCount() + 1);
         });
+  }
+
+  private void compareUsage() {
+    if (!counters.getUsageComplete()) {
+      return;
+    }
+    Map<Integer, LongSummaryStatistics> fileSizes = new HashMap<>();
+    rows.forEachRow(
+        ShardKeys.USAGE,
+        UsageRow.parser(),
+        (key, _) -> fileSizes.put(ShardKeys.decodeNumber(key, 0), new LongSummaryStatistics()));
+    rows.forEachRow(
+        ShardKeys.FILES,
+        FileRow.parser(),
+        (key, file) ->
+            fileSizes
+                .computeIfAbsent(ShardKeys.decodeNumber(key, 0), _ -> new LongSummaryStatistics())
+                .accept(file.getInfo().getSize()));
+    fileSizes.forEach((subscriberId, sizes) -> {
+      UsageRow usage = rows.readUsage(subscriberId);
+      compareValue(
+          "file count of subscriber " + subscriberId, usage.getFileCount(), sizes.getCount());
+      compareValue("bytes of subscriber " + subscriberId, usage.getByteCount(), sizes.getSum());
+    });
   }
 
   private ShardCheck compareWithCache(FrozenState state) {

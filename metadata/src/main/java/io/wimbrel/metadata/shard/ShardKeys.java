@@ -54,6 +54,7 @@ final class ShardKeys {
   static final byte[] PART_EXTENTS = {'p'};
   static final byte[] DELETED_EXTENTS = {'x'};
   static final byte[] CLOSED_SUBSCRIBERS = {'c'};
+  static final byte[] USAGE = {'T'};
   static final byte[] REQUESTS = {'R'};
   static final byte[] REQUEST_SLOTS = {'r'};
   static final byte[] FREE_CHUNK_INDEXES = {'X'};

@@ -319,6 +319,17 @@ public final class ShardReplica implements Shard {
     }
   }
 
+  /** Commits one step of {@link UsageTable#countFiles}, or returns false if none is needed. */
+  boolean countOlderFiles() {
+    if (!isLeader() || !stateMachine.hasUncountedFiles()) {
+      return false;
+    }
+    Rpcs.await(
+        batcher.proposeCommand(
+            ShardCommand.newBuilder().setCountFiles(Empty.getDefaultInstance())));
+    return true;
+  }
+
   /** Aborts uploads that have been idle for their timeout. */
   CompletableFuture<Void> expireUploads() {
     long timeMs = clock.millis();

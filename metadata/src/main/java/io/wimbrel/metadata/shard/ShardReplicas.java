@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The shard replicas of one metadata node, and their background tasks. Thread-safe. */
 public final class ShardReplicas implements AutoCloseable {
@@ -71,13 +72,22 @@ public final class ShardReplicas implements AutoCloseable {
     resources.addResource(
         PeriodicTask.start("shard-read-counts", READ_COUNT_INTERVAL, this::recordReadCounts));
     resources.addResource(
-        PeriodicTask.start("shard-provider-recount", RECOUNT_INTERVAL, this::recountProviders));
+        PeriodicTask.start(
+            "shard-provider-recount",
+            RECOUNT_INTERVAL,
+            () -> repeatStep(ShardReplica::recountProviders)));
+    resources.addResource(
+        PeriodicTask.start(
+            "shard-usage-count",
+            RECOUNT_INTERVAL,
+            () -> repeatStep(ShardReplica::countOlderFiles)));
   }
 
-  private void recountProviders() {
+  /** Runs step on each replica in turn, until it has returned false for all. */
+  private void repeatStep(Predicate<ShardReplica> step) {
     var remaining = new ArrayList<>(replicas.values());
     while (!remaining.isEmpty() && !Thread.currentThread().isInterrupted()) {
-      remaining.removeIf(replica -> !replica.recountProviders());
+      remaining.removeIf(step.negate());
     }
   }
 

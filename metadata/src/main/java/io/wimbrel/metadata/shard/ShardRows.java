@@ -8,6 +8,7 @@ import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.PartRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.metadata.shard.v1.UsageRow;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreReader;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -74,6 +75,12 @@ record ShardRows(StoreReader reader, ReadPurpose purpose) {
   ShardCounters readCounters() {
     return Objects.requireNonNullElse(
         findRow(ShardKeys.COUNTERS, ShardCounters.parser()), ShardCounters.getDefaultInstance());
+  }
+
+  UsageRow readUsage(int subscriberId) {
+    return Objects.requireNonNullElse(
+        findRow(ShardKeys.encodeKey(ShardKeys.USAGE, subscriberId), UsageRow.parser()),
+        UsageRow.getDefaultInstance());
   }
 
   HostStatusTable readHostTable() {

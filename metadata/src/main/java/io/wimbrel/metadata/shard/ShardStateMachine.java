@@ -41,6 +41,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private volatile long appliedIndex;
   private volatile long writeEpoch;
   private volatile long deletedChunkCount;
+  private volatile boolean usageIncomplete;
   private volatile boolean leading;
   private volatile boolean stopped;
   private volatile @Nullable UncheckedIOException healthFailure;
@@ -61,6 +62,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     appliedIndex = storage.getStore().getAppliedIndex();
     writeEpoch = context.counters.getWriteEpoch();
     deletedChunkCount = context.counters.getDeletedChunkCount();
+    usageIncomplete = new UsageTable(context).needsCounting();
   }
 
   @Override
@@ -124,6 +126,7 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     appliedIndex = logIndex;
     writeEpoch = context.counters.getWriteEpoch();
     deletedChunkCount = context.counters.getDeletedChunkCount();
+    usageIncomplete = new UsageTable(context).needsCounting();
     listeners.forEach(listener -> listener.handleBatchApplied(logIndex));
   }
 
@@ -286,6 +289,10 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
 
   long getWriteEpoch() {
     return writeEpoch;
+  }
+
+  boolean hasUncountedFiles() {
+    return usageIncomplete;
   }
 
   boolean hasDeletedChunks() {

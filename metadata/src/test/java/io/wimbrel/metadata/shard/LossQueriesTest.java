@@ -1,7 +1,9 @@
 package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Context;
 import io.wimbrel.protocol.v1.ChunkDeficit;
 import io.wimbrel.protocol.v1.FileTotals;
 import io.wimbrel.protocol.v1.FileTotalsRequest;
@@ -32,6 +34,35 @@ class LossQueriesTest extends ShardFixture {
     assertThat(totals.getSamplesCount()).isBetween(70, 150);
     assertThat(listKeys("", 300)).isEqualTo(expectedKeys.subList(0, 300));
     assertThat(listKeys(expectedKeys.get(299), 300)).isEqualTo(expectedKeys.subList(300, 400));
+  }
+
+  @Test
+  void pagesSparseLossWithoutScanAndInTheOrderOfScan() {
+    // UTF-8 and UTF-16 order the last two keys differently.
+    List<String> expectedKeys = List.of("z", "z/a", "\uFF21", "\uD83D\uDE00");
+    expectedKeys.reversed().forEach(key -> shard.putChunk(key, 1, 2, 3, 4));
+    for (int index = 0; index < 500; index++) {
+      shard.putChunk("other-" + index, 3, 4, 5, 6);
+    }
+    shard.setOnline(false, 1, 2, 3);
+
+    assertThat(listKeys("", 3)).isEqualTo(expectedKeys.subList(0, 3));
+    assertThat(listKeys("z/a", 3)).isEqualTo(expectedKeys.subList(2, 4));
+    assertThat(shard.replica.getReadCounts().get("health_query")).isLessThan(50);
+
+    shard.setOnline(false, 4, 5);
+    assertThat(listKeys("y", 4)).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void stopsScanOfCancelledCall() {
+    shard.putChunk("key", 1, 2, 3, 4);
+    shard.setOnline(false, 1, 2, 3);
+    try (var context = Context.current().withCancellation()) {
+      context.cancel(null);
+      assertThatThrownBy(() -> context.run(() -> computeTotals(100)))
+          .hasMessageContaining("CANCELLED");
+    }
   }
 
   @Test

@@ -54,8 +54,14 @@ public final class ConfigFiles {
             "s3_private_key_file")) {
       if (values.get(key).isString()
           && !(key.endsWith("_file") && values.get(key).asString().isEmpty())) {
-        values.put(
-            key, file.toAbsolutePath().resolveSibling(values.get(key).asString()).toString());
+        String path = values.get(key).asString();
+        // A leading space would make an absolute path relative.
+        if (!path.equals(path.strip())) {
+          throw new IllegalArgumentException(
+              "%s: %s must not start or end with white space, but was '%s'"
+                  .formatted(file, key, path));
+        }
+        values.put(key, file.toAbsolutePath().resolveSibling(path).toString());
       }
     }
     return convertValues(values, file + ": ");

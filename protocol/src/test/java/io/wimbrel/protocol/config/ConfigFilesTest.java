@@ -46,6 +46,7 @@ class ConfigFilesTest {
         "\"piece_bytes\": 64.5 | piece_bytes must be a 32-bit integer, but was '64.5'",
         "\"piece_bytes\": null | piece_bytes must not be null",
         "\"piece_size\": 64 | unknown key 'piece_size'",
+        "\"backup_directory\": \" /mnt\" | backup_directory must not start or end with white space",
         "\"metadata_nodes\": [] | metadata_nodes"
       })
   void namesInvalidKey(String entry, String expectedMessage) {
