@@ -8,6 +8,7 @@ import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -152,6 +153,10 @@ final class RepairAttempt {
             /* cachedMask= */ 0,
             requiredCount);
     Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
+    if (!Frame.isSliced(chunk.codec().getFormat().getSealedBytes())
+        && context.client().isFlushLimited()) {
+      context.hosts().shareTargets(placement);
+    }
     return new PieceUpload(context, createPolicy(false), plan, placement)
         .reportStage(
             countPiecesOfFirstStage(),

@@ -6,7 +6,6 @@ import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -21,7 +20,6 @@ import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferMetrics;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The data path of one process. Its parts share connections and host measurements. */
@@ -61,20 +59,13 @@ public final class Transfers implements AutoCloseable {
       HostClient client,
       EvidenceReporter reporter,
       MeterRegistry registry) {
-    var timerThread =
-        new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("transfer-timer").daemon().factory());
-    timerThread.setRemoveOnCancelPolicy(true);
+    var timer = new TransferTimer();
     var codingThreads = new CodingThreads();
     var environment =
         new TransferEnvironment(
-            client,
-            reporter,
-            TaskTimer.createSystemTimer(timerThread),
-            ThreadLocalRandom::current,
-            codingThreads::getExecutor);
+            client, reporter, timer, ThreadLocalRandom::current, codingThreads::getExecutor);
     var transfers = new Transfers(config, masterKey, environment, registry);
-    transfers.resources.<AutoCloseable>addResource(timerThread::shutdownNow);
+    transfers.resources.addResource(timer);
     transfers.resources.addResource(codingThreads);
     transfers.resources.addResource(client);
     transfers.resources.addResource(

@@ -152,7 +152,7 @@ public final class PieceService implements RequestHandler {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
         return;
       }
-      byte[] content = Frame.isSliced((int) range.count()) ? null : range.tryReadCachedBytes();
+      byte[] content = range.tryReadCachedBytes();
       if (content != null) {
         range.release();
         exchange.sendResponse(Frame.Type.DATA, 0, 0, content);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * that no read may overlap or follow close.
  */
 final class PageCacheReader implements AutoCloseable {
-  private static final int MAX_READ_BYTES = 16 << 10;
+  private static final int MAX_READ_BYTES = 32 << 10;
   private static final int READS_BEFORE_OPEN = 16;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;

@@ -29,12 +29,15 @@ public final class HostTracker {
   private volatile Int2ObjectMap<TrackedHost> hostsById = new Int2ObjectOpenHashMap<>();
   private volatile IntSet offlineIds = new IntOpenHashSet();
   private volatile PlacementPool placementPool;
+  private final SlidingWindow targetWindow;
+  private volatile int offlineVersion;
 
   /** The parameter random supplies the calling thread's generator. */
   public HostTracker(ClusterConfig config, TaskTimer timer, Supplier<RandomGenerator> random) {
     this.config = config;
     this.timer = timer;
     this.random = random;
+    targetWindow = new SlidingWindow(timer.getTimeNanos());
     placementPool = new PlacementPool(List.of(), config);
   }
 
@@ -63,11 +66,15 @@ public final class HostTracker {
       }
     }
     hostsById = updated;
+    IntSet previousOfflineIds = offlineIds;
     offlineIds =
         IntOpenHashSet.toSet(
             updated.values().stream()
                 .filter(host -> !host.isOnline())
                 .mapToInt(TrackedHost::getHostId));
+    if (!offlineIds.equals(previousOfflineIds)) {
+      offlineVersion++;
+    }
     placementPool = new PlacementPool(writableHosts, config);
   }
 
@@ -86,6 +93,11 @@ public final class HostTracker {
     return offlineIds.contains(hostId);
   }
 
+  /** Returns a number that changes whenever the set of offline hosts does. */
+  public int getOfflineVersion() {
+    return offlineVersion;
+  }
+
   Collection<TrackedHost> listHosts() {
     return hostsById.values();
   }
@@ -98,6 +110,11 @@ public final class HostTracker {
   public Placement createPlacement(int sealedBytes, int choiceCount) {
     return new Placement(
         placementPool, random, sealedBytes, choiceCount, writes.getTypicalNanos(sealedBytes));
+  }
+
+  /** Makes placement draw the same hosts as other recent placements that were passed here. */
+  public void shareTargets(Placement placement) {
+    placement.setWindow(targetWindow);
   }
 
   private boolean isCurrentRecord(HostRecord record) {

@@ -46,6 +46,7 @@ public final class Placement {
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
   private List<TrackedHost> rankedHosts = List.of();
+  private @Nullable SlidingWindow window;
   private long overwritableMask;
   private long deferredMask;
   private long misplacedMask;
@@ -85,6 +86,10 @@ public final class Placement {
   /** Makes each later choice take the first of hosts that meets the rules, if there is one. */
   public void rankHosts(List<TrackedHost> hosts) {
     rankedHosts = hosts;
+  }
+
+  void setWindow(SlidingWindow newWindow) {
+    window = newWindow;
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -217,7 +222,10 @@ public final class Placement {
     for (int sample = 0;
         sample < MAX_SAMPLE_COUNT && comparedCount < choiceCount && bestNanos > typicalWriteNanos;
         sample++) {
-      TrackedHost host = pool.sampleHost(random.get());
+      TrackedHost host =
+          window == null
+              ? pool.sampleHost(random.get())
+              : pool.sampleHost(random.get(), window, sealedBytes);
       if (isPreferred(host, nowNanos)) {
         comparedCount++;
         long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);

@@ -43,6 +43,10 @@ final class PlacementPool {
     return slots.get(random.nextInt(slots.size()));
   }
 
+  TrackedHost sampleHost(RandomGenerator random, SlidingWindow window, int byteCount) {
+    return slots.get(window.drawNumber(slots.size(), byteCount, random));
+  }
+
   List<List<TrackedHost>> getHostsByProvider() {
     return hostsByProvider;
   }

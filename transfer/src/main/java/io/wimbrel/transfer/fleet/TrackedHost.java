@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.fleet;
 
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
 import java.util.concurrent.TimeUnit;
 
@@ -13,6 +14,7 @@ public final class TrackedHost {
   private final LinkObservations writeLink;
   private volatile HostRecord record;
   private volatile int providerId;
+  private volatile boolean online;
   private volatile boolean suspect;
   private volatile long responseTimeNanos;
   private volatile long writeRefusalExpiryNanos;
@@ -21,6 +23,7 @@ public final class TrackedHost {
       HostRecord record, LinkObservations readLink, LinkObservations writeLink, long nowNanos) {
     hostId = record.getStatus().getHostId();
     this.record = record;
+    online = isOnline(record.getStatus());
     this.readLink = readLink;
     this.writeLink = writeLink;
     responseTimeNanos = nowNanos - TimeUnit.DAYS.toNanos(1);
@@ -41,11 +44,16 @@ public final class TrackedHost {
 
   void updateRecord(HostRecord newRecord, int newProviderId) {
     record = newRecord;
+    online = isOnline(newRecord.getStatus());
     providerId = newProviderId;
   }
 
   public boolean isOnline() {
-    return record.getStatus().getOnline() && !record.getStatus().getRemoved();
+    return online;
+  }
+
+  private static boolean isOnline(HostStatus status) {
+    return status.getOnline() && !status.getRemoved();
   }
 
   public LinkObservations getLink(Direction direction) {

@@ -24,6 +24,8 @@ import java.util.function.Predicate;
 final class CallDispatcher {
   private static final int MAX_BATCH_CALLS = 8192;
   private static final int PACING_TICK_MS = 4;
+  private static final int READ_FLUSHES_PER_SECOND = 3000;
+  private static final int WRITE_FLUSHES_PER_SECOND = 1000;
 
   private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -40,12 +42,19 @@ final class CallDispatcher {
   private final Queue<HostCall<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
   private final Map<ByteString, HostConnection> connections = new HashMap<>();
-  private final FlushPacer<HostConnection> pacer = new FlushPacer<>(System.nanoTime());
+  private final FlushPacer<HostConnection> readPacer =
+      new FlushPacer<>(READ_FLUSHES_PER_SECOND, System.nanoTime());
+
+  /** Writes can choose few hosts, and then need not wait for a cycle through all connections. */
+  private final FlushPacer<HostConnection> writePacer =
+      new FlushPacer<>(WRITE_FLUSHES_PER_SECOND, System.nanoTime());
+
   private final Set<HostConnection> busyConnections = new HashSet<>();
   private long clockNanos;
   private long clockUpdateNanos = System.nanoTime();
   private boolean tickScheduled;
   private volatile boolean flushScheduled;
+  private volatile boolean flushLimited;
   private volatile boolean closed;
 
   CallDispatcher(EventLoop eventLoop, ClientNetwork network) {
@@ -72,6 +81,11 @@ final class CallDispatcher {
         call.connection.changePriority(call, priority);
       }
     });
+  }
+
+  /** Thread-safe. */
+  boolean isFlushLimited() {
+    return flushLimited;
   }
 
   /** Fails all calls and closes all connections. Thread-safe. */
@@ -150,6 +164,8 @@ final class CallDispatcher {
 
   private void requestFlush(HostConnection connection, HostCall<?> call) {
     if (isPaced(call)) {
+      FlushPacer<HostConnection> pacer =
+          call.request.type() == Frame.Type.READ ? readPacer : writePacer;
       pacer.addConnection(
           connection, call.request.priority().trafficClass() == TrafficClass.URGENT_REPAIR);
     } else {
@@ -197,8 +213,11 @@ final class CallDispatcher {
 
   private void flushConnections(boolean busy) {
     if (!flushScheduled) {
-      pacer.flushDueConnections(System.nanoTime(), HostConnection::sendQueuedCalls);
-      if (busy || !pacer.isEmpty()) {
+      long nowNanos = System.nanoTime();
+      writePacer.flushDueConnections(nowNanos, HostConnection::sendQueuedCalls);
+      readPacer.flushDueConnections(nowNanos, HostConnection::sendQueuedCalls);
+      flushLimited = !readPacer.isEmpty() || !writePacer.isEmpty();
+      if (busy || flushLimited) {
         flushScheduled = true;
         var _ = eventLoop.schedule(this::handlePacingTick, PACING_TICK_MS, TimeUnit.MILLISECONDS);
       }

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
  * @param <C> the connection type
  */
 final class FlushPacer<C> {
-  static final long FLUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 3000;
 
   /** Lets the first, least healthy, repairs after an outage proceed without delay. */
   static final int BURST_FLUSH_COUNT = 4096;
@@ -24,11 +23,13 @@ final class FlushPacer<C> {
 
   private final SequencedSet<C> otherConnections = new LinkedHashSet<>();
   private final SequencedSet<C> urgentConnections = new LinkedHashSet<>();
+  private final long intervalNanos;
   private long flushCount;
   private long nextFlushNanos;
 
-  FlushPacer(long nowNanos) {
-    nextFlushNanos = nowNanos - BURST_FLUSH_COUNT * FLUSH_INTERVAL_NANOS;
+  FlushPacer(int flushesPerSecond, long nowNanos) {
+    intervalNanos = TimeUnit.SECONDS.toNanos(1) / flushesPerSecond;
+    nextFlushNanos = nowNanos - BURST_FLUSH_COUNT * intervalNanos;
   }
 
   /** Queues connection, unless it already waits. */
@@ -38,9 +39,9 @@ final class FlushPacer<C> {
 
   void flushDueConnections(long nowNanos, Consumer<C> flusher) {
     nextFlushNanos =
-        nowNanos - Math.min(nowNanos - nextFlushNanos, BURST_FLUSH_COUNT * FLUSH_INTERVAL_NANOS);
+        nowNanos - Math.min(nowNanos - nextFlushNanos, BURST_FLUSH_COUNT * intervalNanos);
     while (nowNanos - nextFlushNanos > 0 && !isEmpty()) {
-      nextFlushNanos += FLUSH_INTERVAL_NANOS;
+      nextFlushNanos += intervalNanos;
       boolean urgent =
           ++flushCount % FLUSHES_PER_RESERVED_FLUSH == 0
               ? otherConnections.isEmpty()

@@ -16,8 +16,11 @@ final class HostCall<T> extends CompletableFuture<T> {
     T decodeResponse(Frame response, byte[] payload);
   }
 
+  private static final long PROGRESS_TIMEOUT_NANOS = HostClient.PROGRESS_TIMEOUT.toNanos();
+
   final HostRecord host;
   final Frame request;
+  final int rank;
   private final long timeoutNanos;
   private final CallDispatcher dispatcher;
   private final ResponseDecoder<T> decoder;
@@ -51,6 +54,7 @@ final class HostCall<T> extends CompletableFuture<T> {
     this.dispatcher = dispatcher;
     this.host = host;
     this.request = request;
+    rank = request.priority().getRank();
     this.payload = payload;
     this.decoder = decoder;
     timeoutNanos = timeout.toNanos();
@@ -81,9 +85,12 @@ final class HostCall<T> extends CompletableFuture<T> {
         : request.payloadLength();
   }
 
-  boolean isExpired(long clockNanos) {
-    return clockNanos - startNanos >= timeoutNanos
-        || (isTransfer() && clockNanos - progressNanos >= HostClient.PROGRESS_TIMEOUT.toNanos());
+  /** Returns the time until the call expires unless it makes progress; at most 0 once it has. */
+  long getRemainingNanos(long clockNanos) {
+    long remainingNanos = timeoutNanos - (clockNanos - startNanos);
+    return isTransfer()
+        ? Math.min(remainingNanos, PROGRESS_TIMEOUT_NANOS - (clockNanos - progressNanos))
+        : remainingNanos;
   }
 
   /** Returns whether a response of this type and size can answer the request. */

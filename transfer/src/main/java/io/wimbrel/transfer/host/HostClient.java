@@ -68,6 +68,11 @@ public interface HostClient extends AutoCloseable {
   /** Changes the priority of the read or write with this future, if its payload is in transit. */
   default void changePriority(CompletableFuture<?> response, Priority priority) {}
 
+  /** Returns whether small repair requests now wait for flushes, because they go to many hosts. */
+  default boolean isFlushLimited() {
+    return false;
+  }
+
   /** Reads up to length bytes of a sealed piece, from offset. */
   CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout);

@@ -25,7 +25,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -52,12 +51,17 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
   private final Queue<HostCall<?>> queuedCalls =
       new PriorityQueue<>(
           2,
-          Comparator.<HostCall<?>>comparingInt(call -> call.request.priority().getRank())
-              .thenComparingLong(call -> call.startNanos));
+          (left, right) ->
+              left.rank == right.rank
+                  ? Long.compare(left.startNanos, right.startNanos)
+                  : left.rank - right.rank);
   private final Long2ObjectMap<HostCall<?>> sentCalls = new Long2ObjectOpenHashMap<>();
   private @Nullable Channel channel;
   private @Nullable Session session;
   private long lastSequence;
+
+  /** Before this time no call can expire, and the queues hold no withdrawn call. */
+  private long nextScanNanos;
 
   /** How long calls have waited since the last received byte, as of busyTimeNanos. */
   private long silentNanos;
@@ -122,6 +126,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
     call.startNanos = clock.getAsLong();
     call.progressNanos = call.startNanos;
 
+    scheduleScan(call.startNanos, call.getRemainingNanos(call.startNanos));
     if (!hasCalls()) {
       busyTimeNanos = call.startNanos;
     }
@@ -135,6 +140,8 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
       requireNonNull(session).closeStreams(call.sequence);
       session.getCodec().discardPayload(call.sequence);
       session.writeControlFrame(Frame.Type.CANCEL, call.sequence, 0, 0);
+    } else {
+      nextScanNanos = clock.getAsLong();
     }
   }
 
@@ -154,9 +161,23 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
     if (silentNanos > MAX_SILENCE.toNanos()) {
       close(HostException.Code.TIMEOUT, "the connection is silent");
     }
+    if (clockNanos >= nextScanNanos) {
+      scanCalls(clockNanos);
+    }
+    return hasCalls();
+  }
+
+  private void scanCalls(long clockNanos) {
+    nextScanNanos = clockNanos + MAX_SILENCE.toNanos();
     boolean expired = false;
     for (HostCall<?> call : listCalls()) {
-      if (call.connection != null && call.isExpired(clockNanos)) {
+      if (call.connection == null) {
+        continue;
+      }
+      long remainingNanos = call.getRemainingNanos(clockNanos);
+      if (remainingNanos > 0) {
+        scheduleScan(clockNanos, remainingNanos);
+      } else {
         withdrawCall(call);
         call.failCall(HostException.Code.TIMEOUT, "no progress before the timeout");
         expired = true;
@@ -167,7 +188,10 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
     if (expired) {
       sendQueuedCalls();
     }
-    return hasCalls();
+  }
+
+  private void scheduleScan(long clockNanos, long maxDelayNanos) {
+    nextScanNanos = clockNanos + Math.min(nextScanNanos - clockNanos, maxDelayNanos);
   }
 
   private boolean hasCalls() {

@@ -116,6 +116,11 @@ public final class NettyHostClient implements InventoryClient {
   }
 
   @Override
+  public boolean isFlushLimited() {
+    return dispatchers.getFirst().isFlushLimited();
+  }
+
+  @Override
   public int getTransferredBytes(CompletableFuture<?> response) {
     return response instanceof HostCall<?> call ? call.transferredBytes : 0;
   }

@@ -37,6 +37,9 @@ public abstract class PieceOperation<R> {
   /** Bounds the wait for a host that the cluster marks offline while a request is pending. */
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Hedge delays follow the other requests of the process, so they can also shrink. */
+  private static final long MAX_REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long OFFLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A shorter transfer gains less from a survey than its round trip and its requests cost. */
@@ -68,6 +71,11 @@ public abstract class PieceOperation<R> {
   private Supplier<Priority> prioritySource;
   private @Nullable Runnable timerCancellation;
   private long timerDeadlineNanos;
+
+  /** Until this time no request becomes overdue, unless the offline version changes. */
+  private long reviewTimeNanos;
+
+  private int reviewedOfflineVersion;
   private boolean deadlinesChanged;
   private boolean released;
   private long medianNanos;
@@ -86,6 +94,8 @@ public abstract class PieceOperation<R> {
     prioritySource = policy::priority;
     survey = new HostSurvey(direction, priority.trafficClass());
     counters = context.metrics().getCounters(direction);
+    reviewedOfflineVersion = context.hosts().getOfflineVersion();
+    reviewTimeNanos = context.getTimeNanos() + MAX_REVIEW_INTERVAL_NANOS;
   }
 
   /** Runs once, first. It may start a survey, which then precedes advanceOperation. */
@@ -340,7 +350,11 @@ public abstract class PieceOperation<R> {
         long remainingNanos = getHedgeDelayNanos(request, nowNanos) - ageNanos;
         delayNanos = Math.min(delayNanos, Math.max(remainingNanos, ageNanos / 8));
       }
+      if (request.overdue || !request.host.isOnline()) {
+        reviewTimeNanos = nowNanos;
+      }
     }
+    reviewTimeNanos = nowNanos + Math.min(reviewTimeNanos - nowNanos, delayNanos);
     requestCheck(nowNanos, delayNanos);
   }
 
@@ -359,6 +373,13 @@ public abstract class PieceOperation<R> {
       return;
     }
     cancelTimer();
+    int offlineVersion = context.hosts().getOfflineVersion();
+    if (offlineVersion == reviewedOfflineVersion && reviewTimeNanos - nowNanos > 0) {
+      requestCheck(nowNanos, reviewTimeNanos - nowNanos);
+      return;
+    }
+    reviewedOfflineVersion = offlineVersion;
+    reviewTimeNanos = nowNanos + MAX_REVIEW_INTERVAL_NANOS;
     deadlinesChanged = true;
     raisePriority(prioritySource.get());
     for (PieceRequest request : pendingRequests) {

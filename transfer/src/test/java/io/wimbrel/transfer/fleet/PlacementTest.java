@@ -107,6 +107,24 @@ class PlacementTest {
     assertThat(countChoicesOfFirstFiftyHosts(4)).isGreaterThan(9000L);
   }
 
+  @Test
+  void sharedTargetsAreFewAtATimeAndWeightedByFreeSpaceOverTime() {
+    addHosts(1000, hostId -> "provider-" + hostId, hostId -> hostId <= 500 ? 3000 : 1000);
+
+    List<Integer> hostIds =
+        IntStream.range(0, 200_000)
+            .mapToObj(_ -> {
+              Placement placement = table.createPlacement(PIECE_BYTES, 1);
+              table.shareTargets(placement);
+              return placement.chooseHost(0, System.nanoTime()).getHostId();
+            })
+            .toList();
+
+    assertThat(hostIds.stream().limit(1000).distinct().count()).isBetween(50L, 100L);
+    assertThat(hostIds.stream().filter(hostId -> hostId <= 500).count())
+        .isBetween(142_000L, 158_000L);
+  }
+
   private void addHosts(int hostCount, IntFunction<String> provider, IntToLongFunction freeBytes) {
     table.updateHosts(
         IntStream.rangeClosed(1, hostCount)

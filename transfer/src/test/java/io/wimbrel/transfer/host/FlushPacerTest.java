@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FlushPacerTest {
-  private final FlushPacer<Integer> pacer = new FlushPacer<>(0);
+  private final FlushPacer<Integer> pacer = new FlushPacer<>(1000, 0);
   private final List<Integer> flushed = new ArrayList<>();
 
   @Test
@@ -23,7 +23,7 @@ class FlushPacerTest {
     assertThat(pacer.isEmpty()).isFalse();
 
     flushed.clear();
-    pacer.flushDueConnections(startNanos + 2 * FlushPacer.FLUSH_INTERVAL_NANOS, flushed::add);
+    pacer.flushDueConnections(startNanos + TimeUnit.MILLISECONDS.toNanos(2), flushed::add);
     assertThat(flushed).containsExactly(-1, -2);
   }
 
