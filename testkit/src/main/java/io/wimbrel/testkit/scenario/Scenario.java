@@ -38,7 +38,8 @@ public record Scenario(
     @Nullable Churn churn,
     List<ScenarioEvent> events,
     Double durationS,
-    Integer readBackChunks) {
+    Integer readBackChunks,
+    Integer startDelayS) {
   private static final int MAX_HOST_COUNT = 1_000_000;
   private static final int MAX_ENTRY_COUNT = 50_000_000;
   private static final int MAX_PROCESS_COUNT = 2000;
@@ -235,6 +236,7 @@ public record Scenario(
     initialHealth = requireNonNullElse(initialHealth, InitialHealth.fromGroups(List.of()));
     events = Checks.copyList("events", events);
     pieceBytes = requireRange("piece_bytes", requireNonNullElse(pieceBytes, 1024), 64, 8 << 20);
+    startDelayS = requireRange("start_delay_s", requireNonNullElse(startDelayS, 0), 0, 3600);
     readBackChunks =
         requireRange(
             "read_back_chunks", requireNonNullElse(readBackChunks, 100_000), 0, Integer.MAX_VALUE);
@@ -301,7 +303,8 @@ public record Scenario(
         churn,
         events,
         durationS,
-        readBackChunks);
+        readBackChunks,
+        startDelayS);
   }
 
   int getProcessCount(Role role) {

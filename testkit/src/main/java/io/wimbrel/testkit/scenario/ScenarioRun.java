@@ -16,7 +16,9 @@ import io.wimbrel.testkit.cluster.ControlledCluster;
 import io.wimbrel.testkit.cluster.ProcessControl;
 import io.wimbrel.testkit.cluster.ProcessUsage;
 import io.wimbrel.testkit.distributed.DistributedCluster;
+import io.wimbrel.testkit.util.Waits;
 import java.net.URI;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +78,10 @@ final class ScenarioRun {
             : loader.loadFiles(subscribers, plannedFiles);
     figures.put(
         "loading_s", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - loadingStartNanos) / 1e3);
+    if (scenario.startDelayS() > 0) {
+      log.accept("All files are loaded; the run starts in " + scenario.startDelayS() + " s");
+      Waits.sleepFor(Duration.ofSeconds(scenario.startDelayS()));
+    }
     try (var s3Client = new RecordingClient(client, gateways, events)) {
       var traffic = new TrafficGenerator(scenario, s3Client, subscribers, files);
       runTimeline(traffic);
