@@ -33,6 +33,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Detecting outages of any size, on saturated links](detection-thresholds.md)
 - [The host's store](host-store.md)
 - [A full host on a hard disk](host-index.md)
+- [Upgrading a full host](host-upgrade.md)
 - [What a host controls](untrusted-hosts.md)
 - [Audits and garbage collection](maintenance.md)
 - [Trash that blocks repair](space-pressure.md)

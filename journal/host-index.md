@@ -38,7 +38,7 @@ One run each, on a shared and overloaded machine. Disk time is the model's, and 
 
 4% missed the 5% target, because the token bucket's burst of 2 s adds 1% to a run of 200 s. Delaying state changes only made shards wait, so they now run at once and compaction pauses afterwards. The share therefore holds over minutes, not during the seconds of a collection. A compaction step either reads or writes 3 MiB; doing both would take about 80 ms. The limit has a price: compaction copies at most about 140 GB a day (calculated). When it lags, the worst segment holds more garbage and is cheaper to compact. On a nearly full file system it runs without the limit.
 
-The first start on an old log still takes 4.1 h of disk time. Serving during that scan was not built: an incomplete inventory would mark intact pieces as lost.
+Indexing an old log takes 4.1 h of disk time, [before the upgrade](host-upgrade.md).
 
 ## Damage
 

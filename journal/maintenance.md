@@ -14,6 +14,12 @@ Eighteen samples miss a 30% loss with probability 0.16%, which makes 833 reads/s
 | One random frame (chosen) | 55 MB/s | Damage in other frames, until a later sample |
 | Always the first frame | 55 MB/s | A host that keeps only first frames |
 
+## Traffic of a small cluster
+
+A cluster with 47 MiB of files showed 141 MiB of maintenance traffic in 2 minutes. That is exactly the size of its pieces, so we first suspected that uploads were counted as maintenance. They are not. With 47 files of 1 MiB on 100 idle hosts, `capacity` showed 100, 98 and 87 MB in three periods of 113 s, all sent by the hosts, and no collection ran. Nine frames with a mean of 56 kB, per host and 54 s, predict 105 MB; full frames would give 125 MiB in 2 minutes.
+
+So it is all audits, at 9 kB/s per host. The sample size follows from the detection target, and hardly from the number of pieces: 18 samples of 1.8 million, or 9 of 14. We kept the rate. It is 0.1% of a 100 Mbit/s link, and 2.4% of a full host per month; scaling it with the stored bytes would give up the target for small hosts.
+
 ## Where samples come from
 
 The first plan was a random position in each host's list in the host index. But that call decoded the whole list under the shard's lock: 56,000 entries per sample at full size with 32 shards. Random chunk records are cheaper, because one record gives a sample to 30 hosts. The index is now the fallback for hosts that the records miss, whose lists are short. The audit threads use 2% of a core at 5,000 hosts.

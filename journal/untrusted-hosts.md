@@ -24,14 +24,37 @@ In `scenarios/evaded-audits.json`, 18 of 60 hosts evade. All were quarantined 9�
 | Which reads it answers | Ignore reads of lost pieces only | The same piece is requested again, and marked if only it stays unanswered |
 | Read latency | Hold one of 1,024 visits, a shared batch of rechecks, or one of 4 source confirmations | Each host has its own task, limited by rate and by a total deadline |
 | Request class | Serve audits but not clients or workers | Their reports mark its pieces; transport errors are confirmed in the urgent repair class |
-| Listing latency | Hold one of 16 slots for 2 minutes, and with it the next pass of every shard | Reconciliation passes overlap, and slow hosts have separate slots |
+| Listing latency | Hold one of 16 slots for 2 minutes, and with it the next pass of every shard | Passes overlap, and slots are shared by used time |
 | Listing size and cursors | Use a core for 2 minutes | Cursors must rise, and a listing ends 16 million entries above the references |
 | Listed pieces | List lost pieces; invent garbage that uses up the pass's cap; invent adoptable pieces | Audits read; half of the cap is reserved per host; at most 65,536 candidates, each authenticated |
 | Trash, restore and expiry answers | Take 10 s for each of 256 requests (43 minutes); inflate counts | One deadline of 2 minutes; counts are limited to the request. Byte totals in reports remain its claim. |
 | Free, stored and trash bytes | Attract pieces | Limited to the registered capacity |
 | Full flag | Refuse the rewrite of an adopted piece | Adoption writes nothing |
 
-Three delays remain, all bounded, and none affects audits. Forty-eight hosts that stall listings for the first time hold a node's regular slots for up to 2 minutes. Slow hosts share 16 slots. A node collects its shards one after another, and each pass waits for its slow hosts.
+## Sharing the slots
+
+With 48 regular slots and 16 for hosts that had been slow, three delays remained. Hosts that stalled for the first time held the regular slots for 2 minutes, once per shard: 3 hours for 400 hosts and 11 shards (computed). An honest host that had failed once queued behind all of them. And a node collected its shards one after another, so one host delayed each by 2 minutes.
+
+| Option | Result |
+| --- | --- |
+| No slots | 2 to 10 MB per listing, times 5,000 hosts |
+| Classify by the last attempt | A host alternates fast and stalled attempts |
+| Queues with growing time limits | Divides the slots when all hosts are slow, and charges a host anew in each shard |
+| Least attained service per host, with revocation (chosen) | Below |
+
+`InventorySlotsTest`, in simulated time, with 11 shards:
+
+| Case | Time |
+| --- | --- |
+| A 0.25 s attempt behind 400 hosts that have just begun to stall | 12.25 s |
+| The next such attempt | 0.5 s |
+| Eleven such attempts of one host, behind those 400 | 62 s |
+| A 40 s attempt among them | 292 s |
+| 5,000 honest hosts that all need 1, 3 or 20 s, against no revocation | 1.00×, 1.06×, 1.05× |
+
+The first version charged only elapsed time. All passes then chose the same unused host at once, which made it the most used one 2 s later: the 3 s case took 2.1×, and the eleven attempts 114 s. With that, and usage halving every 10 minutes, the 20 s case never ended. A grant now charges 2 s in advance, and the half-life is an hour.
+
+The delay is bounded, not zero: nothing tells a stalling host from a slow one until it has had its turn. If the references do not fit on the disk, a pass's next batch still waits for the slow hosts of the previous one.
 
 ## Incidents
 
