@@ -81,7 +81,7 @@ final class HostSurvey {
             ? 0
             : answers.size() < neededCount
                 ? Long.MAX_VALUE
-                : getLastNeeded(nowNanos).nanos() / WAIT_DIVISOR - (nowNanos - startNanos);
+                : computeWaitNanos(getLastNeeded(nowNanos)) - (nowNanos - startNanos);
     open = remainingNanos > 0;
     return Math.max(0, remainingNanos);
   }
@@ -120,6 +120,15 @@ final class HostSurvey {
         limitNanos(reportedNanos * link.getPenaltyFactor(trafficClass, nowNanos)),
         limitNanos(reportedNanos),
         limitNanos(idleNanos));
+  }
+
+  /**
+   * Only hosts that answer in time get pieces. A routine repair waits as long as a transfer takes,
+   * or all pieces would migrate to the nearest hosts; see journal/piece-concentration.md.
+   */
+  private long computeWaitNanos(Prediction lastNeeded) {
+    boolean routineWrite = direction == Direction.WRITE && trafficClass == TrafficClass.REPAIR;
+    return Math.max(lastNeeded.nanos() / WAIT_DIVISOR, routineWrite ? lastNeeded.idleNanos() : 0);
   }
 
   /** A host that does not know its rate counts as fast, so that a transfer measures it. */
