@@ -19,19 +19,34 @@ final class ByteMinimum {
    */
   static int findMinimum(byte[] bytes, int start, int count) {
     int offset = start + ((count - 1) & -Long.BYTES);
-    long mask = -1L >>> (-count * Byte.SIZE);
-    long minima = ((long) LONG_VIEW.get(bytes, offset) & mask) | (VALUE_BITS & ~mask);
+    long minima = padWord(getWord(bytes, offset), start + count - offset);
     long allBits = minima;
     while (offset != start) {
       offset -= Long.BYTES;
-      long word = (long) LONG_VIEW.get(bytes, offset);
+      long word = getWord(bytes, offset);
       allBits |= word;
       minima = combineWords(minima, word);
     }
-    minima = combineWords(minima, minima >>> 32);
+    return (int) reduceWord(minima, allBits);
+  }
+
+  static long getWord(byte[] bytes, int offset) {
+    return (long) LONG_VIEW.get(bytes, offset);
+  }
+
+  /** Keeps the first byteCount (0 to 8) bytes of word, and sets the others to 63. */
+  static long padWord(long word, int byteCount) {
+    // One shift by 64 would not change its operand.
+    long paddingMask = -1L << (4 * byteCount) << (4 * byteCount);
+    return (word & ~paddingMask) | (VALUE_BITS & paddingMask);
+  }
+
+  /** Returns the least byte of word, or -1 if a byte of allBits is outside 0 to 63. */
+  static long reduceWord(long word, long allBits) {
+    long minima = combineWords(word, word >>> 32);
     minima = combineWords(minima, minima >>> 16);
-    minima = combineWords(minima, minima >>> 8);
-    return (allBits & ~VALUE_BITS) == 0 ? (int) minima & 0xFF : -1;
+    long invalidBits = allBits & ~VALUE_BITS;
+    return (combineWords(minima, minima >>> 8) & 0xFF) | ((invalidBits | -invalidBits) >> 63);
   }
 
   private static long combineWords(long first, long second) {

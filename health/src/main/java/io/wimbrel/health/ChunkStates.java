@@ -15,6 +15,7 @@ final class ChunkStates {
   static final int PAGE_SHIFT = 18;
 
   static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+  static final int LAST_WORD_OFFSET = PAGE_SIZE - Long.BYTES;
   static final int MAX_CHUNK_INDEX = (1 << 30) - 1;
   static final int ABSENT = NO_HEALTH;
 
@@ -25,7 +26,8 @@ final class ChunkStates {
   static final int EXCLUDED = 0x80;
 
   static final int STATE_COUNT = 256;
-  private static final int MIN_PAGES_PER_TASK = 16;
+  /** Each task opens its own cursors and reads the short runs again. */
+  private static final int MIN_PAGES_PER_TASK = 32;
 
   /** The pages from startPage inclusive to endPage exclusive. */
   record PageRange(int startPage, int endPage) {
@@ -127,7 +129,7 @@ final class ChunkStates {
   int scanMinima(int firstChunkIndex, int chunkCount) {
     byte[] page = pages[firstChunkIndex >>> PAGE_SHIFT];
     int start = firstChunkIndex & (PAGE_SIZE - 1);
-    if (chunkCount > 0 && start + chunkCount <= PAGE_SIZE - Long.BYTES) {
+    if (chunkCount > 0 && start + chunkCount <= LAST_WORD_OFFSET) {
       // Without flags or unavailable chunks, the least healthy chunk determines both minima.
       int minimum = ByteMinimum.findMinimum(page, start, chunkCount);
       if (minimum >= options.dataPieces()) {
@@ -148,15 +150,17 @@ final class ChunkStates {
     return Minima.packMinima(trueHealth, Minima.getSchedulable(lowestPacked));
   }
 
-  /** Computes the packed minima of a batch of extents, which may be empty. */
-  void scanExtents(int[] firstChunks, int[] chunkCounts, int[] minima) {
-    // The first loop stores placeholders. It is short, so the cache misses of its loads overlap.
-    for (int i = 0; i < minima.length; i++) {
-      minima[i] = getState(firstChunks[i]);
-    }
-    for (int i = 0; i < minima.length; i++) {
-      minima[i] = chunkCounts[i] == 0 ? Minima.EMPTY : scanMinima(firstChunks[i], chunkCounts[i]);
-    }
+  /** Returns eight states from chunkIndex on, or the last eight of its page if fewer remain. */
+  long getWord(int chunkIndex) {
+    int pageIndex = chunkIndex >>> PAGE_SHIFT;
+    int offset = Math.min(chunkIndex & (PAGE_SIZE - 1), LAST_WORD_OFFSET);
+    return pageIndex < pages.length
+        ? ByteMinimum.getWord(pages[pageIndex], offset)
+        : ABSENT * 0x0101010101010101L;
+  }
+
+  int getDataPieces() {
+    return options.dataPieces();
   }
 
   /** Returns the states of a page. A caller that changes them must also correct the counts. */

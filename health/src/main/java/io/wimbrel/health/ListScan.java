@@ -26,11 +26,15 @@ final class ListScan {
       SortedDelta sortedDelta,
       IntConsumer readBytesListener) {}
 
+  /** About what a newer run holds for one list and pass. */
+  private static final int NEWER_PREFETCH_ENTRIES = 256;
+
   /** For each non-empty list, its non-empty cursors, newest first. */
   private final List<List<PostingCursor>> lists = new ArrayList<>();
 
   private final EntryBuffer newerEntries = new EntryBuffer();
   private final EntryBuffer savedStates = new EntryBuffer();
+  private final Prefetcher prefetcher = new Prefetcher();
 
   ListScan(Source source, int fromChunkIndex) {
     for (long listKey : source.listKeys().toLongArray()) {
@@ -83,6 +87,7 @@ final class ListScan {
    */
   void applyChange(StateChange change, int startPage, byte[]... pages) {
     for (List<PostingCursor> cursors : lists) {
+      prefetchCursors(cursors);
       for (int i = 0; i < pages.length; i++) {
         applyList(cursors, change, startPage + i, pages[i]);
       }
@@ -96,6 +101,16 @@ final class ListScan {
         if (cursor instanceof RunCursor runCursor) {
           runCursor.releaseBuffer();
         }
+      }
+    }
+  }
+
+  /** The other lists have evicted this one's blocks from the cache since the previous pass. */
+  private void prefetchCursors(List<PostingCursor> cursors) {
+    for (int i = 0; i < cursors.size(); i++) {
+      if (cursors.get(i) instanceof RunCursor cursor) {
+        cursor.prefetchEntries(
+            i + 1 == cursors.size() ? PostingBlock.MAX_ENTRIES : NEWER_PREFETCH_ENTRIES, prefetcher);
       }
     }
   }

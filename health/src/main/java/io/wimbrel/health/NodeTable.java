@@ -71,6 +71,10 @@ final class NodeTable {
     return pageIndex < pages.length && pages[pageIndex].length > 0;
   }
 
+  void prefetchPage(int firstNode, Prefetcher prefetcher) {
+    prefetcher.prefetchInts(pages[firstNode >>> PAGE_SHIFT]);
+  }
+
   boolean isAttached(int node) {
     return hasPage(node >>> PAGE_SHIFT) && getParent(node) != NO_NODE;
   }

@@ -16,6 +16,8 @@ final class RunCursor implements PostingCursor {
   private int entryIndex;
   private int entryCount;
   private int nextEntry;
+  private int width;
+  private int shift;
 
   RunCursor(IndexRun run, long listKey, int fromChunkIndex, IntConsumer readBytesListener) {
     this.run = run;
@@ -49,10 +51,10 @@ final class RunCursor implements PostingCursor {
    */
   void applyChange(StateChange change, int lastEntry, byte[] states) {
     while (entryIndex < entryCount && nextEntry <= lastEntry) {
-      boolean hasTombstones = PostingBlock.getShift(block) == 0 || (nextEntry & 1) != 0;
+      boolean hasTombstones = shift == 0 || (nextEntry & 1) != 0;
       if (change.healthDelta() != 0
           && !hasTombstones
-          && GROUP_SIZE * PostingBlock.getWidth(block) <= PostingBlock.PACKED_BITS) {
+          && GROUP_SIZE * width <= PostingBlock.PACKED_BITS) {
         addToGroups(change.healthDelta(), states);
       }
       while (entryIndex < entryCount && nextEntry <= lastEntry) {
@@ -66,6 +68,15 @@ final class RunCursor implements PostingCursor {
         loadNextBlock();
       }
     }
+  }
+
+  /** Prefetches the next maxEntryCount entries, as far as the current block has them. */
+  void prefetchEntries(int maxEntryCount, Prefetcher prefetcher) {
+    int endIndex = Math.min(entryCount, entryIndex + maxEntryCount);
+    prefetcher.prefetchBytes(
+        block,
+        PostingBlock.HEADER_BYTES + entryIndex * width / Byte.SIZE,
+        PostingBlock.HEADER_BYTES + endIndex * width / Byte.SIZE);
   }
 
   /** Ends this cursor, and returns its buffer to the pool. */
@@ -82,7 +93,6 @@ final class RunCursor implements PostingCursor {
    */
   private void addToGroups(int healthDelta, byte[] states) {
     byte[] bytes = block;
-    int width = PostingBlock.getWidth(bytes);
     long laneMasks = ((1L << width) - 1) * LANE_ONES;
     int groupBits = GROUP_SIZE * width;
     int bitOffset = entryIndex * width;
@@ -115,13 +125,11 @@ final class RunCursor implements PostingCursor {
   private void skipEntry() {
     nextEntry +=
         PostingBlock.getDifference(
-            block, entryIndex++, PostingBlock.getWidth(block), PostingBlock.getShift(block));
+            block, entryIndex++, width, shift);
   }
 
   private void decodeEntries(int lastEntry, EntryBuffer output) {
     int[] entries = output.reserveEntries(entryCount - entryIndex);
-    int width = PostingBlock.getWidth(block);
-    int shift = PostingBlock.getShift(block);
     int outputOffset = output.count - entryIndex;
     int entry = nextEntry;
     int i = entryIndex;
@@ -147,5 +155,7 @@ final class RunCursor implements PostingCursor {
     entryIndex = 0;
     entryCount = run.getBlockEntryCount(nextBlockIndex++);
     nextEntry = PostingBlock.getFirstEntry(block);
+    width = PostingBlock.getWidth(block);
+    shift = PostingBlock.getShift(block);
   }
 }

@@ -13,9 +13,6 @@ import java.util.Arrays;
  * bytes per possible parent, which stays in the cache and needs no atomic updates.
  */
 record TreeSweep(NodeTable nodes, ChunkStates chunks) {
-  /** Many calls of a short loop reach the optimizing compiler without on-stack replacement. */
-  private static final int BATCH_SIZE = 256;
-
   void recomputeMinima() {
     int[] pageStarts = nodes.streamPageStarts().toArray();
     int taskCount = chunks.getTaskCount();
@@ -99,27 +96,24 @@ record TreeSweep(NodeTable nodes, ChunkStates chunks) {
   /** One task's batch arrays and parent table. */
   private static final class PageScanner {
     private final NodeTable nodes;
-    private final ChunkStates chunks;
+    private final ExtentScanner extents;
     private final char[][] table;
-    private final int[] firstChunks = new int[BATCH_SIZE];
-    private final int[] chunkCounts = new int[BATCH_SIZE];
-    private final int[] parents = new int[BATCH_SIZE];
-    private final int[] minima = new int[BATCH_SIZE];
+    private final int[] parents = new int[ExtentScanner.BATCH_SIZE];
+    private final Prefetcher prefetcher = new Prefetcher();
 
     PageScanner(NodeTable nodes, ChunkStates chunks, char[][] table) {
       this.nodes = nodes;
-      this.chunks = chunks;
       this.table = table;
+      extents = new ExtentScanner(chunks);
     }
 
     void scanPage(int firstNode) {
-      for (int offset = 0; offset < PAGE_SIZE; offset += BATCH_SIZE) {
-        nodes.readExtents(firstNode + offset, firstChunks, chunkCounts, parents);
-        chunks.scanExtents(firstChunks, chunkCounts, minima);
-        nodes.writeMinima(firstNode + offset, minima);
-        if (NodeTable.getKind(firstNode) == NodeTable.FILE) {
-          lowerParents(parents, minima, table);
-        }
+      nodes.prefetchPage(firstNode, prefetcher);
+      nodes.readExtents(firstNode, extents.firstChunks, extents.chunkCounts, parents);
+      int[] minima = extents.computeMinima();
+      nodes.writeMinima(firstNode, minima);
+      if (NodeTable.getKind(firstNode) == NodeTable.FILE) {
+        lowerParents(parents, minima, table);
       }
     }
   }

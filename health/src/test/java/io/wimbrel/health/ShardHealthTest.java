@@ -57,7 +57,7 @@ class ShardHealthTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4, 12})
   void appliesOutageToShardLargeEnoughForSeveralThreads(int batchSize) {
-    int fileCount = 60_000;
+    int fileCount = 120_000;
     IntStream.range(1, 100).forEach(index -> health.addDirectory(index, index / 2));
     for (int file = 1; file <= fileCount; file++) {
       health.addFile(file, file % 100);
