@@ -10,6 +10,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Bounding the reads of failed repairs](repair-retries.md)
 - [The repair threshold when hosts return](repair-threshold.md)
 - [Pieces on hosts that return](returned-pieces.md)
+- [Pieces concentrate on fast hosts](piece-concentration.md)
 - [Spreading chunks over providers](provider-spread.md)
 - [Control-plane throughput](control-plane-throughput.md)
 

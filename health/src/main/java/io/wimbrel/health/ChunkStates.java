@@ -26,6 +26,7 @@ final class ChunkStates {
   static final int EXCLUDED = 0x80;
 
   static final int STATE_COUNT = 256;
+
   /** Each task opens its own cursors and reads the short runs again. */
   private static final int MIN_PAGES_PER_TASK = 32;
 

@@ -2,8 +2,8 @@ package io.wimbrel.health;
 
 /**
  * Computes the minima of a batch of extents. Most extents fit one word of states, and pass through
- * short loops without branches: the first overlaps its cache misses, and the compiler vectorizes the
- * reduction. Only the other extents are scanned one by one.
+ * short loops without branches: the first overlaps its cache misses, and the compiler vectorizes
+ * the reduction. Only the other extents are scanned one by one.
  */
 final class ExtentScanner {
   static final int BATCH_SIZE = NodeTable.PAGE_SIZE;

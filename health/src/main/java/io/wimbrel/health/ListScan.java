@@ -110,7 +110,8 @@ final class ListScan {
     for (int i = 0; i < cursors.size(); i++) {
       if (cursors.get(i) instanceof RunCursor cursor) {
         cursor.prefetchEntries(
-            i + 1 == cursors.size() ? PostingBlock.MAX_ENTRIES : NEWER_PREFETCH_ENTRIES, prefetcher);
+            i + 1 == cursors.size() ? PostingBlock.MAX_ENTRIES : NEWER_PREFETCH_ENTRIES,
+            prefetcher);
       }
     }
   }

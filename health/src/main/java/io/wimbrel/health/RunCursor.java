@@ -123,9 +123,7 @@ final class RunCursor implements PostingCursor {
   }
 
   private void skipEntry() {
-    nextEntry +=
-        PostingBlock.getDifference(
-            block, entryIndex++, width, shift);
+    nextEntry += PostingBlock.getDifference(block, entryIndex++, width, shift);
   }
 
   private void decodeEntries(int lastEntry, EntryBuffer output) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.TrafficClass;
-import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.TransferFixture;
 import io.wimbrel.transfer.fleet.HostTracker;
+import io.wimbrel.transfer.host.Direction;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
