@@ -5,7 +5,8 @@ import pathlib
 import sys
 import time
 
-from checks import run_checks
+from assertions import record_failure
+from checks import CHECKS
 from cluster import Cluster, collect_garbage
 from phases import PHASES, PHASES_WITH_ERRORS
 from record import check_record, save_record
@@ -22,6 +23,7 @@ def parse_arguments():
     parser.add_argument("--piece-bytes", type=int, default=70_000)
     parser.add_argument("--base-port", type=int, default=13_000)
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=list(PHASES))
+    parser.add_argument("--checks", nargs="*", choices=CHECKS, default=list(CHECKS))
     return parser.parse_args()
 
 
@@ -32,8 +34,19 @@ def run_phases(cluster, workload, arguments):
         time.sleep(PHASE_INTERVAL_S)
         for name in arguments.phases:
             with workload.report_requests(name, allow_errors=name in PHASES_WITH_ERRORS):
-                PHASES[name](cluster, workload)
+                with record_failure(name, workload):
+                    PHASES[name](cluster, workload)
                 time.sleep(PHASE_INTERVAL_S)
+
+
+def run_checks(cluster, workload, names):
+    for name in names:
+        start = time.monotonic()
+        with record_failure(name, workload):
+            CHECKS[name](cluster, workload)
+            print(f"{name}: {time.monotonic() - start:.0f} s", flush=True)
+    with record_failure("fsck", workload):
+        cluster.run_command("fsck")
 
 
 def find_logged_secrets(cluster):
@@ -56,6 +69,7 @@ def main():
         "backup_interval_s": 20,
         "backup_retention_count": 1,
         "trash_retention_s": 40,
+        "metadata_replacement_delay_s": 30,
     }
     cluster = Cluster(arguments.program, arguments.output_dir.resolve() / "cluster", arguments.base_port, settings)
     try:
@@ -63,8 +77,7 @@ def main():
         workload = Workload(cluster.environment, cluster.endpoints, 10 * arguments.piece_bytes)
         run_phases(cluster, workload, arguments)
         workload.read_back()
-        run_checks(cluster, workload)
-        cluster.run_command("fsck")
+        run_checks(cluster, workload, arguments.checks)
     finally:
         cluster.stop_processes()
     save_record(workload, arguments.output_dir)

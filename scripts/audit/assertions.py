@@ -1,10 +1,23 @@
 """Assertions that raise PromiseViolation."""
 
+import contextlib
+import traceback
+
 from workload import REQUEST_ERRORS, get_error_code
 
 
 class PromiseViolation(Exception):
     pass
+
+
+@contextlib.contextmanager
+def record_failure(name, workload):
+    """Any exception fails the audit, which continues, so that the record is still checked."""
+    try:
+        yield
+    except Exception as error:
+        traceback.print_exc()
+        workload.violations.append(f"{name}: {error!r}")
 
 
 def require_equal(description, actual, expected):

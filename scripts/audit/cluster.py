@@ -8,7 +8,11 @@ import subprocess
 import time
 import urllib.request
 
+from admin_api import AdminApi
+
 HOST_COUNT = 90
+METADATA_NAMES = ["metadata-0", "metadata-1", "metadata-2"]
+COLLECTION_GRACE_S = 2
 TIMEOUT_S = 300
 
 
@@ -21,12 +25,16 @@ class Cluster:
         self.endpoints = [f"http://127.0.0.1:{port}" for port in (base_port, base_port + 1)]
         self.environment = {}
         self.added_servers = {}
+        self.admin_api = None
+
+    def read_config(self):
+        return json.loads((self.directory / "cluster.json").read_text())
 
     def run_command(self, *arguments, check=True):
         return run_program(self.program, self.environment, *arguments, check=check)
 
-    def query_json(self, *arguments):
-        return json.loads(self.run_command(*arguments, "--json"))
+    def query_json(self, *arguments, check=True):
+        return json.loads(self.run_command(*arguments, "--json", check=check))
 
     def start_processes(self):
         """Starts every process that is not running."""
@@ -34,6 +42,8 @@ class Cluster:
         options += [f"--hosts={HOST_COUNT}", f"--base-port={self.base_port + 1}"]
         self.run_command("cluster", "start", "--data-dir", self.directory, *options)
         self.environment = parse_environment((self.directory / "client.env").read_text())
+        admin_port = json.loads((self.directory / "topology.json").read_text())["admin_port"]
+        self.admin_api = AdminApi(f"http://127.0.0.1:{admin_port}", self.directory / "credentials")
         self.start_server("gateway-1", self.base_port)
         wait_until("gateway-1 is ready", lambda: is_ready(self.endpoints[0]))
 
@@ -95,7 +105,7 @@ def run_program(program, environment, *arguments, check=True):
 def collect_garbage(program, environment, stop_event):
     """The short grace period makes collection race with uploads."""
     while not stop_event.wait(10):
-        run_program(program, environment, "gc", "--grace-s", 2, check=False)
+        run_program(program, environment, "gc", "--grace-s", COLLECTION_GRACE_S, check=False)
 
 
 def is_running(pid):

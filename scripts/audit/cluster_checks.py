@@ -1,50 +1,16 @@
 """Checks of storage, repair and the operator commands."""
 
 import collections
-import contextlib
 import random
 import shutil
 import signal
 import time
 
 from assertions import require_at_most, require_equal, require_error
-from cluster import HOST_COUNT, wait_until
-
-METADATA_NAMES = ["metadata-0", "metadata-1", "metadata-2"]
-
-
-@contextlib.contextmanager
-def pause_repair(cluster):
-    """At the end of the block, hosts return and repair finishes, so that the next check sees constant health."""
-    online_count = cluster.query_json("status")["hosts_online"]
-
-    def is_repaired():
-        status = cluster.query_json("status")
-        return status["hosts_online"] >= online_count and status["worst_health"] > 25 and not status["started_chunks"]
-
-    cluster.run_command("repair", "pause")
-    try:
-        yield
-    finally:
-        cluster.run_command("fault", "hosts_recover")
-        cluster.run_command("repair", "limit", 0)
-        cluster.run_command("repair", "resume")
-        wait_until("repair ends", is_repaired)
-
-
-def leave_hosts_online(cluster, online_count):
-    cluster.run_command("fault", "hosts_recover")
-    host_ids = [host["id"] for host in cluster.query_json("host", "list", "--condition", "online")]
-    unusable_hosts = cluster.query_json("host", "list", "--condition", "quarantined,removed")
-    usable_ids = sorted(set(host_ids) - {host["id"] for host in unusable_hosts})[:online_count]
-    take_hosts_offline(cluster, set(host_ids) - set(usable_ids))
-    return usable_ids
-
-
-def take_hosts_offline(cluster, host_ids):
-    selection = ["--hosts", ",".join(map(str, host_ids))]
-    cluster.run_command("fault", "hosts_offline", *selection)
-    wait_until("hosts are offline", lambda: not cluster.query_json("host", "list", "--condition", "online", *selection))
+from cluster import HOST_COUNT, METADATA_NAMES, wait_until
+from outages import leave_hosts_online, pause_repair, select_hosts, take_hosts_offline
+from phases import wait_for_replicas
+from s3_checks import create_subscriber_client
 
 
 def list_holders(cluster, request):
@@ -57,8 +23,19 @@ def encrypt_stored_data(cluster, workload):
     for count in (1, workload.chunk_bytes // len(marker)):
         workload.clients[0].put_object(Bucket=workload.bucket, Key=f"{marker}/{count}", Body=marker * count)
     cluster.run_command("metadata", "backup", "--output-dir", cluster.directory / "searched-backup")
-    for path in [*cluster.directory.glob("nodes/host-*/pieces/*"), *cluster.directory.glob("searched-backup/*")]:
-        require_equal(f"the count of plaintexts in {path}", path.read_bytes().count(marker.encode()), 0)
+
+    def search_files(pattern):
+        """Returns False if a listed file was deleted: compaction may have copied its records to an unlisted one."""
+        paths = sorted(cluster.directory.glob(pattern))
+        try:
+            for path in paths:
+                require_equal(f"the count of plaintexts in {path}", path.read_bytes().count(marker.encode()), 0)
+        except FileNotFoundError:
+            return False
+        return bool(paths)
+
+    patterns = ("nodes/host-*/pieces/*", "searched-backup/*")
+    wait_until("a search reads every file", lambda: all(map(search_files, patterns)))
 
 
 def upload_to_few_hosts(cluster, workload):
@@ -89,7 +66,7 @@ def predict_outage(cluster, workload):
         host_ids = list_holders(cluster, request)
         providers = [host["provider"] for host in cluster.query_json("host", "list") if host["id"] in host_ids]
         require_at_most("the piece count of a provider", max(collections.Counter(providers).values()), 5)
-        impact = cluster.query_json("impact", "--hosts", ",".join(map(str, host_ids[:11])))
+        impact = cluster.query_json("impact", select_hosts(host_ids[:11]))
         cluster.run_command("host", "remove", *host_ids[:11], check=False)
         require_equal("the holders after an unsafe removal", list_holders(cluster, request), host_ids)
         take_hosts_offline(cluster, host_ids[:11])
@@ -120,7 +97,7 @@ def repair_open_upload(cluster, workload):
         require_error("ServiceUnavailable", client.complete_multipart_upload, **upload)
         cluster.run_command("fault", "hosts_recover")
         cluster.run_command("repair", "resume")
-        wait_until("the upload is repaired", lambda: get_health() > 25)
+        wait_until("the upload is repaired", lambda: get_health() > cluster.read_config()["repair_threshold"])
         client.complete_multipart_upload(**upload)
         require_equal("the content", client.get_object(**request)["Body"].read(), b"content")
 
@@ -128,10 +105,11 @@ def repair_open_upload(cluster, workload):
 def limit_repair_traffic(cluster, workload):
     """Each repair downloads at least one chunk's bytes. The tolerance is 2 s of traffic."""
     request = {"Bucket": workload.bucket, "Key": "limited"}
+    threshold = cluster.read_config()["repair_threshold"]
 
     def count_degraded_chunks():
         chunks = cluster.query_json("health", f"{workload.bucket}/limited", "--limit", 100)["chunks"]
-        return sum(chunk["health"] <= 25 for chunk in chunks)
+        return sum(chunk["health"] <= threshold for chunk in chunks)
 
     workload.clients[0].put_object(**request, Body=bytes(100 * workload.chunk_bytes))
     with pause_repair(cluster):
@@ -160,10 +138,15 @@ def quarantine_corrupt_host(cluster, workload):
 
 
 def restore_backup(cluster, workload):
-    """A restore returns every file, although later deletions were collected and repair moved pieces."""
+    """A restore returns every file, although later deletions were collected and repair moved pieces.
+
+    A key that was rotated after the backup stays revoked.
+    """
+    revoked_client = create_subscriber_client(cluster, "create", "rotated")
     backup_directory = cluster.directory / "restored-backup"
     workload.put_object(workload.clients[0], "saved/last-before-backup", random.Random(1))
     cluster.run_command("metadata", "backup", "--output-dir", backup_directory)
+    current_client = create_subscriber_client(cluster, "rotate-key", "rotated")
     cluster.run_command("fault", "hosts_offline", "--count", HOST_COUNT // 4, "--duration-s", 10)
     time.sleep(15)
     for key in workload.saved_keys[-50:]:
@@ -175,4 +158,19 @@ def restore_backup(cluster, workload):
     cluster.run_command("metadata", "restore", "--data-dir", cluster.directory / "nodes/metadata-0", backup_directory)
     cluster.start_processes()
     cluster.run_command("gc", "--restore")
+    workload.read_back()
+    require_error("InvalidAccessKeyId", revoked_client.list_objects_v2, Bucket="rotated")
+    current_client.list_objects_v2(Bucket="rotated")
+
+
+def recover_lost_majority(cluster, workload):
+    """`metadata recover` returns every file from one surviving disk."""
+    wait_for_replicas(cluster)
+    cluster.send_signal(signal.SIGKILL, *METADATA_NAMES[:2])
+    for name in METADATA_NAMES[:2]:
+        shutil.rmtree(cluster.directory / "nodes" / name)
+    cluster.run_command("metadata", "recover")
+    cluster.start_processes()
+    wait_for_replicas(cluster)
+    workload.put_object(workload.clients[0], "saved/recovered", random.Random(1))
     workload.read_back()

@@ -15,35 +15,13 @@ import sys
 import time
 
 import urllib3
+from admin_api import CONNECTION_COUNT, MAX_LISTED_COUNT, AdminApi
 from cluster import collect_garbage, run_program
 from record import check_record, load_record, save_record
 from workload import Workload
 
 REPORT_INTERVAL_S = 10
 SCAN_INTERVAL_S = 5
-SCAN_THREAD_COUNT = 8
-MAX_LISTED_COUNT = 10_000
-
-
-class AdminApi:
-    def __init__(self, url, credentials_directory):
-        self.url = url
-        self.pool = urllib3.PoolManager(
-            headers={"Authorization": "Bearer " + (credentials_directory / "admin.token").read_text().strip()},
-            ca_certs=str(credentials_directory / "ca.pem"),
-            maxsize=SCAN_THREAD_COUNT,
-            timeout=30,
-            retries=False,
-        )
-
-    def query_json(self, resource, **parameters):
-        response = self.pool.request("GET", f"{self.url}/api/v1/{resource}", fields=parameters)
-        if response.status != 200:
-            raise urllib3.exceptions.HTTPError(f"{resource} returned status {response.status}: {response.data}")
-        return json.loads(response.data)
-
-    def list_offline_hosts(self):
-        return {host["id"] for host in self.query_json("hosts", condition="offline")}
 
 
 def parse_arguments():
@@ -63,17 +41,16 @@ def scan_pieces(admin_api, workload):
     offline_hosts = admin_api.list_offline_hosts()
 
     def scan_key(key):
-        health = admin_api.query_json("health", path=f"{workload.bucket}/{key}", limit=MAX_LISTED_COUNT)
         pieces = {
             (key, chunk["offset"], host_id)
-            for chunk in health["chunks"]
+            for chunk in admin_api.list_chunks(workload.bucket, key)
             for host_id in set(chunk["piece_hosts"]) - set(chunk["hosts"]) - offline_hosts - {0}
         }
         if pieces:
             offline_hosts.update(admin_api.list_offline_hosts())
         return pieces
 
-    with concurrent.futures.ThreadPoolExecutor(SCAN_THREAD_COUNT) as executor:
+    with concurrent.futures.ThreadPoolExecutor(CONNECTION_COUNT) as executor:
         pieces = set().union(*executor.map(scan_key, list(workload.saved_keys)))
     return {(key, offset, host_id) for key, offset, host_id in pieces if host_id not in offline_hosts}
 

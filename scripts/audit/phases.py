@@ -1,17 +1,23 @@
 """The fault phases. Each takes the cluster and the workload, and runs while clients send requests."""
 
+import collections
 import concurrent.futures
-import json
 import random
 import shutil
 import signal
 import time
 
 from cluster import is_ready, wait_until
+from outages import select_hosts
 
 
 def leave_ten_pieces(cluster, workload):
-    """A chunk is readable at 10 pieces, returns to 30, and is then readable from rebuilt pieces alone."""
+    """A chunk is readable at 10 pieces, is repaired, and is then readable from rebuilt pieces alone.
+
+    Hosts that are detected after its repair began can leave it between the threshold and 30. The check
+    complete_chunk excludes that race, and requires 30.
+    """
+    threshold = cluster.read_config()["repair_threshold"]
     key = "saved/ten-pieces"
     generator = random.Random(1)
 
@@ -21,9 +27,9 @@ def leave_ten_pieces(cluster, workload):
     workload.put_object(workload.clients[0], key, generator, size=workload.chunk_bytes)
     holders = list_holders()
     for host_ids in (holders[10:], holders[:10]):
-        cluster.run_command("fault", "hosts_offline", "--hosts", ",".join(map(str, host_ids)))
+        cluster.run_command("fault", "hosts_offline", select_hosts(host_ids))
         workload.read_object(workload.clients[0], key, generator)
-        wait_until(f"{key} has 30 pieces", lambda: len(set(list_holders()) - set(host_ids)) == 30)
+        wait_until(f"{key} is repaired", lambda: len(set(list_holders()) - set(host_ids)) > threshold)
     cluster.run_command("fault", "hosts_recover")
 
 
@@ -85,12 +91,8 @@ def replace_metadata_disks(cluster, _):
 
 def move_metadata(cluster, _):
     """Moves every replica of one node to a new node and back, with a kill during each move."""
-    spare_port = cluster.base_port + 500
-    new_address = f"127.0.0.1:{spare_port}"
-    old_address = json.loads((cluster.directory / "cluster.json").read_text())["metadata_nodes"][1]
-    cluster.start_server("metadata-3", spare_port)
-    log = cluster.directory / "logs/metadata-3.log"
-    wait_until("metadata-3 is running", lambda: "is running" in log.read_text())
+    new_address = start_metadata_node(cluster, 3)
+    old_address = cluster.read_config()["metadata_nodes"][1]
     for added_address, retired_address in ((new_address, old_address), (old_address, new_address)):
         cluster.run_command("metadata", "add", added_address)
         with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -100,6 +102,44 @@ def move_metadata(cluster, _):
             cluster.start_processes()
             retirement.result()
     cluster.remove_server("metadata-3")
+
+
+def lose_metadata_nodes(cluster, _):
+    """On six nodes, groups have five replicas, outlast two failed nodes, and replace a dead one by themselves."""
+    addresses = {f"metadata-{index}": start_metadata_node(cluster, index) for index in (4, 5, 6)}
+
+    def has_five_voters():
+        replicas = cluster.query_json("metadata", "status", check=False)["replicas"]
+        voter_counts = collections.Counter(replica["group"] for replica in replicas if is_voting(replica))
+        return list(voter_counts.values()) == [5] * (cluster.read_config()["shard_count"] + 1)
+
+    for name in ("metadata-4", "metadata-5"):
+        cluster.run_command("metadata", "add", addresses[name])
+    wait_until("every group has five voters", has_five_voters)
+    cluster.pause_processes(8, "metadata-0", "metadata-1")
+    cluster.run_command("metadata", "add", addresses["metadata-6"])
+    cluster.remove_server("metadata-4")
+    cluster.send_signal(signal.SIGKILL, "metadata-5")
+    time.sleep(5)
+    start_metadata_node(cluster, 5)
+    wait_until("every group has five voters without metadata-4", has_five_voters)
+    cluster.send_signal(signal.SIGKILL, "metadata-0", "metadata-2")
+    time.sleep(8)
+    cluster.start_processes()
+    wait_until("every group has five voters after the restart", has_five_voters)
+    for name, address in addresses.items():
+        cluster.run_command("metadata", "retire", address)
+        if name in cluster.added_servers:
+            cluster.remove_server(name)
+    wait_for_replicas(cluster)
+
+
+def start_metadata_node(cluster, index):
+    """Starts a node that the configuration does not list, and returns its address."""
+    name, port = f"metadata-{index}", cluster.base_port + 500 + index
+    cluster.start_server(name, port)
+    wait_until(f"{name} is running", lambda: "is running" in (cluster.directory / f"logs/{name}.log").read_text())
+    return f"127.0.0.1:{port}"
 
 
 def restart_in_turn(cluster, workload):
@@ -123,12 +163,14 @@ def restart_in_turn(cluster, workload):
         restarts.result()
 
 
+def is_voting(replica):
+    return replica["phase"] == "active" and replica["role"] != "non-voter"
+
+
 def wait_for_replicas(cluster):
     def are_voting():
         status = cluster.query_json("metadata", "status")
-        return not status["unreachable_nodes"] and all(
-            replica["phase"] == "active" and replica["role"] != "non-voter" for replica in status["replicas"]
-        )
+        return not status["unreachable_nodes"] and all(map(is_voting, status["replicas"]))
 
     wait_until("every replica is an active voter", are_voting)
 
@@ -143,6 +185,7 @@ PHASES = {
         kill_all_processes,
         replace_metadata_disks,
         move_metadata,
+        lose_metadata_nodes,
         restart_in_turn,
     )
 }

@@ -28,7 +28,7 @@ def check_record(workload):
     violations = [f"no order explains {found}" for found in map(find_violation, operations_by_key.values()) if found]
     violations += workload.violations
     summary = {
-        "successful_actions": sum(code is None for *_, code in workload.requests),
+        "successful_actions": sum(request.error_code is None for request in workload.requests),
         "checked_operations": len(workload.operations),
         "keys": len(operations_by_key),
         "rejected_stale_histories": count_rejected_stale_histories(operations_by_key),

@@ -4,7 +4,6 @@ import base64
 import concurrent.futures
 import contextlib
 import datetime
-import json
 import random
 import time
 import unittest.mock
@@ -70,12 +69,10 @@ def enforce_credentials(cluster, workload):
     wait_until(
         "the old key fails", lambda: try_request(client.list_objects_v2, Bucket="second") == "InvalidAccessKeyId"
     )
-    admin_port = json.loads((cluster.directory / "topology.json").read_text())["admin_port"]
     token = (cluster.directory / "credentials/admin.token").read_text().strip()
     for path in ("api/v1/status", f"api/v1/status?token={token}", "metrics", "metrics/cluster"):
-        require_equal(
-            "the status without a token", urllib3.request("GET", f"http://127.0.0.1:{admin_port}/{path}").status, 401
-        )
+        status = urllib3.request("GET", f"{cluster.admin_api.url}/{path}").status
+        require_equal("the status without a token", status, 401)
     for pattern in ("credentials/*.key", "credentials/admin.token", "nodes/*/hosts.csv"):
         require_equal(
             f"the modes of {pattern}",

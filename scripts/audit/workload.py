@@ -16,12 +16,16 @@ import urllib.parse
 import boto3
 import botocore.config
 import botocore.exceptions
+from cluster import COLLECTION_GRACE_S
 from linearizability import ABSENT, Operation
 
 CLIENT_COUNT = 8
 CONTENDED_KEYS = [f"contended/{index:02}" for index in range(12)]
 MIN_PART_BYTES = 5 << 20
 REQUEST_ERRORS = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError, OSError)
+
+# error_code and error_message are None after a success.
+Request = collections.namedtuple("Request", "start end action error_code error_message")
 
 
 class Workload:
@@ -64,12 +68,15 @@ class Workload:
         start, first_index = time.monotonic(), len(self.requests)
         yield
         requests = self.requests[first_index:]
-        errors = collections.Counter(f"{action} {code}" for _, _, action, code in requests if code)
+        failures = [request for request in requests if request.error_code]
+        errors = collections.Counter(f"{request.action} {request.error_code}" for request in failures)
         print(f"{label}: {time.monotonic() - start:.0f} s, {len(requests)} actions, {dict(errors)}", flush=True)
-        # A copy can fail if its source is overwritten or deleted meanwhile.
-        del errors["copy_object ServiceUnavailable"]
-        if errors and not allow_errors:
-            self.violations.append(f"{label} must fail no action, but had {dict(errors)}")
+        if not allow_errors:
+            self.violations += [
+                f"{label}: {request.action} failed after {request.end - request.start:.2f} s: {request.error_message}"
+                for request in failures
+                if not is_documented_failure(request)
+            ]
 
     def run_client(self, seed, stop_event):
         generator = random.Random(seed)
@@ -111,14 +118,14 @@ class Workload:
     def send_request(self, action, key, generator):
         """Returns the error code, or None."""
         start = time.monotonic()
-        error_code = None
+        error_code = error_message = None
         try:
             action(generator.choice(self.ready_clients), key, generator)
         except botocore.exceptions.FlexibleChecksumError as error:
             self.violations.append(f"{key}: {error}")
         except REQUEST_ERRORS as error:
-            error_code = get_error_code(error)
-        self.requests.append((start, time.monotonic(), action.__name__, error_code))
+            error_code, error_message = get_error_code(error), str(error)
+        self.requests.append(Request(start, time.monotonic(), action.__name__, error_code, error_message))
         return error_code
 
     def draw_content(self, generator, size=None):
@@ -279,6 +286,13 @@ class Workload:
             self.violations.append(f"a listing is unsorted or repeats a key: {entries}")
         for key in CONTENDED_KEYS:
             self.record_read(key, start, etags.get(key, ABSENT))
+
+
+def is_documented_failure(request):
+    """Collection rejects a write that outlasts its grace period, and a copy fails if its source changes."""
+    if "the write epoch must be" in request.error_message:
+        return request.end - request.start > COLLECTION_GRACE_S
+    return request.action == "copy_object" and "was overwritten or deleted" in request.error_message
 
 
 def create_client(environment, endpoint):
