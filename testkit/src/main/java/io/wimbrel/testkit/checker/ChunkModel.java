@@ -26,6 +26,7 @@ final class ChunkModel {
   /** The recorded health has been below data_pieces at some time since the commit. */
   boolean wasUnavailable;
 
+  long firstWriteTime = Times.NEVER;
   long unreadableMask;
   long verifiedMask;
   int activeGrantCount;

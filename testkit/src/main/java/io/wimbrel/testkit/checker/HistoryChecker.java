@@ -74,6 +74,7 @@ public final class HistoryChecker {
             integrity,
             replicas,
             lostHostWrites,
+            new InterruptedWrites(model, outline),
             new ReplacementCheck(model, outline, findings),
             falseDetections,
             releases,

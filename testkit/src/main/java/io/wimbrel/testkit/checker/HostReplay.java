@@ -33,8 +33,7 @@ final class HostReplay implements EventHandler {
   @Override
   public void handleEvent(HistoryEvent event) {
     switch (event.message()) {
-      case HostPiecesChanged changed ->
-          changePieces(changed, event.timeNanos() > outline.loadingEnd);
+      case HostPiecesChanged changed -> changePieces(changed, event.timeNanos());
       case ScenarioHostsAdded added ->
           added
               .getHostIdsList()
@@ -60,7 +59,8 @@ final class HostReplay implements EventHandler {
     }
   }
 
-  private void changePieces(HostPiecesChanged changed, boolean afterLoading) {
+  private void changePieces(HostPiecesChanged changed, long time) {
+    boolean afterLoading = time > outline.loadingEnd;
     HostPiecesChanged.Change change = changed.getChange();
     if (change == HostPiecesChanged.Change.DROPPED
         || change == HostPiecesChanged.Change.CORRUPTED) {
@@ -78,6 +78,7 @@ final class HostReplay implements EventHandler {
       ChunkModel chunk =
           model.getShard(changed.getShardIds(index)).getChunk(changed.getChunkIds(index));
       int piece = changed.getPieceIndexes(index);
+      chunk.firstWriteTime = Math.min(chunk.firstWriteTime, time);
       switch (change) {
         case STORED -> chunk.copies.addCopy(hostId, piece, getEpoch(changed, index), afterLoading);
         case TRASHED, EXPIRED -> {

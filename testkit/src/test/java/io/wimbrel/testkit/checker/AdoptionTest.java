@@ -58,6 +58,24 @@ final class AdoptionTest {
   }
 
   @Test
+  void acceptsAdoptionOfWriteThatKillInterrupted() {
+    addChunk(9);
+    history.killProcesses("same", "host-0").run();
+    proposePiece(32);
+    history.commitReplacement(1, 1L << 29, List.of(32));
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsAdoptionOfUnrecordedPieceIfKillPrecededUpload() {
+    history.killProcesses("same", "host-0").run();
+    addChunk(9);
+    proposePiece(32);
+    history.commitReplacement(1, 1L << 29, List.of(32));
+    history.assertViolations(Rule.SAFE_REPLACEMENT);
+  }
+
+  @Test
   void rejectsSecondCommitOfOneProposal() {
     addChunk(9);
     adoptPiece(31);
