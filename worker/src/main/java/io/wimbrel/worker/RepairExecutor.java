@@ -57,7 +57,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   void handlePollResponse(PollGrantsResponse response) {
-    stagingPolicy.setUrgentChunksWaiting(response.getUrgentBacklog());
+    stagingPolicy.updateBacklog(response.getUrgentBacklog(), activeCount + response.getGrantsCount());
     applyRetryLimits(response);
     beginGrants(response.getTerm(), response.getGrantsList());
   }
@@ -265,11 +265,13 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   private void retryRepair(ActiveRepair repair) {
-    slots.recordRetry(repair);
+    stagingPolicy.recordWastedRead();
+slots.recordRetry(repair);
     retries.addRepair(repair);
   }
 
   private void failRepair(ActiveRepair repair) {
+stagingPolicy.recordWastedRead();
     finishRepair(repair, GrantResult.newBuilder().setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
   }
 

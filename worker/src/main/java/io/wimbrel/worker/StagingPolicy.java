@@ -8,18 +8,31 @@ import io.wimbrel.transfer.Staging;
  * Thread-safe.
  */
 final class StagingPolicy {
-  /** A clean repair takes 2 of the 4 allowed reads. The other 0.75 remain for faults. */
-  private static final double SPARE_READS_PER_REPAIR = 1.25;
+  /** A clean repair takes 2 of the 4 allowed reads, and always leaves 0.25 for faults. */
+private static final double SPARE_READS_PER_REPAIR = 1.75;
+
+/** The part of those that refills the reserve. */
+private static final double RESERVED_READS_PER_REPAIR = 0.5;
 
   private static final int READS_PER_GRANT = 2;
   private static final int MAX_SPARE_READS = 2 * READS_PER_GRANT;
 
   private double spareReadCount;
-  private boolean urgentChunksWaiting;
+  /** Covers failed attempts, and a crash that wastes the read of every repair in progress. */
+private double reservedReadCount;
 
-  synchronized void setUrgentChunksWaiting(boolean waiting) {
-    urgentChunksWaiting = waiting;
-  }
+private int activeCount;
+private boolean urgentChunksWaiting;
+
+synchronized void updateBacklog(boolean waiting, int activeRepairCount) {
+urgentChunksWaiting = waiting;
+activeCount = activeRepairCount;
+}
+
+/** Records an attempt that read the chunk's record and committed nothing. */
+synchronized void recordWastedRead() {
+reservedReadCount = Math.max(0, reservedReadCount - 1);
+}
 
   /** Returns the staging of a repair that is about to upload. Its later attempts keep it. */
   synchronized Staging chooseStaging(ActiveRepair repair) {
@@ -30,7 +43,9 @@ final class StagingPolicy {
   }
 
   private Staging chooseUrgentStaging() {
-    spareReadCount = Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR);
+    double reservedCount = reservedReadCount < activeCount ? RESERVED_READS_PER_REPAIR : 0;
+reservedReadCount += reservedCount;
+spareReadCount = Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR - reservedCount);
     if (!urgentChunksWaiting) {
       spareReadCount--;
       return Staging.EARLY_COMMIT;
