@@ -46,7 +46,10 @@ final class DefaultChunkWriter implements ChunkWriter {
         plaintext,
         length,
         new WriteOptions(
-            TransferPolicy.BULK_LOAD, pieceCount, pieceCount, context.scheme().getAllPiecesMask()));
+            TransferPolicy.createLoadPolicy(length / context.scheme().dataPieces()),
+            pieceCount,
+            pieceCount,
+            context.scheme().getAllPiecesMask()));
   }
 
   @Override

@@ -57,7 +57,8 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   void handlePollResponse(PollGrantsResponse response) {
-    stagingPolicy.updateBacklog(response.getUrgentBacklog(), activeCount + response.getGrantsCount());
+    stagingPolicy.updateBacklog(
+        response.getUrgentBacklog(), activeCount + response.getGrantsCount());
     applyRetryLimits(response);
     beginGrants(response.getTerm(), response.getGrantsList());
   }
@@ -266,12 +267,12 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private void retryRepair(ActiveRepair repair) {
     stagingPolicy.recordWastedRead();
-slots.recordRetry(repair);
+    slots.recordRetry(repair);
     retries.addRepair(repair);
   }
 
   private void failRepair(ActiveRepair repair) {
-stagingPolicy.recordWastedRead();
+    stagingPolicy.recordWastedRead();
     finishRepair(repair, GrantResult.newBuilder().setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
   }
 

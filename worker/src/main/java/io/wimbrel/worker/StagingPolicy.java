@@ -9,30 +9,31 @@ import io.wimbrel.transfer.Staging;
  */
 final class StagingPolicy {
   /** A clean repair takes 2 of the 4 allowed reads, and always leaves 0.25 for faults. */
-private static final double SPARE_READS_PER_REPAIR = 1.75;
+  private static final double SPARE_READS_PER_REPAIR = 1.75;
 
-/** The part of those that refills the reserve. */
-private static final double RESERVED_READS_PER_REPAIR = 0.5;
+  /** The part of those that refills the reserve. */
+  private static final double RESERVED_READS_PER_REPAIR = 0.5;
 
   private static final int READS_PER_GRANT = 2;
   private static final int MAX_SPARE_READS = 2 * READS_PER_GRANT;
 
   private double spareReadCount;
+
   /** Covers failed attempts, and a crash that wastes the read of every repair in progress. */
-private double reservedReadCount;
+  private double reservedReadCount;
 
-private int activeCount;
-private boolean urgentChunksWaiting;
+  private int activeCount;
+  private boolean urgentChunksWaiting;
 
-synchronized void updateBacklog(boolean waiting, int activeRepairCount) {
-urgentChunksWaiting = waiting;
-activeCount = activeRepairCount;
-}
+  synchronized void updateBacklog(boolean waiting, int activeRepairCount) {
+    urgentChunksWaiting = waiting;
+    activeCount = activeRepairCount;
+  }
 
-/** Records an attempt that read the chunk's record and committed nothing. */
-synchronized void recordWastedRead() {
-reservedReadCount = Math.max(0, reservedReadCount - 1);
-}
+  /** Records an attempt that read the chunk's record and committed nothing. */
+  synchronized void recordWastedRead() {
+    reservedReadCount = Math.max(0, reservedReadCount - 1);
+  }
 
   /** Returns the staging of a repair that is about to upload. Its later attempts keep it. */
   synchronized Staging chooseStaging(ActiveRepair repair) {
@@ -44,8 +45,9 @@ reservedReadCount = Math.max(0, reservedReadCount - 1);
 
   private Staging chooseUrgentStaging() {
     double reservedCount = reservedReadCount < activeCount ? RESERVED_READS_PER_REPAIR : 0;
-reservedReadCount += reservedCount;
-spareReadCount = Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR - reservedCount);
+    reservedReadCount += reservedCount;
+    spareReadCount =
+        Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR - reservedCount);
     if (!urgentChunksWaiting) {
       spareReadCount--;
       return Staging.EARLY_COMMIT;

@@ -11,18 +11,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StagingPolicyTest {
   private static final int ACTIVE_COUNT = 100;
 
-@ParameterizedTest
-@CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})
-  void stagesRepairsAndLeavesMetadataReadsForFaults(double backlogProbability, double failureProbability) {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})
+  void stagesRepairsAndLeavesMetadataReadsForFaults(
+      double backlogProbability, double failureProbability) {
     var policy = new StagingPolicy();
     var random = new Random(1);
     int readCount = 0;
     for (int repairCount = 1; repairCount <= 1000; repairCount++) {
       policy.updateBacklog(random.nextDouble() < backlogProbability, ACTIVE_COUNT);
-if (random.nextDouble() < failureProbability) {
-policy.recordWastedRead();
-readCount++;
-}
+      if (random.nextDouble() < failureProbability) {
+        policy.recordWastedRead();
+        readCount++;
+      }
       readCount +=
           switch (policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), true, 0))) {
             case COMPLETE -> 2;
@@ -32,9 +33,9 @@ readCount++;
       assertThat(policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), false, 0)))
           .isEqualTo(Staging.COMPLETE);
       if (repairCount >= 3 * ACTIVE_COUNT) {
-// A crash now would waste one read of each repair in progress.
-assertThat(readCount + ACTIVE_COUNT).isLessThan(4 * repairCount);
-}
+        // A crash now would waste one read of each repair in progress.
+        assertThat(readCount + ACTIVE_COUNT).isLessThan(4 * repairCount);
+      }
     }
     assertThat(readCount).isGreaterThanOrEqualTo(3000);
   }

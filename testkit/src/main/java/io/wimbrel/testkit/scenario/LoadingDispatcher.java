@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -16,13 +17,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
 /** Divides the loading of a distributed scenario among its workers, as each becomes free. */
 final class LoadingDispatcher {
   private static final Duration TIMEOUT = Duration.ofDays(1);
-  private static final int CALLS_PER_WORKER = 4;
-  private static final int BATCHES_PER_WORKER = 48;
+  private static final int CALLS_PER_WORKER = 10;
+  private static final int BATCHES_PER_WORKER = 64;
 
   private final RemoteProcesses processes;
   private final List<Subscriber> subscribers;
@@ -117,10 +119,11 @@ final class LoadingDispatcher {
             FileLoaderServiceGrpc.getLoadFilesMethod(),
             request,
             TIMEOUT);
-    Waits.waitUntil(
-        worker.name() + " has loaded its files",
-        TIMEOUT,
-        () -> response.isDone() || processes.isLost(worker));
+    var completion = new CountDownLatch(1);
+    var _ = response.whenComplete((_, _) -> completion.countDown());
+    while (!response.isDone() && !processes.isLost(worker)) {
+      var _ = Uninterruptibles.awaitUninterruptibly(completion, Duration.ofSeconds(1));
+    }
     if (response.isCompletedExceptionally()) {
       processes.awaitHeartbeat(worker);
     }

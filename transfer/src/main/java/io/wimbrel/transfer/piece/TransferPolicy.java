@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.piece;
 
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
@@ -34,21 +35,29 @@ public record TransferPolicy(
   public static final TransferPolicy CLIENT_WRITE =
       new TransferPolicy(Priority.CLIENT, 100, 3, 3, true, 0);
 
-  /** Only failed requests are replaced. */
-  public static final TransferPolicy BULK_LOAD =
-      new TransferPolicy(
-          new Priority(TrafficClass.REPAIR, ErasureScheme.MAX_TOTAL_PIECES),
-          TimeUnit.HOURS.toMillis(1),
-          1,
-          1,
-          true,
-          0);
-
   /** Stretches the delay while the stall may be in this process instead of at one host. */
   private static final int NO_MEDIAN_FACTOR = 4;
 
   public static TransferPolicy selectReadPolicy(int sealedBytes) {
     return Frame.isSliced(sealedBytes) ? CLIENT_READ : INLINE_CLIENT_READ;
+  }
+
+  /**
+   * Places pieces evenly. Only large ones are hedged, so that the slowest of thousands of hosts
+   * does not set the rate of the whole load.
+   */
+  public static TransferPolicy createLoadPolicy(int pieceBytes) {
+    long hedgeDelayMs =
+        pieceBytes > LinkScheduler.MAX_SLICE_BYTES
+            ? TimeUnit.SECONDS.toMillis(1)
+            : TimeUnit.HOURS.toMillis(1);
+    return new TransferPolicy(
+        new Priority(TrafficClass.REPAIR, ErasureScheme.MAX_TOTAL_PIECES),
+        hedgeDelayMs,
+        3,
+        1,
+        true,
+        0);
   }
 
   public static TransferPolicy createRepairPolicy(Priority priority, boolean awaitsOfflineHosts) {
