@@ -62,6 +62,10 @@ public final class JvmSettings {
       // One optimizing compiler thread would delay a new worker's full throughput by about 2 s.
       options.add("-XX:CICompilerCount=2");
     }
+    if (role == Role.METADATA) {
+      // Each scan leaves freed cache blocks in other malloc arenas; see journal/loss-report.md.
+      options.add("-XX:TrimNativeHeapInterval=60000");
+    }
     if (role == Role.GATEWAY) {
       // A gateway's code runs continuously, so it restores the JDK's inlining limits.
       options.addAll(
