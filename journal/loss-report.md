@@ -57,6 +57,6 @@ So the counters that we had rejected were needed. They cover files and bytes onl
 
 ### Memory
 
-Commands stayed below 300 MiB resident, and the process that served the API below 750 MiB. But the metadata node grew by about 500 MiB per scan, from 3.9 to 8.7 GiB. We first suspected the heap, which was only part of it: trimming the native heap freed 2 GiB. The likely cause is that each scan refills the block cache from other threads, and so from other `malloc` arenas.
+Commands stayed below 300 MiB resident, and the process that served the API below 750 MiB. But the metadata node grew by about 500 MiB per scan, from 3.8 to 8.5 GiB. We first suspected the heap, which was only part of it: trimming the native heap freed 2 GiB. The likely cause is that each scan refills the block cache from other threads, and so from other `malloc` arenas.
 
 Metadata nodes now trim once a minute. Over six consecutive reports and an fsck, the node reached 5.3 GiB and returned to 2.6 to 3.6 GiB after each trim. A trim took 0.5 to 2.4 s on its own thread; its effect on request latency was not measured. Scans that bypass the block cache were not tried, because index blocks share it.
