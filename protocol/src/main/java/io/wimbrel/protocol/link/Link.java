@@ -15,7 +15,7 @@ public record Link(LinkScheduler inbound, LinkScheduler outbound) {
       new RateController.Settings(
           3 * RateController.TARGET_DELAY_NANOS / 2,
           4,
-          5 * LinkScheduler.MIN_SLICE_BYTES / 4,
+          5 * RateController.MIN_QUEUE_BYTES / 4,
           256 << 20,
           2);
 

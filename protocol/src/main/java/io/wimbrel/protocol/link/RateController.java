@@ -30,6 +30,9 @@ final class RateController {
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
+  /** The target queue and the slice of a slow link, where a shorter queue cannot be measured. */
+  static final int MIN_QUEUE_BYTES = 3 * LinkScheduler.MIN_SLICE_BYTES / 2;
+
   /** These durations are multiples of the target delay. */
   private static final double INTERVAL_LENGTH = 2.5;
 
@@ -174,9 +177,8 @@ final class RateController {
     }
   }
 
-  /** On a slow link, a shorter queue than one slice cannot be measured. */
   private double getTargetNanos() {
-    return Math.max((double) TARGET_DELAY_NANOS, 1.5 * LinkScheduler.MIN_SLICE_BYTES / capacity);
+    return Math.max((double) TARGET_DELAY_NANOS, MIN_QUEUE_BYTES / capacity);
   }
 
   private double getProvenBytes() {
