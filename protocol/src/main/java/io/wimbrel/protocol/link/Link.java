@@ -3,7 +3,7 @@ package io.wimbrel.protocol.link;
 /** The schedulers of both directions of one host's, worker's or gateway's network link. */
 public record Link(LinkScheduler inbound, LinkScheduler outbound) {
   private static final RateController.Settings HOST_SETTINGS =
-      new RateController.Settings(0, 1, 0, 256 << 10, 1);
+      new RateController.Settings(0, 1, 0, 32 << 10, 256 << 10, 1);
 
   /**
    * A client exchanges pieces with tens of hosts at once. Its delay samples include their queues,
@@ -16,6 +16,7 @@ public record Link(LinkScheduler inbound, LinkScheduler outbound) {
           3 * RateController.TARGET_DELAY_NANOS / 2,
           4,
           5 * RateController.MIN_QUEUE_BYTES / 4,
+          256 << 20,
           256 << 20,
           2);
 

@@ -17,14 +17,16 @@ final class RateController {
    * @param peerDelayNanos delay up to this is attributed to the peers' links
    * @param minFlowCount a queue stands only if this many flows meet it
    * @param minSampleBytes a flow counts only with a slice of this size
-   * @param initialWindowBytes the most bytes that enter an idle link before one has arrived
+   * @param minIdleWindowBytes the bytes that enter a new link before one has arrived
+   * @param maxIdleWindowBytes the same for an idle link that has delivered without stalls
    * @param idleGrowth the factor by which the capacity rises in each idle second
    */
   record Settings(
       long peerDelayNanos,
       int minFlowCount,
       int minSampleBytes,
-      int initialWindowBytes,
+      int minIdleWindowBytes,
+      int maxIdleWindowBytes,
       double idleGrowth) {}
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
@@ -66,6 +68,7 @@ final class RateController {
   /** How long the rate has limited the flows without building a queue. */
   private double probingNanos;
 
+  private int idleWindowBytes;
   private long deliveryTimeNanos;
   private boolean idle = true;
   private boolean measured;
@@ -87,6 +90,7 @@ final class RateController {
   RateController(Settings settings, long nowNanos) {
     this.settings = settings;
     queue = new QueueMeter(settings);
+    idleWindowBytes = settings.minIdleWindowBytes();
     deliveredBytes = new DecayingSum(ADAPTATION_NANOS, nowNanos);
     deliveryTimeNanos = nowNanos;
   }
@@ -143,6 +147,14 @@ final class RateController {
     idle = true;
   }
 
+  /**
+   * Records that a flow has left the window without a delivery. Its bytes may wait in this link's
+   * queue, which would otherwise grow by a full window with each such flow.
+   */
+  void markStalled() {
+    idleWindowBytes = Math.max(settings.minIdleWindowBytes(), idleWindowBytes / 2);
+  }
+
   /** Records the time from a grant until its delivery was known. Retransmissions inflate it. */
   void recordLatency(long sampleNanos) {
     double boundedNanos =
@@ -157,6 +169,7 @@ final class RateController {
     long elapsedNanos = Math.max(0, nowNanos - deliveryTimeNanos);
     deliveryTimeNanos += elapsedNanos;
     deliveredBytes.addValue(byteCount, deliveryTimeNanos);
+    idleWindowBytes = Math.min(settings.maxIdleWindowBytes(), idleWindowBytes + byteCount / 4);
     if (idle) {
       idle = false;
       queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
@@ -182,7 +195,7 @@ final class RateController {
   }
 
   private double getProvenBytes() {
-    return settings.initialWindowBytes() + 2 * deliveredBytes.getLastSum();
+    return idleWindowBytes + 2 * deliveredBytes.getLastSum();
   }
 
   private void finishRound(double rate) {
