@@ -122,7 +122,6 @@ final class RepairExecutor implements RepairRetries.Listener {
         repair.admission = begun;
 
         slots.resizeReservation(repair, estimateMemoryBytes(repair));
-        budget.recordStart(repair.reservedBytes);
         startTransfer(repair, response.getEpoch());
       } else {
         finishRefusedRepair(repair, begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
@@ -224,7 +223,7 @@ final class RepairExecutor implements RepairRetries.Listener {
     }
     if (result.commit().getReplacementsCount() > 0) {
       budget.recordSuccess(
-          repair.reservedBytes, nowNanos - repair.grantedNanos, result.serviceNanos(), nowNanos);
+          nowNanos - repair.grantedNanos, result.serviceNanos(), nowNanos);
     }
     RepairAttempt attempt =
         RepairAttempt.newBuilder()

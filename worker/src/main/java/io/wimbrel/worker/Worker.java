@@ -62,7 +62,7 @@ public final class Worker {
         environment
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
-    budget = new RepairBudget(environment.getTimeNanos());
+    budget = new RepairBudget(config.pieceBytes(), environment.getTimeNanos());
     slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes, budget);
     executor = new RepairExecutor(environment, slots, budget, failures, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;

@@ -16,7 +16,7 @@ class RepairBudgetTest {
   @ParameterizedTest
   @CsvSource({"1, 40", "10, 4", "1, 400", "30, 1"})
   void keepsABottleneckBusyWithABoundedWait(double serviceS, double repairsPerS) {
-    var budget = new RepairBudget(0);
+    var budget = new RepairBudget(1000, 0);
     Queue<Repair> running = new ArrayDeque<>();
     long serviceNanos = (long) (serviceS * 1e9);
     long nowNanos = 0;
@@ -26,11 +26,10 @@ class RepairBudgetTest {
       while (running.size() < budget.getLimit(true, nowNanos)) {
         freeNanos = Math.max(freeNanos, nowNanos) + (long) (1e9 / repairsPerS);
         running.add(new Repair(nowNanos, freeNanos + serviceNanos));
-        budget.recordStart(1000);
       }
       Repair repair = running.remove();
       nowNanos = repair.endNanos();
-      budget.recordSuccess(1000, nowNanos - repair.startNanos(), serviceNanos, nowNanos);
+      budget.recordSuccess(nowNanos - repair.startNanos(), serviceNanos, nowNanos);
       finished.add(repair);
     }
 
