@@ -64,6 +64,14 @@ public final class LinkScheduler {
     return controller.getSliceBytes();
   }
 
+  /**
+   * Returns the delay that this link's queue adds to the slices of all peers. A peer that took it
+   * for its own would lower its rate, and delay the urgent flows too.
+   */
+  public synchronized long getSharedDelayNanos() {
+    return controller.getSharedDelayNanos();
+  }
+
   /** Returns what a new flow of byteCount bytes would meet. */
   public synchronized LinkLoad computeLoad(Priority priority, int byteCount) {
     long nowNanos = timer.getTimeNanos();

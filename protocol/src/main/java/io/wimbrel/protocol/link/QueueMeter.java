@@ -29,6 +29,11 @@ final class QueueMeter {
     return computeOwnDelay(standingDelayNanos);
   }
 
+  /** Returns the whole standing delay, if several flows show a queue on this link; otherwise 0. */
+  long getSharedDelayNanos() {
+    return settings.minFlowCount() > 1 && getQueueNanos() > 0 ? standingDelayNanos : 0;
+  }
+
   /** Records the first slice on an idle link, which meets no queue of this link's own making. */
   void recordFirstDelay(long delayNanos, long nowNanos) {
     standingDelayNanos = delayNanos;

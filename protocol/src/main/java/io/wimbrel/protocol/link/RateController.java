@@ -19,6 +19,7 @@ final class RateController {
    * @param minSampleBytes a flow counts only with a slice of this size
    * @param minIdleWindowBytes the bytes that enter a new link before one has arrived
    * @param maxIdleWindowBytes the same for an idle link that has delivered without stalls
+   * @param windowGain the bytes in flight, as a multiple of those delivered in one latency
    * @param idleGrowth the factor by which the capacity rises in each idle second
    */
   record Settings(
@@ -27,6 +28,7 @@ final class RateController {
       int minSampleBytes,
       int minIdleWindowBytes,
       int maxIdleWindowBytes,
+      double windowGain,
       double idleGrowth) {}
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
@@ -50,6 +52,8 @@ final class RateController {
   private static final double MAX_CAPACITY = 100;
   private static final double MIN_GAIN = 0.5;
   private static final double MAX_GAIN = 2;
+
+  private static final double BUSY_RATE_FRACTION = 0.6;
 
   /** A delay that outlasts a fall of the delivery rate to this fraction is external. */
   private static final double EXTERNAL_RATE_FRACTION = 0.8;
@@ -111,7 +115,7 @@ final class RateController {
   double getWindowBytes() {
     return Math.min(
         getProvenBytes() * Math.max(1, 2 * latencyNanos / ADAPTATION_NANOS),
-        2 * capacity * (latencyNanos + probingNanos));
+        settings.windowGain() * capacity * (latencyNanos + probingNanos));
   }
 
   /** A slice lasts the target delay, because each costs a receipt and credit at both ends. */
@@ -126,6 +130,12 @@ final class RateController {
    */
   double getStallTimeoutNanos() {
     return 2 * (latencyNanos + queue.getQueueNanos());
+  }
+
+  /** A link that was not busy has no queue of its own, whatever the flows of one burst share. */
+  long getSharedDelayNanos() {
+    double rate = deliveredBytes.getLastSum() / ADAPTATION_NANOS;
+    return rate > BUSY_RATE_FRACTION * capacity ? queue.getSharedDelayNanos() : 0;
   }
 
   /** Returns the measured capacity, or 0 if it is unknown. */

@@ -149,8 +149,8 @@ public record Frame(
     return type == Type.DATA ? Type.DATA_SLICE : Type.SLICE;
   }
 
-  Frame createSlice(int offset, int length) {
-    return new Frame(getSliceType(), priority, sequence, NO_KEY, offset, 0, length);
+  Frame createSlice(int offset, int length, long senderDelayNanos) {
+    return new Frame(getSliceType(), priority, sequence, NO_KEY, offset, senderDelayNanos, length);
   }
 
   public Frame withSequence(long newSequence) {

@@ -127,9 +127,9 @@ public final class PayloadReceiver {
     Stream stream = requireNonNull(streams.get(slice.sequence()));
     Payload payload = requireNonNull(stream.payload);
     stream.receivedBytes += slice.payloadLength();
-    stream.flow.recordDelivery(stream.receivedBytes, queueNanos, 0);
+    stream.flow.recordDelivery(stream.receivedBytes, queueNanos - slice.secondArgument(), 0);
     session.writeControlFrame(
-        Frame.Type.RECEIPT, stream.sequence, stream.receivedBytes, queueNanos);
+        Frame.Type.RECEIPT, stream.sequence, stream.receivedBytes, Math.max(0, queueNanos - scheduler.getSharedDelayNanos()));
     session.reportProgress(stream.sequence, stream.receivedBytes);
     if (stream.receivedBytes == payload.target().getLength()) {
       closeStream(stream.sequence);

@@ -13,16 +13,18 @@ class QueueMeterTest {
 
   private final QueueMeter meter =
       new QueueMeter(
-          new RateController.Settings(PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1));
+          new RateController.Settings(PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1, 1));
   private long nowNanos;
 
   @Test
   void delayThatSeveralFlowsShareIsAQueue() {
     recordSlices(3, MIN_SAMPLE_BYTES);
     assertThat(meter.getQueueNanos()).isZero();
+    assertThat(meter.getSharedDelayNanos()).isZero();
 
     recordSlices(1, MIN_SAMPLE_BYTES);
     assertThat(meter.getQueueNanos()).isEqualTo(DELAY_NANOS - PEER_DELAY_NANOS);
+    assertThat(meter.getSharedDelayNanos()).isEqualTo(DELAY_NANOS);
   }
 
   @Test

@@ -97,18 +97,20 @@ final class SimulatedLink {
             LinkScheduler.chooseSliceLength(flow.getGrantedBytes() - sentBytes, sliceBytes);
         sentBytes += length;
         int offset = sentBytes;
-        sender.sendFrame(receiver, length, delayNanos -> receiveSlice(offset, delayNanos));
+        long sharedNanos = sender.link.outbound().getSharedDelayNanos();
+        sender.sendFrame(receiver, length, delayNanos -> receiveSlice(offset, delayNanos, sharedNanos));
       }
     }
 
-    private void receiveSlice(int offset, long delayNanos) {
+    private void receiveSlice(int offset, long delayNanos, long senderDelayNanos) {
       receivedBytes = offset;
-      requireNonNull(inboundFlow).recordDelivery(offset, delayNanos, 0);
+      requireNonNull(inboundFlow).recordDelivery(offset, delayNanos - senderDelayNanos, 0);
+      long reportedNanos = delayNanos - receiver.link.inbound().getSharedDelayNanos();
       receiver.sendFrame(
           sender,
           0,
           receiptDelayNanos ->
-              requireNonNull(outboundFlow).recordDelivery(offset, delayNanos, receiptDelayNanos));
+              requireNonNull(outboundFlow).recordDelivery(offset, reportedNanos, receiptDelayNanos));
       if (offset == totalBytes) {
         arrivalListener.run();
       }
