@@ -15,17 +15,26 @@ final class LatencyWindow {
 
   private long[] sortedNanos = {0};
   private int sampleCount;
+  private long lastSentNanos;
   private long lastAnswerNanos;
 
   void addSample(long sentNanos, long answerNanos) {
-    if (sampleCount == 0 || answerNanos - lastAnswerNanos >= BURST_NANOS) {
+    if (sampleCount == 0 || !continuesBurst(sentNanos, answerNanos)) {
       System.arraycopy(samplesNanos, 0, samplesNanos, 1, CAPACITY - 1);
       sampleCount = Math.min(CAPACITY, sampleCount + 1);
     }
     samplesNanos[0] = answerNanos - sentNanos;
+    lastSentNanos = sentNanos;
     lastAnswerNanos = answerNanos;
     sortedNanos = Arrays.copyOf(samplesNanos, sampleCount);
     Arrays.sort(sortedNanos);
+  }
+
+  /** A slow link spreads the burst after a long stall, but less than its probes were spread. */
+  private boolean continuesBurst(long sentNanos, long answerNanos) {
+    long gapNanos = answerNanos - lastAnswerNanos;
+    return gapNanos < BURST_NANOS
+        || (lastAnswerNanos - sentNanos > HostObservation.CONFIRMATION_NANOS && gapNanos < (sentNanos - lastSentNanos) / 2);
   }
 
   /** Makes the next sample replace all earlier ones. */

@@ -175,6 +175,22 @@ class ProbeTrackerTest {
     assertThat(hosts.getFirst().getStatus().getBootId()).isEqualTo(2);
   }
 
+  @Test
+  void answersThatWereHeldDuringAnOutageDoNotPostponeTheNextDetection() {
+    long startMs = nowMs;
+    long returnMs = startMs + 25_000;
+    // The held answers cross a slow link 50 ms apart.
+    latencyMs = hostId -> hostId == 1 ? (int) (returnMs + (nowMs - startMs) / 40 - nowMs) : 20;
+    advanceTime(25_000);
+    latencyMs = hostId -> hostId == 1 ? SILENT : 20;
+    advanceTime(1000);
+    assertThat(hosts.getFirst().getStatus().getOnline()).isTrue();
+
+    advanceTime(8000);
+
+    assertThat(hosts.getFirst().getStatus().getOnline()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 20, 5000", "26, 20, 3000", "99, 20, 3000", "3, 2000, 12000"})
   void commitsOutageOfAnySize(int survivorCount, int survivorLatencyMs, int timeoutMs) {
