@@ -6,11 +6,40 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairBudgetTest {
   private record Repair(long startNanos, long endNanos) {}
+
+  @Test
+  void firstRepairsOfLargePiecesDoNotAssumeFastHosts() {
+    var large = new RepairBudget(1_000_000, 0);
+    var small = new RepairBudget(1000, 0);
+    large.setHostShare(10, 0);
+    small.setHostShare(10, 0);
+
+    assertThat(large.getLimit(true, 0)).isEqualTo(50);
+    assertThat(small.getLimit(true, 0)).isEqualTo(240);
+  }
+
+  @Test
+  void smallRepairsAmongLargeOnesDoNotMultiplyTheBudget() {
+    var budget = new RepairBudget(1_000_000, 0);
+    long nowNanos = 0;
+    for (int index = 0; index < 500; index++) {
+      nowNanos += 100_000_000;
+      budget.recordSuccess(6_000_000_000L, 2_000_000_000L, nowNanos);
+    }
+    int limit = budget.getLimit(true, nowNanos);
+
+    for (int index = 0; index < 30; index++) {
+      budget.recordSuccess(100_000_000, 50_000_000, nowNanos);
+    }
+
+    assertThat(budget.getLimit(true, nowNanos)).isBetween(limit, limit * 5 / 4);
+  }
 
   /** Repairs take serviceS on idle links, and a bottleneck passes repairsPerS of them. */
   @ParameterizedTest
