@@ -220,6 +220,8 @@ final class RateController {
         capacity = 1.5 * sustainedRate;
         adaptationNanos = 2 * roundNanos;
         measured = true;
+        // The former capacity must not return as that of a link with external delay.
+        congestedCapacity = 0;
       } else {
         capacity = average;
       }

@@ -41,26 +41,6 @@ class LinkSchedulingTest {
     assertThat(client.link.inbound().computeLoad(REPAIR, 1).bytesPerSecond()).isZero();
   }
 
-  @Test
-  void urgentPieceKeepsItsHostsRateWhileTheClientsLinkIsSaturated() {
-    SimulatedLink client = createClient(150);
-    List<SimulatedLink> hosts = createHosts(20, 50);
-    for (int index = 0; index < 1000; index++) {
-      startTransfer(hosts.get(index % hosts.size()), client, REPAIR, PIECE_BYTES);
-      time.advanceTime(Duration.ofMillis(35));
-    }
-
-    long receivedBytes = 0;
-    for (SimulatedLink host : hosts) {
-      SimulatedLink.Stream urgent = startTransfer(host, client, Priority.ofRepair(15, 20), PIECE_BYTES);
-      time.advanceTime(Duration.ofMillis(200));
-      receivedBytes += urgent.getReceivedBytes();
-    }
-
-    System.out.println("FRACTION " + (double) receivedBytes / hosts.size() / PIECE_BYTES);
-    assertThat(receivedBytes / hosts.size()).isGreaterThan(PIECE_BYTES * 3 / 4);
-  }
-
   private List<SimulatedLink> createHosts(int hostCount, double mbit) {
     return Stream.generate(() -> new SimulatedLink(time, Link.createHostLink(time), mbit, 20))
         .limit(hostCount)

@@ -13,6 +13,9 @@ public final class LinkObservations {
   /** More urgent requests that arrive later make any report wrong by a factor up to this one. */
   private static final double TOLERATED_ERROR_FACTOR = 2;
 
+  /** Bounds a sample, so that a few correct reports outweigh one that was far too low. */
+  private static final double MAX_ERROR_STEP = 8;
+
   /** The means over all hosts, for one direction. */
   static final class Fleet {
     private final DurationEstimate.FleetMean inline = new DurationEstimate.FleetMean(false);
@@ -76,7 +79,8 @@ public final class LinkObservations {
 
   /** Records that a request took factor times as long as the host's report predicted. */
   public void recordReportError(TrafficClass trafficClass, double factor, long nowNanos) {
-    error.addSample(trafficClass, factor, nowNanos);
+    double maxHostFactor = MAX_ERROR_STEP * error.getFactor(trafficClass, nowNanos);
+    error.addSample(trafficClass, Math.min(factor, maxHostFactor), nowNanos);
     // The bound keeps one host from raising the tolerance for all.
     double maxFactor = TOLERATED_ERROR_FACTOR * getFleetErrorFactor(trafficClass, nowNanos);
     fleet.error.addSample(trafficClass, Math.min(factor, maxFactor), nowNanos);

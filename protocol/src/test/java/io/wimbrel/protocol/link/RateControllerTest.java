@@ -1,0 +1,31 @@
+package io.wimbrel.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RateControllerTest {
+  private static final int SLICE_BYTES = 25_000;
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long QUEUE_NANOS = Duration.ofMillis(60).toNanos();
+  private static final long BYTES_PER_SECOND = 2_500_000;
+
+  /** TCP bounds the queue of a new link, so the delay is constant like that of other traffic. */
+  @Test
+  void newLinkWithAConstantQueueReportsItsMeasuredRate() {
+    var controller =
+        new RateController(new RateController.Settings(0, 1, 0, 1 << 16, 1 << 16, 2, 1), 0);
+    var flow = new Flow(null, Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
+    controller.recordDelivery(flow, SLICE_BYTES, 0, 0);
+
+    long nowNanos = 0;
+    while (nowNanos < 50 * SLICE_NANOS) {
+      nowNanos += SLICE_NANOS;
+      controller.recordDelivery(flow, SLICE_BYTES, QUEUE_NANOS, nowNanos);
+    }
+
+    assertThat(controller.getBytesPerSecond(nowNanos))
+        .isBetween(BYTES_PER_SECOND, 2 * BYTES_PER_SECOND);
+  }
+}
