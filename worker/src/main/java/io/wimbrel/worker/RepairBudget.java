@@ -41,6 +41,7 @@ final class RepairBudget {
   /** Its rate is the number of repairs that idle links would need for the recent throughput. */
   private final DecayingSum finishedServiceNanos;
 
+  private double meanChunkBytes;
   private double meanDurationNanos;
   private double hostShare;
   private long pieceNanos;
@@ -55,16 +56,17 @@ final class RepairBudget {
    * takes; 0 if unknown.
    */
   void setHostShare(double repairCount, long pieceTransferNanos) {
-    pieceNanos =
-        pieceTransferNanos == 0 && meanDurationNanos == 0 ? assumedPieceNanos : pieceTransferNanos;
+    pieceNanos = pieceTransferNanos;
     hostShare = repairCount;
   }
 
   int getLimit(boolean urgent, long nowNanos) {
     Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
+    long downloadNanos =
+        urgent && pieceNanos == 0 && meanDurationNanos == 0 ? assumedPieceNanos : pieceNanos;
     double downloadsPerHost =
         Math.clamp(
-            (double) depth.hostQueue().toNanos() / Math.max(1, pieceNanos),
+            (double) depth.hostQueue().toNanos() / Math.max(1, downloadNanos),
             1,
             depth.maxDownloadsPerHost());
     double repairCount = downloadsPerHost * hostShare + DURATION_FACTOR * finishedServiceNanos.getRatePerNano(nowNanos);
@@ -72,10 +74,11 @@ final class RepairBudget {
   }
 
   /** Records a repair that took durationNanos, and would have taken serviceNanos on idle links. */
-  void recordSuccess(long durationNanos, long serviceNanos, long nowNanos) {
+  void recordSuccess(int chunkBytes, long durationNanos, long serviceNanos, long nowNanos) {
     finishedServiceNanos.addValue(Math.max(MIN_DURATION_NANOS, (double) serviceNanos), nowNanos);
     // A few small repairs must not shorten the average of the large ones that fill the links.
-    double weight = SAMPLE_WEIGHT * Math.min(1, durationNanos / Math.max(1, meanDurationNanos));
+    double weight = SAMPLE_WEIGHT * Math.clamp(chunkBytes / Math.max(1, meanChunkBytes), 0.1, 1);
+    meanChunkBytes = MovingAverage.addSample(meanChunkBytes, chunkBytes, weight);
     meanDurationNanos = MovingAverage.addSample(meanDurationNanos, durationNanos, weight);
     // Repairs that begin together end together, so a shorter average would inflate the rate.
     finishedServiceNanos.setTimeConstant(Math.max(MIN_DURATION_NANOS, meanDurationNanos));

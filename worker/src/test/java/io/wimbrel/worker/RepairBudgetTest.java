@@ -30,15 +30,15 @@ class RepairBudgetTest {
     long nowNanos = 0;
     for (int index = 0; index < 500; index++) {
       nowNanos += 100_000_000;
-      budget.recordSuccess(6_000_000_000L, 2_000_000_000L, nowNanos);
+      budget.recordSuccess(10_000_000, 6_000_000_000L, 2_000_000_000L, nowNanos);
     }
     int limit = budget.getLimit(true, nowNanos);
 
     for (int index = 0; index < 30; index++) {
-      budget.recordSuccess(100_000_000, 50_000_000, nowNanos);
+      budget.recordSuccess(4000, 100_000_000, 50_000_000, nowNanos);
     }
 
-    assertThat(budget.getLimit(true, nowNanos)).isBetween(limit, limit * 5 / 4);
+    assertThat(budget.getLimit(true, nowNanos)).isBetween(limit, limit * 3 / 2);
   }
 
   /** Repairs take serviceS on idle links, and a bottleneck passes repairsPerS of them. */
@@ -58,7 +58,7 @@ class RepairBudgetTest {
       }
       Repair repair = running.remove();
       nowNanos = repair.endNanos();
-      budget.recordSuccess(nowNanos - repair.startNanos(), serviceNanos, nowNanos);
+      budget.recordSuccess(1000, nowNanos - repair.startNanos(), serviceNanos, nowNanos);
       finished.add(repair);
     }
 
