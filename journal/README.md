@@ -17,6 +17,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 ## Transfers and coding
 
 - [Link scheduling](link-scheduling.md)
+- [Slow, new and capped links](other-links.md)
 - [The piece protocol](piece-protocol.md)
 - [The cost of moving pieces](piece-path-cost.md)
 - [Repair throughput](repair-throughput.md)

@@ -6,9 +6,9 @@ import java.time.Duration;
 
 /**
  * The admission rule: how many repairs a worker may have in progress. By Little's law, a budget of
- * twice the repairs that finish in one unloaded repair duration keeps the bottleneck busy,
- * and lets a repair wait for only a few such durations. Until repairs finish, the budget is the
- * worker's share of a few downloads per host.
+ * twice the repairs that finish in one unloaded repair duration keeps the bottleneck busy, and lets
+ * a repair wait for only a few such durations. Until repairs finish, the budget is the worker's
+ * share of a few downloads per host.
  */
 final class RepairBudget {
   private static final int MIN_REPAIR_COUNT = 4;
@@ -69,7 +69,9 @@ final class RepairBudget {
             (double) depth.hostQueue().toNanos() / Math.max(1, downloadNanos),
             1,
             depth.maxDownloadsPerHost());
-    double repairCount = downloadsPerHost * hostShare + DURATION_FACTOR * finishedServiceNanos.getRatePerNano(nowNanos);
+    double repairCount =
+        downloadsPerHost * hostShare
+            + DURATION_FACTOR * finishedServiceNanos.getRatePerNano(nowNanos);
     return Math.clamp((long) Math.ceil(repairCount), MIN_REPAIR_COUNT, MAX_REPAIR_COUNT);
   }
 

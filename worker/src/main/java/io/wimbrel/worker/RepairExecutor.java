@@ -223,7 +223,10 @@ final class RepairExecutor implements RepairRetries.Listener {
     }
     if (result.commit().getReplacementsCount() > 0) {
       budget.recordSuccess(
-          repair.admission.getRecord().getLength(), nowNanos - repair.grantedNanos, result.serviceNanos(), nowNanos);
+          repair.admission.getRecord().getLength(),
+          nowNanos - repair.grantedNanos,
+          result.serviceNanos(),
+          nowNanos);
     }
     RepairAttempt attempt =
         RepairAttempt.newBuilder()

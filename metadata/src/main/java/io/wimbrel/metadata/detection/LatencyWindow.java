@@ -34,7 +34,8 @@ final class LatencyWindow {
   private boolean continuesBurst(long sentNanos, long answerNanos) {
     long gapNanos = answerNanos - lastAnswerNanos;
     return gapNanos < BURST_NANOS
-        || (lastAnswerNanos - sentNanos > HostObservation.CONFIRMATION_NANOS && gapNanos < (sentNanos - lastSentNanos) / 2);
+        || (lastAnswerNanos - sentNanos > HostObservation.CONFIRMATION_NANOS
+            && gapNanos < (sentNanos - lastSentNanos) / 2);
   }
 
   /** Makes the next sample replace all earlier ones. */

@@ -129,7 +129,10 @@ public final class PayloadReceiver {
     stream.receivedBytes += slice.payloadLength();
     stream.flow.recordDelivery(stream.receivedBytes, queueNanos - slice.secondArgument(), 0);
     session.writeControlFrame(
-        Frame.Type.RECEIPT, stream.sequence, stream.receivedBytes, Math.max(0, queueNanos - scheduler.getSharedDelayNanos()));
+        Frame.Type.RECEIPT,
+        stream.sequence,
+        stream.receivedBytes,
+        Math.max(0, queueNanos - scheduler.getSharedDelayNanos()));
     session.reportProgress(stream.sequence, stream.receivedBytes);
     if (stream.receivedBytes == payload.target().getLength()) {
       closeStream(stream.sequence);

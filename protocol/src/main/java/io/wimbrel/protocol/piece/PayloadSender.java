@@ -169,7 +169,8 @@ public final class PayloadSender {
     int length =
         LinkScheduler.chooseSliceLength(
             unsentBytes, Math.min(stream.peerSliceBytes, scheduler.getSliceBytes()));
-    Frame slice = payload.head().createSlice(stream.sentBytes, length, scheduler.getSharedDelayNanos());
+    Frame slice =
+        payload.head().createSlice(stream.sentBytes, length, scheduler.getSharedDelayNanos());
     stream.sentBytes += length;
     if (!payload.source().writeSlice(session.getWriter(), slice)) {
       closeStream(stream.sequence);

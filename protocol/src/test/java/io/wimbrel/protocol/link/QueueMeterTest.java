@@ -13,7 +13,8 @@ class QueueMeterTest {
 
   private final QueueMeter meter =
       new QueueMeter(
-          new RateController.Settings(PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1, 1));
+          new RateController.Settings(
+              PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1, 1));
   private long nowNanos;
 
   @Test

@@ -98,7 +98,8 @@ final class SimulatedLink {
         sentBytes += length;
         int offset = sentBytes;
         long sharedNanos = sender.link.outbound().getSharedDelayNanos();
-        sender.sendFrame(receiver, length, delayNanos -> receiveSlice(offset, delayNanos, sharedNanos));
+        sender.sendFrame(
+            receiver, length, delayNanos -> receiveSlice(offset, delayNanos, sharedNanos));
       }
     }
 
@@ -110,7 +111,8 @@ final class SimulatedLink {
           sender,
           0,
           receiptDelayNanos ->
-              requireNonNull(outboundFlow).recordDelivery(offset, reportedNanos, receiptDelayNanos));
+              requireNonNull(outboundFlow)
+                  .recordDelivery(offset, reportedNanos, receiptDelayNanos));
       if (offset == totalBytes) {
         arrivalListener.run();
       }
