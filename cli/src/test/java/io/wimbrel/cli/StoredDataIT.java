@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Opens data that earlier builds wrote, with nodes started by {@code wimbrel server}. Each archive
@@ -35,8 +36,16 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(
-    strings = {"cluster-0.1.0.zip", "cluster-shard-format-3.zip", "cluster-feature-level-1.zip"})
+    strings = {
+      "cluster-0.1.0.zip",
+      "cluster-shard-format-3.zip",
+      "cluster-feature-level-1.zip",
+      StoredDataIT.LEVEL_2_ARCHIVE
+    })
 class StoredDataIT {
+  /** Its cluster had an outage whose hosts returned, and a key rotation. */
+  static final String LEVEL_2_ARCHIVE = "cluster-feature-level-2.zip";
+
   // The stored Raft configuration and host records contain these addresses.
   private static final String METADATA_ADDRESS = "127.0.0.1:1731";
   private static final String FIRST_HOST_ADDRESS = "127.0.0.1:1740";
@@ -116,6 +125,15 @@ class StoredDataIT {
         .until(
             () -> client.refreshSnapshot().getFeatureLevel() == FeatureLevels.getSupportedLevel());
     assertFilesIntact(bucket, client);
+    if (archiveName.equals(LEVEL_2_ARCHIVE)) {
+      assertThat(runQuery("status").get("surplus_pieces").asLong()).isPositive();
+      assertThat(runQuery("incidents")).anyMatch(incident -> incident.get("hosts").size() == 16);
+      assertThat(runQuery("actions").toString()).contains("subscriber rotate-key archive");
+    }
+  }
+
+  private JsonNode runQuery(String command) {
+    return CommandResult.runCommand(List.of(command, "--json", getConfigOption())).parseJson();
   }
 
   private void assertFilesIntact(BucketClient bucket, ClusterClient client) throws IOException {
