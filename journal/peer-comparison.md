@@ -2,7 +2,7 @@
 
 ## Problem
 
-The ratio to SeaweedFS with 4 KiB pieces was 0.70 to 0.81 at commit f89f84e on a Zen 3 VM, and [1.2 to 1.8](../docs/peers.md#repair) at 94178a1 on a Zen 5 VM. That is no gain of ours: Wimbrel's rate stayed near 20,000 chunks/s, and SeaweedFS's halved. About 70% of its CPU time on the second VM was in the kernel. Its driver was also set up again for that VM, with 60,000 objects in 20 volumes. Neither commit ran on the other machine, so the manual quotes both ratios.
+The ratio to SeaweedFS with 4 KiB pieces was 0.70 to 0.81 at commit f89f84e on a Zen 3 VM, and [1.2 to 1.8](benchmark-runs.md#peers-repair) at 94178a1 on a Zen 5 VM. That is no gain of ours: Wimbrel's rate stayed near 20,000 chunks/s, and SeaweedFS's halved. About 70% of its CPU time on the second VM was in the kernel. Its driver was also set up again for that VM, with 60,000 objects in 20 volumes. Neither commit ran on the other machine, so the manual quotes both ratios.
 
 On Zen 5, the second 1 MiB runs of Wimbrel and Ceph had 5% and 4% CPU steal, loading included. All others had less than 1%.
 
