@@ -124,8 +124,16 @@ final class RandomRepairer implements ChunkRepairer {
           PieceMasks.containsIndex(request.liveMask(), pieceIndex)
               && !cluster.hosts.getStatus(sourceHostId).getDraining();
       List<Integer> hostIds = cluster.hosts.drawHosts(1, isEligible.and(isBelowCap));
-      for (int hostId :
-          hostIds.isEmpty() && !misplaced ? cluster.hosts.drawHosts(1, isEligible) : hostIds) {
+      if (hostIds.isEmpty() && !misplaced) {
+        hostIds = cluster.hosts.drawHosts(1, isEligible);
+      }
+      // As in production placement, a host overwrites its unreadable piece if no other is eligible.
+      if (hostIds.isEmpty()
+          && PieceMasks.containsIndex(request.record().getUnreadableMask(), pieceIndex)
+          && HostStatuses.acceptsPieces(cluster.hosts.getStatus(sourceHostId))) {
+        hostIds = List.of(sourceHostId);
+      }
+      for (int hostId : hostIds) {
         usedHostIds.add(hostId);
         providerIds.add(cluster.hosts.getStatus(hostId).getProviderId());
         replacements.add(
