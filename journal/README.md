@@ -90,6 +90,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Comparing with the peers on two machines](peer-comparison.md)
 - [Wide-area runs](wide-area-runs.md)
 - [Real pieces on many machines](many-machine-runs.md)
+- [The full emergency on many machines](emergency-run.md)
 - [Scaling repair from 10 to 200 machines](scaling-out.md)
 - [Verifying the control plane at full size](full-size-verification.md)
 - [Replacing every piece several times](sustained-operation.md)

@@ -26,7 +26,7 @@ Safe only costs 15 to 18% more traffic in such an outage, for the second downloa
 
 ## The read bound
 
-A staged repair counts once for `bounded_reads`. Safe only would then use all 4 reads, and leave none for faults. Each repair of a chunk at risk earns 1.25 spare reads, and stages spend them. So 5 of 8 repairs in a backlog are safe only, and the others complete.
+A staged repair counts once for `bounded_reads`. Safe only would then use all 4 reads, and leave none for faults. Each repair of a chunk at risk earns 1.75 spare reads, and stages spend them. Half a read of that first fills a reserve, of one read for each repair in progress, which failed attempts deplete. So 5 of 8 repairs are safe only in a new or failing worker, and 7 of 8 in a long backlog. The table above has a fixed 5 of 8. On 206 VMs whose processors were saturated, the reserve took [time to safety](emergency-run.md) from 124.4 to 115.9 s.
 
 The stage is chosen when the upload begins, and not at the grant, because the backlog may end during the download. In `shaped_outage.py`, the runs before and after that change took 1.28 and 1.23, then 1.18 and 1.20 times their limits.
 

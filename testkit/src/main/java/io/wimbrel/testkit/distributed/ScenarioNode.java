@@ -50,7 +50,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
   private static final Duration RUNNER_TIMEOUT = Duration.ofMinutes(2);
 
   /** A machine that is lost takes the events of about this time with it. */
-  private static final Duration LOG_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * These follow each other at once, because the slow first ones give loose bounds on the clock.
