@@ -54,15 +54,10 @@ def report_loss(cluster, workload):
 
 
 def compare_loss_lists(cluster, bucket, sizes, lost_keys):
-    expected_usage = {
-        "name": bucket,
-        "files": len(sizes),
-        "bytes": sum(sizes.values()),
-        "unavailable_files": len(lost_keys),
-        "unavailable_bytes": sum(map(sizes.get, lost_keys)),
-    }
-    for rows in (cluster.query_json("loss")["subscribers"], cluster.query_json("subscriber", "usage")):
-        require_equal("the usage", [{name: row[name] for name in expected_usage} for row in rows], [expected_usage])
+    usage = {"name": bucket, "files": len(sizes), "bytes": sum(sizes.values())}
+    loss = {"unavailable_files": len(lost_keys), "unavailable_bytes": sum(map(sizes.get, lost_keys))}
+    require_equal("the usage", cluster.query_json("subscriber", "usage"), [usage])
+    require_equal("the affected subscribers", cluster.query_json("loss")["subscribers"], [usage | loss])
     page = cluster.admin_api.query_json("loss/files", limit=17)
     paged_rows = page["files"]
     while page["next"]:
