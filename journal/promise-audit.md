@@ -1,8 +1,130 @@
 # Promise audit
 
+A model that wrote none of the production code listed the promises of the design, the README and the docs, and checked them against recorded runs. No client saw a wrong byte, a stale read or a lost acknowledged write, and no run violated a guarantee. [Earlier audits](#earlier-audits) follow the current one.
+
+## Commands
+
+```sh
+python3 scripts/audit --output-dir DIR --seed N --checks                # the nine fault phases; 13 minutes, 12 GB of disk
+python3 scripts/audit --output-dir DIR --seed N --phases damage_hosts   # the 24 single checks; 22 minutes
+./wimbrel scenario run scenarios/soak.json --seed N --output-dir DIR    # 62 minutes, 10 GB of disk
+./wimbrel scenario run scenarios/five-replicas.json --seed N --output-dir DIR
+./wimbrel scenario run scenarios/random-19401.json --seed N --output-dir DIR   # also 19403 and 19406
+```
+
+## Promises
+
+A name in the second column is a phase or check of `scripts/audit`. *Record* is its record of all requests, and *checker* the history checker.
+
+| Promise | Checked by |
+| --- | --- |
+| **Guarantees** | |
+| An upload needs 20 confirmed pieces on distinct hosts; a refused one leaves the old version | Checker, `upload_to_few_hosts` |
+| An acknowledged write survives pauses and the kill of every process | Record, `pause_roles`, `kill_all_processes`, checker |
+| Any 10 pieces suffice: original, rebuilt or returned ones | `leave_ten_pieces`, `complete_chunk`, `count_returned_pieces`, `report_loss`, checker |
+| Reads are exact, and keys linearizable across gateways: ranges, parts, copies, conditions, listings, abandoned uploads | Record, checker |
+| `safe_replacement`, `priority_order`, `bounded_queue`, `bounded_reads`; no recoverable chunk is lost | Checker |
+| **Repair** | |
+| Health counts only confirmed pieces, in every ancestor; cached health is exact | `upload_to_few_hosts`, `fsck` after each run |
+| An unavailable chunk is listed, raises an alert, and is repaired when hosts return | `upload_to_few_hosts` |
+| A repair, staged or not, ends at 30 pieces in at most 40 locations, and counts once | `complete_chunk`, checker |
+| Returned pieces count without a transfer; a drain releases a surplus piece; a release leaves 30 | `count_returned_pieces`, checker |
+| A provider holds at most 5 pieces, also after relabelling, and moves never lower health | `predict_outage`, `spread_relabelled_hosts` |
+| An open upload is repaired, and cannot complete below 20 pieces | `repair_open_upload` |
+| `repair limit` bounds traffic | `limit_repair_traffic` |
+| Other codes, up to 62 pieces, give the same guarantees | Checker, once |
+| **Hosts** | |
+| Offline, slow, flapping, full, corrupt and wiped hosts fail no request | `damage_hosts` |
+| Audits quarantine a corrupt host, and a clean check releases it | `quarantine_corrupt_host`, `distrust_returning_hosts` |
+| A drain and removal lose nothing; an unsafe or uncertain removal is refused | `drain_hosts`, `predict_outage`, `report_total_outage` |
+| Collection deletes no referenced piece, and rejects only writes that outlast its grace | Record, checker |
+| Damaged, truncated or missing index files lose no piece | `damage_host_index` |
+| Repair continues on nearly full hosts | Checker, in the soak and `random-19406` |
+| **Metadata** | |
+| An old or empty disk loses no write | `replace_metadata_disks`, checker |
+| Adding and retiring nodes, and a rolling restart, fail no request | `move_metadata`, `restart_in_turn` |
+| Groups grow to five replicas and outlast two failed nodes; a dead node's replicas move by themselves | `lose_metadata_nodes`, `five-replicas` |
+| A restore returns deleted and moved files, and no revoked key | `restore_backup` |
+| `metadata recover` rebuilds from one survivor | `recover_lost_majority` |
+| Data and backups of 0529017 open as they are | Record, once |
+| **Reports** | |
+| `status` does not say safe while no host answers, or after corrupt hosts return | `report_total_outage`, `distrust_returning_hosts` |
+| `loss`, its pages, CSV and host ranking, and `subscriber usage` are exact | `report_loss` |
+| An incident has its hosts, start, peak and time to safety; it and the actions survive a crash | `record_incident` |
+| `impact` predicts the histogram, and `explain` names the cause | `predict_outage` |
+| **S3 and secrets** | |
+| Keys, checksums, limits, parts and listings behave as documented | `preserve_keys`, `reject_wrong_checksums`, `enforce_limits`, `assemble_parts`, `paginate_listings` |
+| A download outlasts deletion; a stalled subscriber blocks no other | `finish_deleted_download`, `isolate_stalled_subscriber` |
+| Buckets are isolated, keys rotate, and the admin API needs its token | `enforce_credentials` |
+| Hosts and backups hold no plaintext, and logs no secret | `encrypt_stored_data`, every run |
+
+**Not checked by this audit:** every speed, size and detection-rate figure; memory bounds; power loss, and so fsync; several machines and TLS; rolling upgrades across a feature level; indexing a host before its upgrade; host and upload expiry; `host_return_timeout_s`; the effect of early trash expiry on backups; `capacity`; sampled loss reports; excluded shards; full metadata disks; checksum mismatches; most alerts, the dashboard and the systemd units; clients other than boto3.
+
+## Results
+
+Up to three clusters shared one 8-core VM, with load averages up to 45, so durations are upper bounds. Each row ran once. The builds are those commits plus changes to the tests.
+
+| Build | Run | Result |
+| --- | --- | --- |
+| a346d4aa | Soak, seed 19301 | Passed, also with the narrowed checker: 3,690 repairs at 2.05 reads each. Of 4,248 requests, 49 failed during faults of their gateway, and 60 while all metadata nodes were down. |
+| a346d4aa | Audit, seed 1901: three phases and 22 checks | 41,013 operations were linearizable. The new `distrust_returning_hosts` failed by its own fault: it never ended its outage. |
+| b27bd0fa | Audit, seed 1903: all phases and that check | Passed; 78,898 operations |
+| c067884c | Audit, seeds 1904 and 1906: the last three checks | Passed |
+| 4b797055 | Audit, seed 1907: `damage_hosts` and all checks | Passed; 10,526 operations |
+| 4b797055 | A cluster of 0529017 under load is killed and started by the new build; 30 of 90 hosts fail; its old backup is restored | All 143 keys read back each time |
+| a346d4aa | Generated seeds 19401 to 19403 and 19405 to 19407 | Five passed. 19406 had a [false violation](#the-checker). |
+| 4b797055 | Generated seeds 19408 to 19411 | Passed |
+| 9588800d | Generated seeds 19412, 19414 and 19415 | Passed |
+| b27bd0fa | `five-replicas`: five pairs of overlapping faults, with old and empty disks | Passed, with no failed request |
+| b27bd0fa | `returned/faults` with codes 1-of-3, 4-of-8 (both with fewer host faults), 20-of-62 and 16-of-50 | Passed |
+| ed86037b | Full-size pieces, 2 Mbit/s hosts that clients nearly saturate, a tenth of them full | Passed, with no failed request |
+| ed86037b | Hosts 72% full; a third of them leave three times for 12 s | Passed, but see below |
+
+The generator draws at most 2 KiB pieces, three metadata nodes and unlimited disks. So, except for multiples of 4, its scenarios got churn, a threshold of 27 and, by seed modulo 4: (1) six metadata nodes that are replaced after 10 s; (2) six providers with hosts 70% full; (3) 64 KiB pieces.
+
+**Repair can use the space that uploads need.** In the last row it filled the surviving hosts, and 76 uploads got 503, the last one 34 s after all hosts had returned. The probable cause of that delay is that released pieces are deleted only after the next fence. No guarantee covers the success of uploads.
+
+## Three findings of the script
+
+`scripts/audit` had [no clean run](#the-client-audit-at-81f21131). The script was wrong in each case.
+
+| Finding | Cause | Replacement |
+| --- | --- | --- |
+| A chunk did not return to 30 pieces | A repair that begins before the last hosts are detected can end above the threshold. That run's chunk was not inspected. | The phase keeps its timing, and requires more than the threshold. `complete_chunk` starts repair after the detection, and requires 30. |
+| The encryption check failed to read a segment | Compaction had deleted it. | The search repeats until it has read every listed file. |
+| An upload got 503 | The fence of the audit's own `gc --grace-s 2` | A write may fail only with the fence's message, and only after more than 2 s. |
+
+The old run had recorded no message, so the last cause is inferred from a reproduction. With the original host faults, 10,468 actions had no such failure. With 700 ms of latency on every host, one part upload of 864 actions failed after 5.8 s with "the write epoch must be from 237 to 237, but was 196"; with the default grace, none of 927 did.
+
+Reading that path found one product fault: gateways cache the epoch for 1 s, so a write had 1 s less than the documented grace. Commit c067884c fixes it.
+
+A model that had not written these replacements, or `InterruptedWrites` below, reviewed them and found them as strict.
+
+The script also became stricter. It accepted any 503 of a copy, and now only that of a changed source. It waited for a health above 25, although the default threshold had become 27.
+
+## The checker
+
+| Exemption | Before | Now |
+| --- | --- | --- |
+| A release explains a worker's success | Any release | Only from a host that was draining since the grant, or in a chunk above the provider cap |
+| A report may omit a waiting chunk | Every chunk of a health whose oldest chunk only awaits a move | Only chunks that await a move. The history does not show when a shard postpones those. |
+| A recoverable chunk adopts a piece | Any proposed piece after the shard's first fence | Only a piece whose epoch is below the fence, once per proposal. Hosts now record epochs. |
+| Failed metadata nodes excuse a read | Two nodes | Three, once every shard has had five replicas for 20 s |
+| A lost metadata or scheduler machine excuses stale reports | For the rest of the run | For 20 s |
+
+Deriving a piece's epoch from the time of its write was rejected: an offline host's link can deliver a write long after its grant has ended.
+
+One exemption is new. In seed 19406 a host process was killed during a repair, and 31 s later reconciliation read and adopted a piece for which the history had no write. A host records a write after its fsync, but its next start also recovers and syncs an unrecorded one. `InterruptedWrites` accepts such a copy only with a proposal, and only if that host was killed after the chunk's first write. The same history then passed.
+
+`five-replicas` reported 1.88 reads per repair, below the minimum of 2. Read counters are recorded periodically, so a killed leader's last reads are probably missing.
+
+A synthetic history of 23 million events (5.6 GB; 500,000 repaired chunks on 5,000 hosts) took 94 s and 0.7 GiB of heap after collections, on a shared 8-core VM.
+
+## Earlier audits
+
 A model that wrote none of the production code checked the promises of the design, the README and the docs. Clients saw no wrong byte, stale read or lost acknowledged write. The final code, commit 94178a1, passed a [one-hour soak](fault-campaign.md#soaks), but two scenarios with [saturated hosts](#slow-hosts) still violate `bounded_reads`, `no_stall` and the readability part of `durable_upload`.
 
-## Method
+### Method
 
 | Source | Independent of the testkit | What ran |
 | --- | --- | --- |
@@ -25,7 +147,7 @@ The audit records each request and response, compares every byte read, and searc
 
 The last run took 993 s on a 4-core AMD EPYC VM. Outside the phase that kills every process, only 7 copies of contended keys failed, with the 503 that a change of the source causes. It had all 14 single checks, the run before it 13, and the three before that six.
 
-## Guarantees
+### Guarantees
 
 | Promise | Source | Result on 94178a1 |
 | --- | --- | --- |
@@ -38,7 +160,7 @@ The last run took 993 s on a 4-core AMD EPYC VM. Outside the phase that kills ev
 | `bounded_reads` | Checker | **Violated** on [saturated hosts](#slow-hosts), with 16.4 and 16.5 reads per repair. The other runs made at most 3.58. |
 | No recoverable chunk is lost | Audit, checker | Held. |
 
-## Other promises
+### Other promises
 
 | Promise | Source | Result |
 | --- | --- | --- |
@@ -78,7 +200,7 @@ The rows from the audit were repeated on 94178a1; the others are from earlier co
 
 Not checked here: the published times to safety and other performance figures; 300 million chunks; audit detection rates; the quota of open uploads; memory bounds; full metadata disks and the timeout of `metadata add`; clients other than boto3; the dashboard, alert rules and systemd units; and upgrades from 0.1.0.
 
-## Slow hosts
+### Slow hosts
 
 These are generated scenarios of 120 s with larger pieces and 152 to 600 chunks. Nine tenths of the hosts have the listed bandwidth, and the rest no limit. Clients request at least 100 Mbit/s. On 9cb5d4b two clusters shared a saturated 4-core VM; on 94178a1 one or two ran on an 8-core VM. Each cell is one run, with its reads per repair.
 
@@ -101,7 +223,7 @@ These are generated scenarios of 120 s with larger pieces and 152 to 600 chunks.
 - **4008** failed with the same `SlowDown`. No change addressed it, so its later pass proves nothing.
 - **4006 is a defect of the checker, [fixed later](distributed-faults.md#false-violations).** In all eight reported reads, the file was deleted during the download, and then both host processes were killed. No piece was reachable, but the checker updates reachability only for committed chunks.
 
-## Ten machines
+### Ten machines
 
 The [client audit](power-loss.md#the-final-code) found no violation under power losses and partitions. Two distributed scenarios then ran on the same VMs with 94178a1. In both, a metadata and scheduler machine was disconnected and lost power, and later a host machine lost power.
 
@@ -112,7 +234,7 @@ The [client audit](power-loss.md#the-final-code) found no violation under power 
 
 In the first run, the runner recorded the host machine's failure 28 s late, probably because a step of `hosts_flap` held the injection lock while it called that machine. It then reported the restart as unexpected and killed the new process. The three violations are acknowledgements of that short-lived process, dated 17 to 42 ms after their commits. That is below the largest clock error bound, so the history cannot show their order. All files read back in both runs.
 
-## Installation
+### Installation
 
 On commit 94178a1:
 
@@ -123,7 +245,7 @@ On commit 94178a1:
 | `./wimbrel demo`; the packaged demo | 2-core AMD EPYC VM with 8 GiB, and a filled Maven repository | Passed in 161 s; 128 s |
 | `./mvnw -Plint verify` | The same | 785 tests passed in 47 minutes; the browser test was skipped |
 
-## Defects
+### Defects
 
 The [library assumptions](library-assumptions.md) were compared with the libraries' source. The production changes from commit 2571f7b to 41f1ae9 were read, except the replica placement planner and most of the admin API and command line. Of the later changes, only those to host writes, leadership checks, the chunk cache, metadata replacement and the relay were read. That reading accepted a [term check](small-requests.md) that the checker then rejected. All of these defects are fixed:
 
@@ -156,7 +278,7 @@ An earlier audit, up to commit 6641463, found these by reading:
 | Adoption rewrites a piece, which a host at capacity refused. That also ended the host's collection pass. | An overwrite needs no capacity. A full file system still refuses it. | `PieceProtocolTest` |
 | The history checker accepted a commit without a grant for any chunk, if an adoption event named the piece. | The chunk must have been unavailable by the checker's own count. | `SafeReplacementTest` |
 
-## The new piece protocol and returned pieces
+### The new piece protocol and returned pieces
 
 A second auditor, who also wrote none of the code, checked commits 223367e (A) and c2f4ebe (B) on a shared, overloaded 8-core VM. The sections above describe earlier commits. No client saw a wrong byte, a stale version or a lost write.
 
@@ -182,7 +304,7 @@ Two defects were open on B:
 
 Not checked: very slow transfers, saturated hosts, release from quarantine, DNS failures, read errors from a disk, relabelled providers, expiry of trash that a backup needs, overdue-audit alerts, replica replacement, feature levels, upgrades, power loss and the dashboard.
 
-## The client audit at 81f21131
+### The client audit at 81f21131
 
 `scripts/audit` ran three times, each on an 8-core VM. None ended without a finding, and none showed a wrong byte.
 

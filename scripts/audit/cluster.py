@@ -124,9 +124,9 @@ def is_ready(endpoint):
         return False
 
 
-def wait_until(description, condition):
-    deadline = time.monotonic() + TIMEOUT_S
+def wait_until(description, condition, timeout_s=TIMEOUT_S):
+    deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {TIMEOUT_S} s until {description}")
+            raise TimeoutError(f"waited {timeout_s} s until {description}")
         time.sleep(0.5)

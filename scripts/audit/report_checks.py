@@ -14,6 +14,8 @@ from outages import leave_hosts_online, pause_repair, recover_hosts, select_host
 # Hosts that fail within this time belong to one incident.
 INCIDENT_WINDOW_S = 30
 MAX_DETECTION_S = 5
+# A release needs up to 70 clean visits, at least 4 s apart.
+RELEASE_TIMEOUT_S = 600
 
 
 def report_loss(cluster, workload):
@@ -118,7 +120,7 @@ def distrust_returning_hosts(cluster, workload):
         require_at_most("the count of hosts that have not returned", len(offline_ids), 0)
         cluster.run_command("fault", "hosts_recover")
         selection = ["--condition", "quarantined", select_hosts(host_ids)]
-        wait_until("the quarantines end", lambda: not cluster.query_json("host", "list", *selection))
+        wait_until("the quarantines end", lambda: not cluster.query_json("host", "list", *selection), RELEASE_TIMEOUT_S)
 
 
 def report_total_outage(cluster, workload):

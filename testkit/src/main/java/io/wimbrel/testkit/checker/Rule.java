@@ -52,9 +52,7 @@ enum Rule {
    * outcome and commit; and without a process fault, no shard report misses a commit older than 10
    * s.
    *
-   * <p>The check can miss a false "repaired" outcome that coincides with the release of a surplus
-   * piece, a draining chunk behind a misplaced one, and an adoption of a piece written after a
-   * fence.
+   * <p>A report may omit a chunk that only awaits a move, because no event shows its postponement.
    */
   CONSISTENT_HISTORY;
 
