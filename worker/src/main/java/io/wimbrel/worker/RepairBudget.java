@@ -31,6 +31,7 @@ final class RepairBudget {
   /** Covers the batches of grants, requests and commits. */
   private static final double MIN_DURATION_NANOS = Duration.ofMillis(500).toNanos();
 
+  private static final double MAX_HEADROOM = 16;
   private static final double SAMPLE_WEIGHT = 0.1;
 
   /** A host's rate until the first survey or repair has ended: 1 MB/s. */
@@ -77,7 +78,12 @@ final class RepairBudget {
 
   /** Records a repair that took durationNanos, and would have taken serviceNanos on idle links. */
   void recordSuccess(int chunkBytes, long durationNanos, long serviceNanos, long nowNanos) {
-    finishedServiceNanos.addValue(Math.max(MIN_DURATION_NANOS, (double) serviceNanos), nowNanos);
+    // A repair that took a fraction of the minimum duration shows room for several of its size.
+    double relativeSize = Math.min(1, chunkBytes / Math.max(1, meanChunkBytes));
+    double headroom =
+        Math.clamp(relativeSize * MIN_DURATION_NANOS / Math.max(1, durationNanos), 1, MAX_HEADROOM);
+    finishedServiceNanos.addValue(
+        headroom * Math.max(MIN_DURATION_NANOS, (double) serviceNanos), nowNanos);
     // A few small repairs must not shorten the average of the large ones that fill the links.
     double weight = SAMPLE_WEIGHT * Math.clamp(chunkBytes / Math.max(1, meanChunkBytes), 0.1, 1);
     meanChunkBytes = MovingAverage.addSample(meanChunkBytes, chunkBytes, weight);

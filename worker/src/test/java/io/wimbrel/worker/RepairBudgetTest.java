@@ -66,4 +66,16 @@ class RepairBudgetTest {
     assertThat(finished)
         .allMatch(repair -> repair.endNanos() - repair.startNanos() < 6 * serviceNanos);
   }
+
+  @Test
+  void shortRepairsRaiseTheLimitToWhatWouldFinishInASecond() {
+    var budget = new RepairBudget(1000, 0);
+    long durationNanos = 50_000_000;
+
+    for (int index = 0; index < 4; index++) {
+      budget.recordSuccess(1000, durationNanos, durationNanos, durationNanos);
+    }
+
+    assertThat(budget.getLimit(false, durationNanos)).isBetween(80, 81);
+  }
 }

@@ -303,7 +303,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         input.remove().release();
       }
       if (input.isEmpty()) {
-        codec.readLargePayload(channel, this);
+        session.readLargePayload(this);
       }
       if (channel.config().isAutoRead() != input.isEmpty()) {
         channel.config().setAutoRead(input.isEmpty());

@@ -36,6 +36,10 @@ public final class Exchange {
     sendResponse(status, 0, 0, Frame.NO_PAYLOAD);
   }
 
+  public void sendData(byte[] content) {
+    sendResponse(Frame.Type.DATA, 0, 0, content);
+  }
+
   public void sendResponse(
       Frame.Type status, long firstArgument, long secondArgument, byte[] content) {
     Frame response = createResponse(status, firstArgument, secondArgument, content.length);
@@ -51,7 +55,7 @@ public final class Exchange {
     if (!Frame.isSliced(length)) {
       byte[] content = new byte[length];
       range.readBytes(ByteBuffer.wrap(content));
-      sendResponse(Frame.Type.DATA, 0, 0, content);
+      sendData(content);
       return;
     }
     Frame response = createResponse(Frame.Type.DATA, 0, 0, length);

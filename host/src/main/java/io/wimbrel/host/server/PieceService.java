@@ -155,7 +155,7 @@ public final class PieceService implements RequestHandler {
       byte[] content = range.tryReadCachedBytes();
       if (content != null) {
         range.release();
-        exchange.sendResponse(Frame.Type.DATA, 0, 0, content);
+        exchange.sendData(content);
       } else if (range.isCached()) {
         sendRange(exchange, range, false);
       } else {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LinkScheduler {
   public static final int MIN_SLICE_BYTES = 4 << 10;
-  public static final int MAX_SLICE_BYTES = 256 << 10;
+  public static final int MAX_SLICE_BYTES = 1 << 20;
 
   /**
    * Every flow that can use a grant gets a few bytes this often. So a transfer that waits for more

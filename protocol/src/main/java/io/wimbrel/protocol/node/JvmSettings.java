@@ -77,7 +77,7 @@ public final class JvmSettings {
   private static long getYoungMib(Role role) {
     return switch (role) {
       case SCHEDULER -> 48;
-      case WORKER -> 384;
+      case WORKER -> 1024; // Outlasts the unpooled buffers of small repairs in progress.
       case GATEWAY, ADMIN, METADATA, HOST -> 256;
     };
   }

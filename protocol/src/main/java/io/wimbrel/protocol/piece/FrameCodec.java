@@ -203,6 +203,11 @@ public final class FrameCodec {
     decodeBytes(Unpooled.EMPTY_BUFFER);
   }
 
+  /** Returns the bytes that a partly received large slice lacks, or 0. */
+  int getMissingLargeBytes() {
+    return frame != null && hasLargePayloads() ? frame.getInlineLength() - payloadOffset : 0;
+  }
+
   /** Returns whether the last payload was large, and bypasses the pipeline. */
   boolean hasLargePayloads() {
     return largePayloads && directReads;

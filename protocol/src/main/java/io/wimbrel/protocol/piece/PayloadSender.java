@@ -166,9 +166,9 @@ public final class PayloadSender {
       return;
     }
     int unsentBytes = payload.flow().getGrantedBytes() - stream.sentBytes;
-    int length =
-        LinkScheduler.chooseSliceLength(
-            unsentBytes, Math.min(stream.peerSliceBytes, scheduler.getSliceBytes()));
+    int sliceBytes = Math.min(stream.peerSliceBytes, scheduler.getSliceBytes());
+    session.getWatermarks().setSliceBytes(sliceBytes);
+    int length = LinkScheduler.chooseSliceLength(unsentBytes, sliceBytes);
     Frame slice =
         payload.head().createSlice(stream.sentBytes, length, scheduler.getSharedDelayNanos());
     stream.sentBytes += length;

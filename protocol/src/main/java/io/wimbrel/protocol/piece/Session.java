@@ -1,8 +1,8 @@
 package io.wimbrel.protocol.piece;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * listener, and moves their sliced payloads as the {@link Link} allows. Confined to the event loop.
  */
 public final class Session implements FrameCodec.Listener {
-  /** More unsent bytes in a socket would delay an urgent frame, and could not be cancelled. */
-  private static final long MAX_UNSENT_SOCKET_BYTES = 16 << 10;
 
   /** Small frames share a socket write up to the high watermark, which one slice does not reach. */
   private static final WriteBufferWaterMark WATERMARK =
@@ -37,6 +35,7 @@ public final class Session implements FrameCodec.Listener {
   private final Listener listener;
   private final FrameCodec codec;
   private final FrameWriter writer;
+  private final SocketWatermarks watermarks;
   private final PayloadSender sender;
   private final PayloadReceiver receiver;
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -52,7 +51,7 @@ public final class Session implements FrameCodec.Listener {
     receiver = new PayloadReceiver(this, link.inbound());
     channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(codec));
     channel.config().setWriteBufferWaterMark(WATERMARK);
-    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
+    watermarks = new SocketWatermarks(channel);
   }
 
   public FrameCodec getCodec() {
@@ -69,6 +68,16 @@ public final class Session implements FrameCodec.Listener {
 
   public PayloadReceiver getReceiver() {
     return receiver;
+  }
+
+  SocketWatermarks getWatermarks() {
+    return watermarks;
+  }
+
+  /** Runs {@link FrameCodec#readLargePayload}, and then waits for the rest of its slice. */
+  public void readLargePayload(ChannelHandler handler) {
+    codec.readLargePayload(channel, handler);
+    watermarks.awaitBytes(codec.getMissingLargeBytes());
   }
 
   public void writeControlFrame(

@@ -39,6 +39,11 @@ public final class DurationEstimate {
       return (long) (loadedNanosPerCost * computeCost(byteCount));
     }
 
+    /** As getTypicalNanos, but without the wait behind other requests of this process. */
+    long getUnqueuedNanos(int byteCount) {
+      return (long) (nanosPerCost * computeCost(byteCount));
+    }
+
     private long computeCost(int byteCount) {
       return sliced ? byteCount : 1;
     }

@@ -88,6 +88,14 @@ public final class HostTracker {
     return reads.getReportedNanos();
   }
 
+  /**
+   * Returns the mean duration of sliced requests without the wait behind this process's others, or
+   * 0.
+   */
+  public long getUnqueuedNanos(Direction direction, int byteCount) {
+    return (direction == Direction.READ ? reads : writes).getUnqueuedNanos(byteCount);
+  }
+
   /** Returns false for a host that is not yet known. */
   public boolean isOffline(int hostId) {
     return offlineIds.contains(hostId);

@@ -28,6 +28,10 @@ public final class LinkObservations {
       return (long) reportedNanos;
     }
 
+    long getUnqueuedNanos(int byteCount) {
+      return sliced.getUnqueuedNanos(byteCount);
+    }
+
     long getTypicalNanos(int byteCount) {
       return (Frame.isSliced(byteCount) ? sliced : inline).getTypicalNanos(byteCount);
     }

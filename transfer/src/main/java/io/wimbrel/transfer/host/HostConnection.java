@@ -40,7 +40,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
 
   /**
    * Receipts, credit and probes are written even to a full socket, so a host that sends without
-   * reading could exhaust the memory. Requests and slices queue less than a quarter of this.
+   * reading could exhaust the memory. Requests and slices queue less than half of this.
    */
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
@@ -334,7 +334,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
         return;
       }
       requireNonNull(session).getCodec().decodeBytes((ByteBuf) message);
-      session.getCodec().readLargePayload(context.channel(), this);
+      session.readLargePayload(this);
     } finally {
       ReferenceCountUtil.release(message);
     }

@@ -128,8 +128,10 @@ public abstract class PieceOperation<R> {
   }
 
   final boolean isSurveyUseful(int pieceBytes) {
-    long typicalNanos = context.hosts().getTypicalNanos(direction, pieceBytes);
-    return Frame.isSliced(pieceBytes) && (typicalNanos == 0 || typicalNanos >= MIN_SURVEYED_NANOS);
+    // The process knows its own requests without asking.
+    long unqueuedNanos = context.hosts().getUnqueuedNanos(direction, pieceBytes);
+    return Frame.isSliced(pieceBytes)
+        && (unqueuedNanos == 0 || unqueuedNanos >= MIN_SURVEYED_NANOS);
   }
 
   /** Asks the candidates for their load, to find the best hostCount for pieceBytes each. */

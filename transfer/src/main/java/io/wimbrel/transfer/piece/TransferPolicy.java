@@ -1,7 +1,6 @@
 package io.wimbrel.transfer.piece;
 
 import io.wimbrel.codec.ErasureScheme;
-import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
@@ -35,6 +34,8 @@ public record TransferPolicy(
   public static final TransferPolicy CLIENT_WRITE =
       new TransferPolicy(Priority.CLIENT, 100, 3, 3, true, 0);
 
+  private static final int LARGE_PIECE_BYTES = 256 << 10;
+
   /** Stretches the delay while the stall may be in this process instead of at one host. */
   private static final int NO_MEDIAN_FACTOR = 4;
 
@@ -48,9 +49,7 @@ public record TransferPolicy(
    */
   public static TransferPolicy createLoadPolicy(int pieceBytes) {
     long hedgeDelayMs =
-        pieceBytes > LinkScheduler.MAX_SLICE_BYTES
-            ? TimeUnit.SECONDS.toMillis(1)
-            : TimeUnit.HOURS.toMillis(1);
+        pieceBytes > LARGE_PIECE_BYTES ? TimeUnit.SECONDS.toMillis(1) : TimeUnit.HOURS.toMillis(1);
     return new TransferPolicy(
         new Priority(TrafficClass.REPAIR, ErasureScheme.MAX_TOTAL_PIECES),
         hedgeDelayMs,
