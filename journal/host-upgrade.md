@@ -26,6 +26,19 @@ Only the last was built; the other figures are computed.
 | Deletes a segment whose creation failed | A segment is sealed only once a later one has a record. |
 | Fills a segment every minute or so | Each unhinted one costs 3.3 s, so one pass an hour before would leave minutes. Hence `--follow`. |
 
+## Measured
+
+`wimbrel bench disk --duration-s 200`, three runs on a shared 8-core VM. Writing the hints took 14,863 s of emulated disk time, which is 8.3 h at the default share of 50%. Starts exclude the JVM's.
+
+| Load average at the start | 18 | 3 | 11 |
+| --- | --- | --- | --- |
+| First start, from hints | 5.4 s | 5.1 s | 5.2 s |
+| Start from index files | 4.1 s | 4.6 s | 3.8 s |
+| Disk time other than writes | 4.6% | 4.6% | 4.5% |
+| Longest write delay: disk time; elapsed | 57; 104 ms | 42; 40 ms | 46; 44 ms |
+
+The first run's elapsed delay missed the target of 100 ms.
+
 ## Test with the release
 
 The real `0529017` served 32 hosts and about 1.2 GB, while `server prepare-host --follow` ran. Clients wrote or overwrote 72 files, and four collections deleted 1,740 pieces, so compaction removed segments 1 to 7 after they had hints. The old host was killed and restarted halfway, and served every file.

@@ -39,15 +39,17 @@ The model does not cover the wiring. Suspension at first had no effect, because 
 
 ## Cost of five replicas
 
-`wimbrel bench scheduler --chunks 300000 --hosts 100 --shards 4 --metadata-nodes 5 --metadata-replicas R --seed S`, control plane only, alternating. The 8-core machine was shared, at a load average of 20 to 35, so the rates only show noise. A third pair reached an external time limit.
+`wimbrel bench scheduler --chunks 1000000 --hosts 100 --shards 4 --metadata-nodes 5 --metadata-replicas R --seed S`, control plane only, alternating, on an otherwise idle 8-core VM. Every run verified.
 
 | Seed | Replicas | Metadata CPU per repair | Peak RSS of a metadata node | Chunks/s |
 | --- | --- | --- | --- | --- |
-| 1 | 3 | 213 µs | 683 MiB | 9,453 |
-| 1 | 5 | 273 µs | 807 MiB | 9,070 |
-| 2 | 3 | 208 µs | 677 MiB | 7,639 |
-| 2 | 5 | 224 µs | 793 MiB | 11,341 |
+| 11 | 3 | 140 µs | 913 MiB | 35,901 |
+| 11 | 5 | 194 µs | 1,199 MiB | 28,957 |
+| 12 | 3 | 135 µs | 892 MiB | 38,575 |
+| 12 | 5 | 202 µs | 1,225 MiB | 28,851 |
+| 13 | 3 | 140 µs | 905 MiB | 37,289 |
+| 13 | 5 | 190 µs | 1,221 MiB | 30,453 |
 
-CPU time rose by 28% and 8%. These short runs include the compilation in five JVMs on both sides, and almost no compaction, so plan for up to 5/3 at full size, as for disk space.
+CPU time rose by 39%, 49% and 36%. Two earlier pairs, with 300,000 chunks on an overloaded machine, had shown only 28% and 8%. These short runs include the compilation in five JVMs on both sides, and almost no compaction, so plan for up to 5/3 at full size, as for disk space.
 
 Five is the default on five or more nodes. More nodes can supply the capacity, whereas with three replicas a second restart before the replacement stops repair until an operator acts.
