@@ -1,6 +1,7 @@
 package io.wimbrel.worker;
 
 import io.wimbrel.protocol.chunk.RepairTargets;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
@@ -64,7 +65,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   private boolean isUrgent(int health) {
-    return health < environment.config().minUploadPieces();
+    return Priority.isUrgent(health, environment.config().minUploadPieces());
   }
 
   /** Returns failed repairs while repair is paused, or if a worse chunk lacks a slot. */

@@ -27,7 +27,11 @@ public record Priority(TrafficClass trafficClass, int health) {
 
   public static Priority ofRepair(int health, int safeHealth) {
     return new Priority(
-        health < safeHealth ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR, health);
+        isUrgent(health, safeHealth) ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR, health);
+  }
+
+  public static boolean isUrgent(int health, int safeHealth) {
+    return health < safeHealth;
   }
 
   public static Priority ofRank(int rank) {
