@@ -4,7 +4,7 @@
 
 ## Running hosts marked offline
 
-**Wrong guess: that small pieces, which bypass the link scheduler, delayed the probes.** A link's buffer holds 200 ms and one packet per connection, far below the required silence. In `restart-faults`, all false marks came after the metadata nodes restarted, on the lowest host ids. The new shard leaders were listing those hosts, on the connection that also carried the probes. Audited frames of 64 KiB used it too.
+**Wrong guess: that small pieces, which bypass the link scheduler, delayed the probes.** A link's buffer holds 200 ms and one packet per connection, far below the required silence. In `restart-faults`, all false marks came after the metadata nodes restarted, on the lowest host ids. New shard leaders list every host, on the connection that also carried the probes. Audited frames of 64 KiB used it too.
 
 | Scenario | One connection | Probes on their own |
 | --- | --- | --- |
@@ -12,7 +12,7 @@
 | `stale-health`, first 50 s | 7 | 0 |
 | `slow-hosts-4002` | 11 | 0 |
 
-No threshold changed. Detection took 2.3 and 2.4 s in `restart-faults`. It took 6.3 and 5.5 s in `stale-health`, where 2,000 hosts are probed every 2 s and one packet takes 0.6 s. Small pieces still have no priority.
+No threshold changed. Detection took 2.3 and 2.4 s in `restart-faults`. It took 6.3 and 5.5 s in `stale-health`, where 2,000 hosts are probed every 2 s and one packet takes 0.6 s. A full run of it later had no false mark either, and took 5.1 s. Small pieces still have no priority.
 
 A host that returned after 25 s and failed again 0.9 s later stayed online for its whole second outage. A unit test reproduces that when the answers to its held probes arrive over 20 ms apart: each became a latency sample. Merging all answers that are closer than their probes failed the test of lossy links, so only answers over 1.5 s late are merged.
 
@@ -43,7 +43,7 @@ A flow without a delivery for 160 ms leaves the window, and the next one took an
 | All three | 1.19 | 0.5 |
 | And at least 6; 12; 24 downloads per host | 1.19; 1.19; 1.23 | 0.5; 0.7; 1.0 |
 
-The other direction's rate and the minimum depth were not kept. On kernel links, with 28 repairs in the first wave, `tc` showed every surviving link at its full rate from 10 s after the outage until the end. Of 3.04 GB on the wire, repairs downloaded 1.93 GB and clients about 0.45 GB; 0.07 GB were unused. By calculation, audits take 6% of such links, and TCP headers, acknowledgements, credit and receipts 14% with 4 KiB slices. The limit omits both, so **1.15 is out of reach at MTU 1,500**.
+The other direction's rate and the minimum depth were not kept. On kernel links, with 28 repairs in the first wave, `tc` showed every surviving link at its full rate from 10 s after the outage until the end. Of 3.04 GB on the wire, repairs downloaded 1.93 GB and clients about 0.45 GB; 0.07 GB were unused. By calculation, audits take 6% of such links, and TCP headers, acknowledgements, credit and receipts 14% with 4 KiB slices. The limit omits both, so **1.15 is probably out of reach at MTU 1,500**. With all changes it took 357 s for a limit of 272. Detection took 3.9 s, and no running host was marked offline; an earlier run had one, when the first wave overflowed the buffers.
 
 ## Links ten times faster
 
@@ -65,7 +65,7 @@ The limit of 5.2 s needs 6.4 Gbit/s of downloads. Two builds took 7.6 and 8.4 s,
 
 The simulation detects in 3 s, and real runs in 2.2 s. Subtracting raised the read p95 of a deep outage from 0.75 to 0.98 s, because the ten flows of one read can share a delay by chance. A client now subtracts only while it uses 60% of its capacity.
 
-On emulated links with three workers of 150 Mbit/s, the worst chunk was safe 2.5 and 2.9 s after its detection before these changes, and 1.7 to 2.0 s in four outages after them.
+On emulated links with three workers of 150 Mbit/s, the worst chunk was safe 2.5 and 2.9 s after its detection before these changes, and 1.5 to 2.7 s in six outages after them. `wasted_bytes` was 6% in a run that ended during the backlog, and 3.6% in one twice as long, where 0.2% of the bytes were unused. So the reference runs probably counted mostly interrupted repairs.
 
 ## Mixed sizes
 
@@ -75,8 +75,13 @@ On emulated links with three workers of 150 Mbit/s, the worst chunk was safe 2.5
 | --- | --- | --- |
 | Bytes ÷ mean size | 295; 14.6 | 30.0; 25.3 |
 | Service times | 155; 10.2 | 29.4; 25.3 |
+| The same, weighted by size | 147; 9.8 | 30.5; 26.9 |
 
-That run weighted the mean duration by duration, which also lengthens it for equal sizes. Its `mass-outage` repaired only 62,697 chunks. Weighted by size, it repaired 221,152, against 221,268 with the former budget. Those two builds also use less CPU per repair, so the cause is not proven.
+The second run weighted the mean duration by duration, which also lengthens it for equal sizes. Its `mass-outage` repaired only 62,697 chunks. Weighted by size, it repaired 221,152, against 221,268 with the former budget. Those two builds also use less CPU per repair, so the cause is not proven. `critical-backlog` took 30.7 s.
+
+## The kernel-shaped outage
+
+With 600 chunks on 8 cores, seeds 1 to 3 took **1.11, 1.20 and 1.21** times their limits, for a target of 1.15. Restore p95 was 0.98, 0.99 and 1.01 s. Before these changes, seed 1 took 1.13 and 1.19 s. The two misses were not profiled.
 
 ## All changes, simulated
 
