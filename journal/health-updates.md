@@ -204,3 +204,39 @@ The whole benchmark after these changes, as recorded in commit 15a47c7. That VM'
 | `--cold-cache` | 1,698; 1,625 | 76; 77 | 94; 218 | 1.73 | 5.9-6.3 |
 | `--repaired-percent 25` (default 10) | 1,007 | 78 | 93 | 1.73 | 8.1 |
 | `--repaired-percent 100` | 1,146; 1,212 | 89; 87 | 105; 184 | 1.82 | 7.4-8.1 |
+
+## Fifth round
+
+With `--surplus-pieces 10`, 400 hosts left in 1.07 s and returned in 1.06 s. Of 8.2 CPU s, the update loop took 2.6, reads 1.2 and the tree sweep 2.8.
+
+Memory latency is the limit, not arithmetic. The update loop takes 1.16 ns per entry on cached input, and 2.4 ns in an outage. On this VM a C loop needs 0.6 ns per scattered increment within 1 MiB, 3.5 ns per sequential cache line, and 20 ns per independent random one.
+
+Variants alternated within one process, on reopened full-size checkpoints. Cells are medians of 7 or 9 events. The unchanged code varied from 788 to 996 ms between processes, so differences under 5% mean little. The rejected variants were not committed.
+
+| Variant, by itself | ms | Unchanged, ms | Adopted |
+| --- | --- | --- | --- |
+| 1, 2 or 16 pages per pass, instead of 4 | 1,157; 1,055; 1,350 | 996 | No |
+| Decoding with the Vector API | 976 | 996 | No |
+| Extent minima with the Vector API | 1,012 | 996 | No |
+| One list at a time over a task's pages, with one buffer | 1,821 | 974 | No |
+| Prefetch the rest of the oldest run's block | 866 | 974 | Yes |
+| The same, with vector decoding | 820 | 974 | No: 869 against 855 in the next process |
+| Prefetch the blocks of all runs | 757 | 788 | Yes |
+| Prefetch each page of nodes | 902 | 974 | Yes |
+| Prefetch all states of the shard; the scattered extents; the directories | 942; 930; 925 | 974 | No |
+| `ExtentScanner` with prefetched nodes, in batches of 256 and 1,024 | 775; 731 | 788 | Yes, with 4,096 |
+
+Each task opens its own cursors, so doubling its pages to 32 helped: the first event took 725 to 785 ms against 733 to 881, and 841 to 944 unchanged (three processes each). With 64 pages, CPU time fell further but elapsed time did not. A buffer pool four times as large gained nothing.
+
+The whole benchmark with `--surplus-pieces 10`, alternating builds; every run was verified:
+
+| Options | Event | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| None | Leave | 1,260; 936; 1,030 | 976; 912; 903 |
+| | Return | 1,019; 1,087; 1,037 | 918; 950; 807 |
+| `--cold-cache` | Leave; return | 1,451; 1,415 | 1,308; 1,217 |
+| `--repaired-percent 100` | Leave; return | 1,194; 1,277 | 1,113; 967 |
+
+Memory is unchanged at 1.72 to 1.73 GiB. One host takes 81 to 83 ms, but took 112 ms against 88 in the last row. The gain is about 14%, and the margin of 2 to 19% is within the VM's noise. A cold outage still waits for 1.2 GB from the disk, and a fully repaired index has more entries in newer runs, which cost three passes each.
+
+Wrong guess: that vector decoding, untried since the third round, was the remaining gain. Not tried: several blocks per read, and a sweep in chunk order.

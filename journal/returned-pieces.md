@@ -63,7 +63,7 @@ The first design had no timeout. It overlooked that the code is systematic: a lo
 | `fast_hosts` | 7,600 | 94% | 1.5 |
 | `most_providers` | 1,350 | 51% | 2.2 |
 
-Using as many providers as possible divides that risk by five, but gives the smallest providers twice their share, so they would fill first. It was not adopted; threshold 28 divides the risk of every kind of outage by three. Comparing four hosts by a fixed speed does concentrate pieces. The figure is an upper bound: production ranks also rise with a host's queue, and sampling follows free space. It was not measured on a cluster.
+Using as many providers as possible divides that risk by five, but gives the smallest providers twice their share, so they would fill first. It was not adopted; threshold 28 divides the risk of every kind of outage by three. Comparing four hosts by a fixed speed does concentrate pieces. [Production placement did so too](piece-concentration.md).
 
 ## Checking a piece without an upload-time checksum
 
@@ -94,7 +94,7 @@ The runs at 25 passed. The new build also has faster detection and other transfe
 
 ### Targets that those runs left open
 
-- **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, 240 at threshold 25 and 194 at 27: the gain shrinks as the outage grows. No run reached safety in the remaining 40 or 50 s. The accelerated churn continued, and probably kept taking chunks from 20 to 19. `churn-long.json` has slower churn and ten times the chunks, and has not been run.
+- **A fifth of the time to safety.** An 8% outage puts about 6 of 4,000 chunks at risk, so the scenario ends with a 20% outage on links of 0.02 Mbit/s. That put 473 chunks at risk at `0529017`, 240 at threshold 25 and 194 at 27: the gain shrinks as the outage grows. No run reached safety in the remaining 40 or 50 s. The accelerated churn continued, and probably kept taking chunks from 20 to 19.
 - **No host returns.** Only simulated, where traffic and risk equal those of `discard`.
 - **300 million chunks.** `bench health --surplus-pieces 10` ran only at [an eighth of the size](provider-spread.md), where surplus added 11% to the CPU time of an outage and 0.3% to the heap. The full size took 0.91 to 0.94 s before, so it may now exceed 1 s.
 
@@ -112,7 +112,60 @@ Commit `871b33ec`, one run each on its own 8-core VM; all passed. The baseline i
 
 Time to safety fell to 0.29, which misses a fifth. It follows the chunks at risk, and a 20% outage reduces those only to 0.24; an 8% outage leaves too few of 4,000 chunks to time. Without returns it was 7% longer, with 8% more chunks at risk in that draw, so one pair cannot show a bound of 5%.
 
-At 300 million chunks with surplus pieces, 400 hosts left in 1.07 s and returned in 1.06 s, with 1.72 GiB. The outage used 7.6 s of CPU on 8 cores, so CPU is the limit. No attempt was made to recover the 7%.
+At 300 million chunks with surplus pieces, 400 hosts left in 1.07 s and returned in 1.06 s, with 1.72 GiB. The outage used 7.6 s of CPU on 8 cores, so CPU is the limit. [The fifth round](health-updates.md#fifth-round) brought both below 1 s.
+
+## Against the released build
+
+These runs use the production code of `0529017`. Only its scenario runner was changed, to accept `pause_before_outage_s`. The builds of a comparison ran side by side on one 8-core AMD EPYC VM. Equal seeds give equal churn times, but not always the same hosts.
+
+### Steady state
+
+`churn-long.json`: 160,000 chunks on 300 hosts at 0.3 Mbit/s, 750 s of churn with 90% returning, then five 8% outages of 15 s. One run each; both passed. The first three rows cover seconds 375 to 750. A report's `steady_state` ends at the last outage, so the checker was changed to end it at the first.
+
+| | `0529017`, threshold 25 | `68978aec`, threshold 27 | Ratio |
+| --- | --- | --- | --- |
+| Piece transfers | 2,108,550 | 1,765,907 | 0.84 |
+| Stored pieces, with trash | 5,280,229 | 5,038,875 | 0.95 |
+| Expected at risk after an 8% outage, per million | 796 | 51 | 1/16 |
+| At risk after each outage | 22; 46; 23; 17; 21 | 0; 1; 0; 1; 0 | 1/65 |
+| Time to safety, with detection, s | 3.8; 3.7; 4.0; 3.7; 4.0 | 0; 2.4; 0; 3.3; 0 | |
+
+The counts are below the expectation, because losing 24 of 300 hosts has a thinner tail than independent failures, and hosts return during the pause. Detection took up to 3.8 and 2.4 s, so these times say nothing about bandwidth. One host that failed again 0.9 s after its return was not detected within 15 s; `dd6d9113` corrects that.
+
+### Time to safety
+
+No direct run of this size can be limited by bandwidth. A steady state takes about three repairs per chunk, and the outage endangers one chunk in several thousand. Links on which the emergency lasts 5 s would need many hours of warm-up.
+
+Slowing the links to 0.02 Mbit/s just before the outage failed. With 200,000 chunks, `0529017` had up to 5,250 repairs in progress, and was not safe after 50 s. The new build had 8 chunks at risk and took 11.6 s after detection, but reported up to 18,744, evidently because it marked running hosts offline. That measures the reaction to a collapse of the links, not the policy.
+
+The measurement therefore has two stages. The health histograms of the runs above were scaled to the design's 60,000 chunks per host, and an 8% loss was applied by calculation. For 100 hosts that leaves 4,776 chunks at risk with discarded pieces, and 303 with kept ones. `replay-discarded.json` and `replay-kept.json` load those, plus 1,000 at health 20, on the 92 remaining hosts. Pieces and wide-area rates are both divided by 24. Seconds to safety for seeds 1 to 3; all 12 runs passed:
+
+| Health after the outage | Repaired by `0529017` | Repaired by the code of `4b797055` |
+| --- | --- | --- |
+| Discarded, threshold 25 | **108.3; 108.1; 109.0** | 102.7; 102.0; 102.1 |
+| Kept, threshold 27 | 11.6; 13.5; 14.3 | **10.1; 10.0; 10.9** |
+
+Together the ratio is 0.09 to 0.10. The policy alone gives 0.10 to 0.11 with the new transfers, and 0.11 to 0.13 with the old. The transfers alone give 0.94 on the long backlog, and 0.74 to 0.87 on the short one. The ratio exceeds that of the chunks, 0.063, because few repairs end in the first 5 s. The replay omits the millions of safe chunks that also need repair.
+
+A first set, with 8 chunks per file, failed `durable_upload` at time 0 in 6 of 12 runs, on both builds. The loader records placeholder locations below 20 pieces, and marks them unreadable after each file. In the one run examined, an audit found one first and the host was quarantined. The loader apparently retried a large file, and left 104 chunks of the first attempt unmarked. One chunk per file avoids that; the loader is unchanged. Where that set gave times, they were 134 and 142 s, 101 s, 13 to 19 s, and 10 and 11 s, in the table's order.
+
+### No host returns
+
+`none-return.json`, threshold 25: 220 s of churn, then a 25% outage on links of 0.5 Mbit/s. Seeds 1 to 3; all passed.
+
+| Build | Transfers before the outage | Time to safety after detection, s |
+| --- | --- | --- |
+| `0529017` | 57,339; 81,048; 84,086 | 22.6; 28.7; 43.3 |
+| New, with `host_return_timeout_s: 0` | 56,564; 81,276; 84,359 | 20.6; 28.7; 44.8 |
+| New | 58,067; 80,382; 82,965 | 20.1; 28.8; 44.2 |
+
+Against `0529017`, traffic differs by at most 1.3%, and time by −11%, +1% and +2%. The earlier 7% did not recur.
+
+### Faults and old data
+
+`faults.json` passed every check with the new seeds 7301 to 7306.
+
+`0529017` stored 400 chunks on 200 hosts, and the cluster was restarted with each build, at the stored threshold of 25. Six 10 s outages, each of 30 other hosts, then caused 2,033 repairs with `0529017` and 424 with the new build. Both read the file back exactly, and `fsck` found no mismatch.
 
 ## Mistakes
 
