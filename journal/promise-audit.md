@@ -74,7 +74,7 @@ Up to three clusters shared one 8-core VM, with load averages up to 45, so durat
 | 4b797055 | A cluster of 0529017 under load is killed and started by the new build; 30 of 90 hosts fail; its old backup is restored | All 143 keys read back each time |
 | a346d4aa | Generated seeds 19401 to 19403 and 19405 to 19407 | Five passed. 19406 had a [false violation](#the-checker). |
 | 4b797055 | Generated seeds 19408 to 19411 | Passed |
-| 9588800d | Generated seeds 19412, 19414 and 19415 | Passed |
+| 9588800d | Generated seeds 19412 to 19415 | Passed |
 | b27bd0fa | `five-replicas`: five pairs of overlapping faults, with old and empty disks | Passed, with no failed request |
 | b27bd0fa | `returned/faults` with codes 1-of-3, 4-of-8 (both with fewer host faults), 20-of-62 and 16-of-50 | Passed |
 | ed86037b | Full-size pieces, 2 Mbit/s hosts that clients nearly saturate, a tenth of them full | Passed, with no failed request |
@@ -83,6 +83,8 @@ Up to three clusters shared one 8-core VM, with load averages up to 45, so durat
 The generator draws at most 2 KiB pieces, three metadata nodes and unlimited disks. So, except for multiples of 4, its scenarios got churn, a threshold of 27 and, by seed modulo 4: (1) six metadata nodes that are replaced after 10 s; (2) six providers with hosts 70% full; (3) 64 KiB pieces.
 
 **Repair can use the space that uploads need.** In the last row it filled the surviving hosts, and 76 uploads got 503, the last one 34 s after all hosts had returned. The probable cause of that delay is that released pieces are deleted only after the next fence. No guarantee covers the success of uploads.
+
+**Staging can exhaust `bounded_reads` without a process fault.** On 9588800d, a repair commits pieces that have waited 5 s for slower ones. That costs a read, which `StagingPolicy` does not count. `scenarios/staged-slow-links.json` (7 minutes) made 3.89 reads per repair: 292 of its 500 repairs were staged, and 792 grants made 1,156 commits. A longer backlog stages seven of eight repairs, which would give about 4.5; that is calculated, and was not run. On equal links, with killed workers and leaders, a backlog of 2,000 chunks made 3.41.
 
 ## Three findings of the script
 
