@@ -158,13 +158,18 @@ final class RepairAttempt {
       context.hosts().shareTargets(placement);
     }
     return new PieceUpload(context, createPolicy(false), plan, placement)
-        .reportStage(
-            countPiecesOfFirstStage(),
-            stored -> stageListener.accept(addReplacements(commit.clone(), stored).build()))
+        .reportStage(countPiecesOfFirstStage(), this::commitStage)
         .followPriority(this::computePriority)
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(pieces))
         .thenCompose(this::finishUpload);
+  }
+
+  private void commitStage(List<StoredPiece> storedPieces) {
+    if (storedPieces.size() >= countPiecesOfFirstStage()
+        || request.partialCommitPermit().getAsBoolean()) {
+      stageListener.accept(addReplacements(commit.clone(), storedPieces).build());
+    }
   }
 
   private int countPiecesOfFirstStage() {

@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -9,6 +10,8 @@ import java.util.function.Supplier;
  *
  * @param admission the shard's answer, with the record and its masks
  * @param staging asked once the sources are downloaded, on any thread
+ * @param partialCommitPermit asked before confirmed pieces are committed only because others are
+ *     slow
  * @param retry an earlier attempt failed, so this one also waits for hosts that are marked offline
  */
 public record RepairRequest(
@@ -17,6 +20,7 @@ public record RepairRequest(
     BegunRepair admission,
     long epoch,
     Supplier<Staging> staging,
+    BooleanSupplier partialCommitPermit,
     boolean retry) {
   public ChunkRecord record() {
     return admission.getRecord();

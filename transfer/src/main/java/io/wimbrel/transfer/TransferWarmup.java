@@ -76,7 +76,9 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
             transfers
                 .getRepairer()
                 .repairChunk(
-                    new RepairRequest(0, 0, admission, 0, () -> Staging.COMPLETE, false), _ -> {})
+                    new RepairRequest(
+                        0, 0, admission, 0, () -> Staging.COMPLETE, () -> false, false),
+                    _ -> {})
                 .join();
         repairedCount += result.outcome() == RepairResult.Outcome.COMPLETE ? 1 : 0;
       }

@@ -133,7 +133,8 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
     return transfers
         .getRepairer()
         .repairChunk(
-            new RepairRequest(SHARD_ID, 0, admission, 1, () -> staging, retry), stages::add);
+            new RepairRequest(SHARD_ID, 0, admission, 1, () -> staging, () -> true, retry),
+            stages::add);
   }
 
   /** Applies fault to the hosts of the pieces from firstIndex to endIndex, exclusive. */

@@ -16,6 +16,7 @@ import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
+import io.wimbrel.transfer.Staging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -196,6 +197,11 @@ final class RepairExecutor implements RepairRetries.Listener {
             repair.admission,
             epoch,
             () -> stagingPolicy.chooseStaging(repair),
+            () ->
+                stagingPolicy.permitsPartialCommit(
+                    repair,
+                    Staging.SAFE_ONLY.getTargetHealth(environment.config()),
+                    environment.getTimeNanos()),
             repair.failedAttemptCount > 0);
     environment
         .operations()
@@ -247,6 +253,7 @@ final class RepairExecutor implements RepairRetries.Listener {
     }
     GrantOutcome outcome = GrantOutcome.GRANT_OUTCOME_FAILED;
     if (commit.replacedPieceCount() > 0 || repair.committedEarly) {
+      stagingPolicy.recordCommit(environment.getTimeNanos());
       outcome =
           commit.health() == Healths.NONE
               ? GrantOutcome.GRANT_OUTCOME_REPAIRED

@@ -1,6 +1,8 @@
 package io.wimbrel.worker;
 
 import io.wimbrel.transfer.Staging;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how each repair commits. Every further commit costs a metadata read and every further
@@ -17,6 +19,9 @@ final class StagingPolicy {
   private static final int READS_PER_GRANT = 2;
   private static final int MAX_SPARE_READS = 2 * READS_PER_GRANT;
 
+  private static final long MAX_COMMIT_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private OptionalLong lastCommitNanos = OptionalLong.empty();
   private double spareReadCount;
 
   /** Covers failed attempts, and a crash that wastes the read of every repair in progress. */
@@ -41,6 +46,27 @@ final class StagingPolicy {
       repair.staging = repair.urgent ? chooseUrgentStaging() : Staging.COMPLETE;
     }
     return repair.staging;
+  }
+
+  synchronized void recordCommit(long nowNanos) {
+    lastCommitNanos = OptionalLong.of(nowNanos);
+  }
+
+  /**
+   * Returns whether repair may spend a read to commit before its slow uploads end. Up to
+   * stagedHealth, stages may have spent its spare reads, so it may only when this worker would
+   * otherwise stall.
+   */
+  synchronized boolean permitsPartialCommit(ActiveRepair repair, int stagedHealth, long nowNanos) {
+    boolean permitted =
+        repair.staging == Staging.EARLY_COMMIT
+            || repair.grant.getHealth() > stagedHealth
+            || lastCommitNanos.isEmpty()
+            || nowNanos - lastCommitNanos.getAsLong() >= MAX_COMMIT_GAP_NANOS;
+    if (permitted) {
+      recordCommit(nowNanos);
+    }
+    return permitted;
   }
 
   private Staging chooseUrgentStaging() {

@@ -4,12 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.transfer.Staging;
+import java.time.Duration;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StagingPolicyTest {
   private static final int ACTIVE_COUNT = 100;
+
+  @Test
+  void rationsPartialCommitsOfPossibleSecondStages() {
+    var policy = new StagingPolicy();
+    var secondStage = new ActiveRepair(1, Grant.newBuilder().setHealth(22).build(), false, 0);
+    var unstaged = new ActiveRepair(1, Grant.newBuilder().setHealth(23).build(), false, 0);
+    policy.recordCommit(0);
+    assertThat(policy.permitsPartialCommit(secondStage, 22, 1)).isFalse();
+    assertThat(policy.permitsPartialCommit(unstaged, 22, 1)).isTrue();
+    long stalledNanos = Duration.ofSeconds(20).toNanos();
+    assertThat(policy.permitsPartialCommit(secondStage, 22, stalledNanos)).isTrue();
+    assertThat(policy.permitsPartialCommit(secondStage, 22, stalledNanos + 1)).isFalse();
+  }
 
   @ParameterizedTest
   @CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})

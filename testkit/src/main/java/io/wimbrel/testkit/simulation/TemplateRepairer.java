@@ -33,6 +33,7 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
                 admission,
                 request.epoch(),
                 staging,
+                request.partialCommitPermit(),
                 request.retry()),
             commit -> stageListener.accept(restoreId.apply(commit)))
         .thenApply(result ->
