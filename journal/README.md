@@ -20,6 +20,7 @@ One file per decision, with its options, numbers and mistakes. Older entries des
 - [Slow, new and capped links](other-links.md)
 - [The piece protocol](piece-protocol.md)
 - [The cost of moving pieces](piece-path-cost.md)
+- [Repair where CPU is the limit](cpu-bound-repair.md)
 - [Repair throughput](repair-throughput.md)
 - [The erasure kernel and the piece buffers](erasure-kernel.md)
 - [The AES-GCM provider](piece-cipher.md)

@@ -92,4 +92,4 @@ In the last run, workers started 105 urgent repairs at once, and the next only a
 
 **1 MiB on loopback** is also slower, and used 9, 37 and 6% more CPU in three pairs. It has not been profiled.
 
-**`mass-outage` with its seed raised by 7717** took 5.2 and 6.75 s, of which detection took 2.85 and 3.0 s. Over 3,300 repairs were then in progress on saturated processors, and their p99 was 1.7 to 2.1 s. Small pieces have no priority there, so the chunks at risk probably waited with them. That tail remains.
+**`mass-outage` with its seed raised by 7717** took 5.2 and 6.75 s, of which detection took 2.85 and 3.0 s. Over 3,300 repairs were then in progress on saturated processors, and their p99 was 1.7 to 2.1 s. Small pieces have no priority there, so the chunks at risk probably waited with them. [A later entry](cpu-bound-repair.md) corrects that guess, and has the profiles.
