@@ -180,3 +180,31 @@ The same method, except that `bench repair` ran before the four groups. Every ru
 
 - **The medians of 16 MiB PUTs and of `bench scheduler` are below the baseline's.** Large PUTs ran at one of two rates, about four times apart, on both commits. Disk stalls are the probable cause; no profile was taken.
 - We expected `bench repair` to be steady without the other groups. Its third round was still up to 2.7 times slower than its first, and the two slow rounds used under 3 of their 8 cores. So sharing the disk with the scenarios was not the cause.
+
+## `0529017` against `b3d9575d`, on limited links
+
+Seeds 101 to 103, alternating on one idle 32-core VM. The kernel limits 100 hosts to the reference cluster's rates, without latency or loss. 40 hosts fail under 700 chunks of 768 KiB pieces and two restores per second. The limit is 3 s plus one download of each chunk at risk. The driver is not in this repository. No read failed or was wrong, and no running host was marked offline.
+
+| Measure | `0529017` | `b3d9575d` |
+| --- | --- | --- |
+| Chunks at risk | 453; 467; 482 | 539; 562; 578 |
+| Time to safety, s | 25.1; 26.6; 28.3 | 20.4; 21.3; 23.4 |
+| Its limit, s | 16.3; 16.6; 17.2 | 18.8; 19.4; 20.0 |
+| Time ÷ limit | 1.54; 1.60; 1.65 | 1.09; 1.10; 1.17 |
+| Restore p50 during repair, s | 0.73; 0.76; 0.84 | 0.66; 0.56; 0.60 |
+| Restore p95 during repair, s | 1.36; 1.45; 1.52 | 1.14; 1.09; 0.93 |
+| Restore p95 before the outage, s | 0.69; 0.44; 0.45 | 0.90; 0.42; 0.35 |
+
+Each run has only 83 to 100 restores. **The same outage put about 20% more chunks at risk at `b3d9575d`, with every seed.** The cause was not investigated. With seeds 21 to 23, `2bdb481a` had 534; 518; 541 against 563; 510; 559.
+
+## Repair policies at `b3d9575d`
+
+`wimbrel bench policy`, seeds 101 to 103, with equal detection delays. Each run was verified. A dash means that safety was not reached in 48 hours. No policy lost a chunk in `outage`.
+
+| Policy | `outage`: safety, s | `repeated_outages`: safety, s | Lost | `overload`: safety, s | Lost |
+| --- | --- | --- | --- | --- | --- |
+| Wimbrel | 39; 31; 30 | 12,987; 14,642; 14,649 | 0 | 36; 37; 35 | 0 |
+| FIFO | 9,108; 8,600; 8,582 | 22,580; 23,705; 24,087 | 37; 52; 52 | – | 133; 206; 176 |
+| Full scan | – | – | 1,289; 1,431; 1,541 | – | 5,237; 6,463; 6,044 |
+| Cached health | 11,768; 12,027; 11,662 | 22,785; 23,480; 23,609 | 101; 106; 151 | – | 47; 121; 102 |
+| Three levels | 9,108; 8,600; 8,582 | 21,850; 22,718; 22,796 | 0 | – | 0 |
