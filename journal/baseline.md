@@ -208,3 +208,19 @@ Each run has only 83 to 100 restores. **The same outage put about 20% more chunk
 | Full scan | – | – | 1,289; 1,431; 1,541 | – | 5,237; 6,463; 6,044 |
 | Cached health | 11,768; 12,027; 11,662 | 22,785; 23,480; 23,609 | 101; 106; 151 | – | 47; 121; 102 |
 | Three levels | 9,108; 8,600; 8,582 | 21,850; 22,718; 22,796 | 0 | – | 0 |
+
+## The baseline against `b82cf9b3`
+
+A reduced comparison: three alternating runs on one 32-core VM, in which three workloads ran at once on 8 cores each. `critical-backlog` had a tenth of its files and chunks, a `duration_s` of 25 and seeds 101 to 103. `mass-outage` and `bandwidth-bound` did not run. Every `bench repair` run made one pass and was verified.
+
+| Measure | Baseline | `b82cf9b3` | Ratio of medians |
+| --- | --- | --- | --- |
+| `critical-backlog`: time to safety, s | Over 20; 16.9; 15–20 | 5–10 in each | |
+| `bench repair --chunks 150`: chunks/s, first round | 22; 61; 59 | 72; 74; 80 | 1.25 |
+| Second round | 46; 88; 82 | 121; 126; 122 | 1.49 |
+| Its CPU ms per chunk | 126; 82; 84 | 53; 52; 58 | 0.63 |
+| 10-of-14, 30,000 chunks of 4 KiB pieces: chunks/s, first round | 3,231; 4,475; 4,192 | 9,167; 9,400; 10,381 | 2.24 |
+| Second round | 8,289; 10,516; 9,312 | 17,958; 17,243; 19,904 | 1.93 |
+| Its CPU ms per chunk | 0.86; 0.71; 0.81 | 0.39; 0.42; 0.36 | 0.48 |
+
+**A 74 s timeout ended five of the six scenario runs before their history check**, so their times are ranges from the progress lines. The baseline's second run passed. `b82cf9b3` had advanced less far through the scenario at each timeout, so its start and loading took longer than the baseline's.
