@@ -118,9 +118,12 @@ final class RateController {
         settings.windowGain() * capacity * (latencyNanos + probingNanos));
   }
 
-  /** A slice lasts the target delay, because each costs a receipt and credit at both ends. */
+  /**
+   * A slice lasts TARGET_DELAY_NANOS, because each costs a receipt and credit at both ends. It does
+   * not follow the longer target of a slow link, whose MIN_QUEUE_BYTES must exceed one slice.
+   */
   int getSliceBytes() {
-    double byteCount = Math.min(capacity * getTargetNanos(), getProvenBytes() / 16);
+    double byteCount = Math.min(capacity * TARGET_DELAY_NANOS, getProvenBytes() / 16);
     return Math.clamp(
         (long) byteCount, LinkScheduler.MIN_SLICE_BYTES, LinkScheduler.MAX_SLICE_BYTES);
   }

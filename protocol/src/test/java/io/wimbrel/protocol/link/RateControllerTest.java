@@ -1,9 +1,12 @@
 package io.wimbrel.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RateControllerTest {
   private static final int SLICE_BYTES = 25_000;
@@ -27,5 +30,21 @@ class RateControllerTest {
 
     assertThat(controller.getBytesPerSecond(nowNanos))
         .isBetween(BYTES_PER_SECOND, 2 * BYTES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25000, 4096", "50000, 4096", "1000000, 16000"})
+  void sliceLastsTheTargetDelayOrHasTheMinimumSize(long bytesPerSecond, int expectedSliceBytes) {
+    var controller =
+        new RateController(new RateController.Settings(0, 1, 0, 1 << 18, 1 << 18, 2, 1), 0);
+    var flow = new Flow(null, Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
+    int byteCount = (int) (bytesPerSecond * SLICE_NANOS / 1e9);
+    controller.recordDelivery(flow, byteCount, 0, 0);
+
+    for (int index = 1; index <= 2000; index++) {
+      controller.recordDelivery(flow, byteCount, 5 * QUEUE_NANOS, index * SLICE_NANOS);
+    }
+
+    assertThat(controller.getSliceBytes()).isCloseTo(expectedSliceBytes, withinPercentage(1));
   }
 }
