@@ -2,7 +2,7 @@
 
 ## Problem
 
-Full scale had been shown only without piece bytes. `scenarios/distributed/emergency.json` loads 380,000 chunks of 6.7 MB on 5,000 hosts, 372,000 of them at 20 pieces. Then 400 hosts vanish. The rehearsals scale its hosts, chunks and workers in proportion.
+Full scale had been shown only without piece bytes. `scenarios/distributed/emergency.json` loads 380,000 chunks of 6.7 MB on 5,000 hosts, 372,000 of them at 20 pieces. Then 400 hosts vanish. The rehearsals scale its hosts, chunks and workers in proportion, and have a churn of 10% per hour instead of 3%.
 
 Each one-core host VM serves seven hosts, which share one link of seven times their [reference rate](../docs/benchmarks.md#wide-area-links), with the reference round trips and loss. It stores about 7 GB and has 4 GiB of memory, so many reads reach the disk. Workers have two cores. All traffic passes through a tunnel process that uses the VM's own cores. Every figure is one run.
 
@@ -33,7 +33,7 @@ In simulation the longer slices cost nothing: `deep-outage` took 42.8 and 43.0 s
 
 **Wrong conclusion: that more staging gains nothing.** One of its two windows included the end of the backlog. On 206 VMs it gained 7%.
 
-A fast host's core was then used as follows: 25% tunnel, 19% event loop, 18% disk threads, 14% the VM's agent, 10% kernel threads, and 11% stolen. The Java profile was flat; its largest entry was frame authentication, at 8%.
+A fast host's core was then used as follows: 25% tunnel, 19% event loop, 18% disk threads, 14% the VM's other processes, 10% kernel threads, and 11% stolen. The Java profile was flat; its largest entry was frame authentication, at 8%.
 
 ## Losing both leaders
 
@@ -53,4 +53,14 @@ In a test on 56 VMs, with logs sent twice as often, two workers and two host pro
 
 ## Loading
 
-Loading took 160 s on 56 VMs and 228 s on 206. **Wrong guess: that one saturated VM delayed every chunk.** With hedged writes it took 235 s. The hedges stay, for hosts whose links are broken. Each worker had only four batches in progress, and each chunk waited for the slow start of a rarely used connection; it now has ten.
+Loading took 160 s on 56 VMs and 228 s on 206. **Wrong guess: that one saturated VM delayed every chunk.** With hedged writes it took 235 s. The hedges stay, for hosts whose links are broken. Each worker had only four batches in progress, and each chunk probably waited for the slow start of a rarely used connection; it now has ten.
+
+## 1,000 VMs
+
+**This run has no time to safety and no checked history.** The unscaled scenario ran once at 0afbb8a3, with 275 workers and 5,000 hosts on 715 VMs.
+
+- It ran unattended, so the link limits, the longer round trips and the power losses, which were all applied by hand, never happened. Only the fast hosts' 20 ms was in place. The runner reported the three missing failures as errors.
+- Loading 5.2 TB, the run of 170 s and the verification took 463 s together. No client request failed, `fsck` found no mismatch, and 278 files read back correctly.
+- The merge produced 13,035,887 events. Their check was still running 137 s after the run, and the VMs were released before the report was copied.
+
+A repetition needs 1,329 cores for about 26 minutes, half of which is their start. Schedule the conditions, the faults and the release of idle VMs before starting the runner, with a `start_delay_s` long enough to absorb the variation in loading. Copy the runner's log as soon as it ends. Measure plain TCP first.
