@@ -75,3 +75,25 @@ A running repair also follows its chunk's health. Without that, a simulated seco
 With links ten times faster, it took 12.3 s for a limit of 10.3; ten times slower, 162.75 s for 140.7. When the workers' links are the bottleneck, it stays at 1.6 times the limit. Credit that waits in a host's queue is used later, when the worker has already given its capacity to others.
 
 At full width, `--hosts 5000 --workers 500 --chunks 4000 --offline-hosts 1500 --reads-per-s 20` made 2,806 chunks safe in 7.95 s, for a limit of 4.4 s that ignores latency.
+
+## Slices on the slowest links
+
+`slow-hosts-4002` passed at a346d4aa, and later stalled for 30 to 32 s in 3 of 3 runs. Its links carry a piece in 10.5 s. In a trace, the first download took 19 s, the next ones 30 s and more, and a survey and an upload to such hosts at least 13 s.
+
+Commit 9d08a3d4 made a slice last the target delay. Below 3 Mbit/s that target is 6 KiB, meant as a slice and a half, so slices grew from 4 to 6 KiB. They now last 16 ms, with a minimum of 4 KiB. Faster links are unaffected.
+
+These runs had trace logging, on a shared 8-core machine. Its load average exceeded 300 during the first two.
+
+| Slice | Scenario | Longest stall, s | Reads per repair | Result |
+| --- | --- | --- | --- | --- |
+| 6 KiB | 4002, first 58 s, no trace | 27.7 | 2.808 | Passed |
+| 6 KiB | 4002, first 58 s | 29.5 | 3.074 | Below the stall limit |
+| 4 KiB | 4002, first 58 s | 17.5 | 2.674 | Passed |
+| 4 KiB | 4002 | 16.5 | 3.579 | Passed |
+| 4 KiB | 4002 | 22 | 3.391 | Passed |
+| 4 KiB | 4005 | 20.75 | 3.366 | Passed |
+
+**The cause is not proven.** With 4 KiB, hosts measured 24 of their 25 kB/s, but we did not trace that with 6 KiB. The first download still takes 19 to 20 s, and the 17.5 s run had an unlimited host among its first targets. Two other delays remain:
+
+- A host whose link was recently fast accepts 256 KiB in slices of 16 KiB. A worker takes their delay for its own queue: one limited its unlimited link to 260 kB/s, and uploads waited over 12 s for their first slice.
+- Audits may request 11 kB/s per host, and an unanswered visit is repeated at client priority. We did not measure their share.

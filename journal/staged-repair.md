@@ -28,6 +28,8 @@ Safe only costs 15 to 18% more traffic in such an outage, for the second downloa
 
 A staged repair counts once for `bounded_reads`. Safe only would then use all 4 reads, and leave none for faults. Each repair of a chunk at risk earns 1.75 spare reads, and stages spend them. Half a read of that first fills a reserve, of one read for each repair in progress, which failed attempts deplete. So 5 of 8 repairs are safe only in a new or failing worker, and 7 of 8 in a long backlog. The table above has a fixed 5 of 8. On 206 VMs whose processors were saturated, the reserve took [time to safety](emergency-run.md) from 124.4 to 115.9 s.
 
+A repair also commits its confirmed pieces when they have waited 5 s for slower ones. That costs a read which a staged repair has already spent. Since 0afbb8a3, such a repair does so only if its worker has committed nothing for 10 s. That took `staged-slow-links.json` from 3.89 to 3.43 reads per repair, in one run each.
+
 The stage is chosen when the upload begins, and not at the grant, because the backlog may end during the download. In `shaped_outage.py`, the runs before and after that change took 1.28 and 1.23, then 1.18 and 1.20 times their limits.
 
 ## Small pieces
