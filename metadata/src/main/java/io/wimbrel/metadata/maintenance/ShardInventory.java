@@ -127,6 +127,10 @@ final class ShardInventory implements ShardListener {
     if (startNanos - state.searchTimeNanos < 0 || startNanos - state.scanTimeNanos < 0) {
       return;
     }
+    // Until the shard has applied an outage, its chunks appear to need no piece.
+    if (state.searchRequired && !hasAppliedHostStatuses()) {
+      return;
+    }
     long hash = hashUnavailableChunks();
     long pauseNanos = (PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
     if (state.searchRequired || (hash != 0 && hash != state.searchedHash)) {
@@ -136,6 +140,12 @@ final class ShardInventory implements ShardListener {
     state.searchRequired = false;
     state.searchedHash = hash;
     state.searchTimeNanos = startNanos + pauseNanos;
+  }
+
+  private boolean hasAppliedHostStatuses() {
+    long eventSequence = shard.getHostTable().getEventSequence();
+    return context.cluster().getSnapshot().getHosts().stream()
+        .allMatch(host -> host.getStatus().getEventSequence() <= eventSequence);
   }
 
   /** Returns 0 if there are none. The hash does not depend on the order of the chunks. */
