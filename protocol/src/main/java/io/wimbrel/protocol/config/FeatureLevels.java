@@ -10,11 +10,13 @@ public final class FeatureLevels {
 
   public static final int LEVEL_2 = 2;
 
+  public static final int LEVEL_3 = 3;
+
   private FeatureLevels() {}
 
   /** Returns the highest level of this build, which also supports every lower one. */
   public static int getSupportedLevel() {
-    return LEVEL_2;
+    return LEVEL_3;
   }
 
   /** Throws IllegalArgumentException if this build cannot use subject, which has featureLevel. */
