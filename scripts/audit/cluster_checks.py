@@ -169,7 +169,7 @@ def recover_lost_majority(cluster, workload):
     cluster.send_signal(signal.SIGKILL, *METADATA_NAMES[:2])
     for name in METADATA_NAMES[:2]:
         shutil.rmtree(cluster.directory / "nodes" / name)
-    cluster.run_command("metadata", "recover")
+    cluster.run_command("metadata", "recover", "--accept-data-loss")
     cluster.start_processes()
     wait_for_replicas(cluster)
     workload.put_object(workload.clients[0], "saved/recovered", random.Random(1))

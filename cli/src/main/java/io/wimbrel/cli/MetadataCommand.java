@@ -215,14 +215,19 @@ final class MetadataCommand {
   @Command(
       name = "recover",
       description =
-          "Rebuild each group that has no leader from its most advanced reachable replica. Writes that only unreachable replicas hold are lost.")
+          "Rebuild each group that has no leader from its most advanced reachable replica. It refuses while a node is unreachable or its replica has failed.")
   int recoverGroups(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
       @Option(names = "--dry-run", description = "Show the plan and change nothing.")
-          boolean dryRun) {
+          boolean dryRun,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Rebuild without unreachable nodes and failed replicas. Writes that only they hold are lost.")
+          boolean acceptDataLoss) {
     try (var context = cluster.openClient()) {
-      var recovery = new GroupRecovery(context, ELECTION_TIMEOUT);
+      var recovery = new GroupRecovery(context, ELECTION_TIMEOUT, acceptDataLoss, 0);
       List<GroupRecovery.Result> results =
           IntStream.rangeClosed(0, context.config().shardCount())
               .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))
@@ -233,7 +238,8 @@ final class MetadataCommand {
               results.stream()
                   .map(MetadataCommand::formatRecovery)
                   .collect(Collectors.joining("\n")));
-      Set<Outcome> failures = Set.of(Outcome.NO_SURVIVOR, Outcome.REPLICA_STARTING);
+      Set<Outcome> failures =
+          Set.of(Outcome.NO_SURVIVOR, Outcome.REPLICA_STARTING, Outcome.DATA_LOSS_NOT_ACCEPTED);
       return results.stream().map(GroupRecovery.Result::outcome).anyMatch(failures::contains)
           ? 1
           : 0;
@@ -251,6 +257,9 @@ final class MetadataCommand {
               case NEEDS_REBUILD -> "would be rebuilt " + source;
               case REBUILT -> "rebuilt " + source;
               case REPLICA_STARTING -> "a replica is still starting; run the command again later";
+              case DATA_LOSS_NOT_ACCEPTED ->
+                  "unchanged, because the nodes %s are unreachable or have a failed replica, and may hold writes that %s lacks; start or repair them, or pass --accept-data-loss to discard those writes"
+                      .formatted(result.unreadableNodes(), result.replicaId());
               case NO_SURVIVOR -> "no reachable replica has data; start one, or restore a backup";
             });
   }

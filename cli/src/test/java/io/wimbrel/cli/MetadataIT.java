@@ -137,7 +137,7 @@ class MetadataIT {
     awaitVoters();
 
     destroyNodes(List.of(metadataNodes.get(0), metadataNodes.get(2)));
-    runCommand("metadata", "recover").assertSuccess();
+    runCommand("metadata", "recover", "--accept-data-loss").assertSuccess();
     saveFile("on-sole-survivor", 100);
     processes.startNodes(metadataNodes);
     awaitVoters();

@@ -14,8 +14,10 @@ import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.v1.GroupRebuild;
 import io.wimbrel.protocol.v1.LogPosition;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -28,22 +30,37 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupRebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupRebuilder.class);
-  private static final long MIN_TERM_INCREASE = 1_000;
-  private static final long MIN_INDEX_INCREASE = 1_000_000;
+  private static final Duration MIN_INCREASE = Duration.ofSeconds(1);
+
+  /** As indexes, 3.6 billion entries that only lost logs may hold. */
+  private static final Duration INCREASE_WITHOUT_CLOCK = Duration.ofHours(1);
 
   private GroupRebuilder() {}
 
   /**
-   * Chooses the new position. The end of a lost log is unknown, but a group uses less than one term
-   * per millisecond and one index per microsecond, so the wall clock is an upper bound.
+   * Chooses the new position: a time, in milliseconds as the term and in microseconds as the index.
+   * The end of a lost log is unknown, but a group uses terms and indexes more slowly than that, so
+   * the wall clock is an upper bound unless it is behind the known values.
    */
-  static GroupRebuild planRebuild(long knownTerm, long knownIndex, List<String> voterIds) {
-    long nowMs = System.currentTimeMillis();
-    LogPosition position =
-        ReplicaStatuses.createPosition(
-            Math.max(knownTerm + MIN_TERM_INCREASE, nowMs),
-            Math.max(knownIndex + MIN_INDEX_INCREASE, TimeUnit.MILLISECONDS.toMicros(nowMs)));
-    return GroupRebuild.newBuilder().setPosition(position).addAllVoterIds(voterIds).build();
+  static LogPosition choosePosition(long knownTerm, long knownIndex, long nowMs) {
+    long knownMs = Math.max(knownTerm, TimeUnit.MICROSECONDS.toMillis(knownIndex));
+    long timeMs =
+        nowMs > knownMs + MIN_INCREASE.toMillis()
+            ? nowMs
+            : knownMs + INCREASE_WITHOUT_CLOCK.toMillis();
+    return ReplicaStatuses.createPosition(timeMs, TimeUnit.MILLISECONDS.toMicros(timeMs));
+  }
+
+  static void writeIndexFloor(ReplicaPaths paths, long logIndex) throws IOException {
+    DurableFiles.createDirectories(paths.root());
+    DurableFiles.writeFile(
+        paths.seedIndexFloor(), Long.toString(logIndex).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns 0 for a seed without a floor. */
+  static long readIndexFloor(ReplicaPaths paths) throws IOException {
+    Path file = paths.seedIndexFloor();
+    return Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
   }
 
   /** The replica's node must be stopped. Safe to repeat after a crash. */

@@ -5,16 +5,19 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.RpcTransport;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * The answers of metadata nodes about one group.
@@ -39,6 +42,31 @@ record GroupSurvey(
     return NodeStatuses.queryNodes(transport, nodes, request).selectGroup(groupIndex);
   }
 
+  /** Asks the nodes, and any voters that their answers add. */
+  static GroupSurvey queryNodesAndVoters(
+      RpcTransport transport, Collection<Endpoint> initialNodes, int groupIndex) {
+    Set<Endpoint> nodes = new LinkedHashSet<>(initialNodes);
+    GroupSurvey survey;
+    do {
+      survey = queryNodes(transport, nodes, groupIndex);
+    } while (nodes.addAll(survey.listVoterNodes()));
+    return survey;
+  }
+
+  /** Calls every open replica, and throws unless all succeed. */
+  <Q> void callOpenReplicas(
+      RpcTransport transport,
+      MethodDescriptor<Q, Empty> method,
+      Function<String, Q> requestByReplicaId) {
+    listOpenReplicas().stream()
+        .map(ReplicaStatus::getReplicaId)
+        .map(id ->
+            callNode(
+                transport, ReplicaStatuses.getAddress(id), method, requestByReplicaId.apply(id)))
+        .toList()
+        .forEach(Rpcs::await);
+  }
+
   static <Q, R> CompletableFuture<R> callNode(
       RpcTransport transport, Endpoint node, MethodDescriptor<Q, R> method, Q request) {
     return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, RPC_TIMEOUT);
@@ -52,6 +80,20 @@ record GroupSurvey(
         .filter(leader ->
             2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
         .findFirst();
+  }
+
+  /** Returns the nodes of the voters that the most advanced log names. */
+  List<Endpoint> listVoterNodes() {
+    return ReplicaStatuses.findMostAdvanced(listOpenReplicas()).stream()
+        .flatMap(replica -> replica.getVoterIdsList().stream())
+        .map(ReplicaStatuses::getAddress)
+        .distinct()
+        .toList();
+  }
+
+  boolean hasPhase(Endpoint node, ReplicaStatus.Phase phase) {
+    ReplicaStatus replica = replicas.get(node);
+    return replica != null && replica.getPhase() == phase;
   }
 
   List<ReplicaStatus> listOpenReplicas() {

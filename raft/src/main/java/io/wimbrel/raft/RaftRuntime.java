@@ -94,6 +94,15 @@ public final class RaftRuntime implements AutoCloseable {
     return ReplicaPaths.resolvePaths(dataDirectory, groupIndex).seed();
   }
 
+  /**
+   * Makes the group that is created from its seed start at an index above logIndex, and at a term
+   * above logIndex / 1000, even if the clock is behind.
+   */
+  public static void writeSeedIndexFloor(Path dataDirectory, int groupIndex, long logIndex)
+      throws IOException {
+    GroupRebuilder.writeIndexFloor(ReplicaPaths.resolvePaths(dataDirectory, groupIndex), logIndex);
+  }
+
   /** Returns the services that the node's gRPC server must offer. */
   public List<BindableService> getServices() {
     return List.of(new RaftService(this, executor));

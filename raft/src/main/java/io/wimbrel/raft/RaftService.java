@@ -77,7 +77,7 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         replica -> {
           ReplicaStatus status = replica.getStatus(false);
           GroupRebuild rebuild = request.getRebuild();
-          if (!ReplicaStatuses.isLogOpen(status) || !status.getLeaderId().isEmpty()) {
+          if (!ReplicaStatuses.isLogOpen(status) || ReplicaStatuses.followsLeader(status)) {
             throw Status.FAILED_PRECONDITION
                 .withDescription(
                     "a rebuild needs an open log and no leader, but %s has phase %s and leader '%s'"

@@ -11,8 +11,10 @@ import java.nio.file.Path;
  * @param snapshots snapshot_I/state holds the state machine's files at log index I. Each file's
  *     user_meta holds its size and the applied index, 8 big-endian bytes each.
  * @param seed a restored snapshot, from which an empty replica creates its group
+ * @param seedIndexFloor a log index, as decimal text, that the seeded group must exceed
  */
-record ReplicaPaths(Path root, Path record, Path log, Path vote, Path snapshots, Path seed) {
+record ReplicaPaths(
+    Path root, Path record, Path log, Path vote, Path snapshots, Path seed, Path seedIndexFloor) {
   static ReplicaPaths resolvePaths(Path dataDirectory, int groupIndex) {
     Path root = RaftRuntime.getRaftDirectory(dataDirectory).resolve("group-" + groupIndex);
     return new ReplicaPaths(
@@ -21,6 +23,7 @@ record ReplicaPaths(Path root, Path record, Path log, Path vote, Path snapshots,
         root.resolve("log"),
         root.resolve("vote"),
         root.resolve("snapshots"),
-        root.resolve("seed"));
+        root.resolve("seed"),
+        root.resolve("seed-index-floor"));
   }
 }

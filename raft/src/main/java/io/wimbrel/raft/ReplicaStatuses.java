@@ -28,6 +28,11 @@ final class ReplicaStatuses {
     return status.getPhase() == Phase.WAITING || status.getPhase() == Phase.ACTIVE;
   }
 
+  /** Includes a leader itself, but not a sole voter that awaits its startup check. */
+  static boolean followsLeader(ReplicaStatus status) {
+    return status.getPhase() == Phase.ACTIVE && !status.getLeaderId().isEmpty();
+  }
+
   /** Returns the first replica with the highest log position among those that know any voters. */
   static Optional<ReplicaStatus> findMostAdvanced(Collection<ReplicaStatus> statuses) {
     return statuses.stream()

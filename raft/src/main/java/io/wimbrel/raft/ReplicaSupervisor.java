@@ -7,7 +7,6 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.v1.ReplicaRecord;
-import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -126,6 +125,7 @@ final class ReplicaSupervisor<R> {
       file.updateRecord(ReplicaRecord.Builder::clearPendingRebuild);
     }
     DurableFiles.deleteTree(group.getPaths().seed());
+    Files.deleteIfExists(group.getPaths().seedIndexFloor());
     var node = new RaftNode<>(group, file, new StateMachineDriver<>(group, stateMachine));
     earlyElectionAllowed = true;
     replica.setNode(node);
@@ -159,8 +159,12 @@ final class ReplicaSupervisor<R> {
               + group.name());
     } else if (seeded) {
       stateMachine.loadSnapshot(group.getPaths().seed());
-      update.setPendingRebuild(
-          GroupRebuilder.planRebuild(0, stateMachine.getAppliedIndex(), voterIds.get()));
+      long knownIndex =
+          Math.max(stateMachine.getAppliedIndex(), GroupRebuilder.readIndexFloor(group.getPaths()));
+      update
+          .getPendingRebuildBuilder()
+          .setPosition(GroupRebuilder.choosePosition(0, knownIndex, System.currentTimeMillis()))
+          .addAllVoterIds(voterIds.get());
     }
     LOGGER.info(
         "Replica {} {} {}",
@@ -272,16 +276,7 @@ final class ReplicaSupervisor<R> {
     if (voterIds.size() <= 1) {
       nodes.addAll(listKnownNodes());
     }
-    GroupSurvey survey;
-    do {
-      survey = queryNodes(nodes);
-      Optional<ReplicaStatus> mostAdvanced =
-          ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas());
-      if (mostAdvanced.isPresent()) {
-        voterIds = mostAdvanced.get().getVoterIdsList();
-      }
-    } while (nodes.addAll(voterIds.stream().map(ReplicaStatuses::getAddress).toList()));
-    return survey;
+    return GroupSurvey.queryNodesAndVoters(context.transport(), nodes, group.index());
   }
 
   private GroupSurvey queryNodes(Collection<Endpoint> nodes) {
@@ -312,7 +307,7 @@ final class ReplicaSupervisor<R> {
       alerts.raiseAlert(
           WAITING_ALERT,
           group.name(),
-          "The replica of %s on %s waits for %s. If replicas are lost, run 'wimbrel metadata recover'."
+          "The replica of %s on %s waits for %s. Only if replicas are lost for good, run 'wimbrel metadata recover'."
               .formatted(group.name(), context.name(), condition));
     }
   }

@@ -1,10 +1,7 @@
 package io.wimbrel.raft;
 
-import io.grpc.MethodDescriptor;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
@@ -14,7 +11,6 @@ import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -67,8 +63,10 @@ final class StartupCheck {
       }
       var request =
           SuspendVoterRequest.newBuilder().setGroupIndex(group.index()).setVoterId(voterId.get());
-      callReplicas(
-          survey, RaftServiceGrpc.getSuspendVoterMethod(), id -> request.setReplicaId(id).build());
+      survey.callOpenReplicas(
+          context.transport(),
+          RaftServiceGrpc.getSuspendVoterMethod(),
+          id -> request.setReplicaId(id).build());
       // The fence must include whatever the voter replicated before its suspension.
       GroupSurvey firstSurvey = survey;
       survey = surveySource.get();
@@ -82,8 +80,10 @@ final class StartupCheck {
     RaftFence fence = StartupRules.computeFence(survey.listOpenReplicas());
     replica.getFile().raiseFence(fence);
     var request = RaiseFenceRequest.newBuilder().setGroupIndex(group.index()).setFence(fence);
-    callReplicas(
-        survey, RaftServiceGrpc.getRaiseFenceMethod(), id -> request.setReplicaId(id).build());
+    survey.callOpenReplicas(
+        context.transport(),
+        RaftServiceGrpc.getRaiseFenceMethod(),
+        id -> request.setReplicaId(id).build());
     return Optional.empty();
   }
 
@@ -117,22 +117,5 @@ final class StartupCheck {
               ? Optional.of(0L)
               : Optional.of(voter).filter(ReplicaStatuses::isLogOpen).map(ReplicaStatus::getTerm);
         });
-  }
-
-  /** Calls every open replica of survey, and throws unless all succeed. */
-  private <Q> void callReplicas(
-      GroupSurvey survey,
-      MethodDescriptor<Q, Empty> method,
-      Function<String, Q> requestByReplicaId) {
-    survey.listOpenReplicas().stream()
-        .map(ReplicaStatus::getReplicaId)
-        .map(id ->
-            GroupSurvey.callNode(
-                context.transport(),
-                ReplicaStatuses.getAddress(id),
-                method,
-                requestByReplicaId.apply(id)))
-        .toList()
-        .forEach(Rpcs::await);
   }
 }

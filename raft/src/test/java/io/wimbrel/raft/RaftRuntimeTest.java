@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
@@ -151,10 +152,61 @@ class RaftRuntimeTest {
     group.stopNodes(0, 1);
     group.reconnectNode(2);
     waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
-    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.DATA_LOSS_NOT_ACCEPTED);
+    assertThat(recoverGroup(2, true).outcome()).isEqualTo(Outcome.REBUILT);
     assertThat(group.writeValue("second")).isGreaterThan(lostIndex);
     group.startNodes(0, 1);
     assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void recoveryKeepsWritesOfFailedReplicas() {
+    startGroup();
+    group.isolateNode(2);
+    group.writeValue("only on nodes 0 and 1");
+    group.getMember(0).state().snapshotError = new IllegalStateException("injected full disk");
+    group.getMember(1).state().snapshotError = new IllegalStateException("injected full disk");
+    for (int index : List.of(1, 0)) {
+      assertUnavailable(
+          group.getMember(index).runtime().getReplica(0).getActiveNode().saveSnapshot());
+      group.awaitAlert(index, "metadata_replica_failed");
+    }
+    waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
+
+    GroupRecovery.Result result = recoverGroup(2);
+    assertThat(result.outcome()).isEqualTo(Outcome.DATA_LOSS_NOT_ACCEPTED);
+    assertThat(result.unreadableNodes()).hasSize(2);
+
+    group.stopNodes(0, 1);
+    group.reconnectNode(2);
+    group.startNodes(0, 1);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+  }
+
+  @Test
+  void recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor() {
+    startGroup();
+    List<Integer> nodeIndexes = List.of(0, 1, 2);
+    nodeIndexes.forEach(group::isolateNode);
+    waitUntilAsserted(() ->
+        assertThat(nodeIndexes)
+            .allMatch(index -> group.getMember(index).getStatus().getLeaderId().isEmpty()));
+    // The partition ends after the last survey, just before the survivor receives the request.
+    var elected = new AtomicBoolean();
+    group.runBeforeRebuild(() -> {
+      group.reconnectNode(1);
+      group.reconnectNode(2);
+      long deadlineNanos = System.nanoTime() + TestGroup.SETTINGS.electionTimeout().toNanos() * 2;
+      while (!elected.get() && System.nanoTime() < deadlineNanos) {
+        elected.set(!group.listLeaders().isEmpty());
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+      }
+      group.reconnectNode(0);
+    });
+
+    assertThat(recoverGroup(0).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(elected).isFalse();
+    assertThat(group.awaitConvergence()).containsExactly("first");
   }
 
   @Test
@@ -165,11 +217,16 @@ class RaftRuntimeTest {
       source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
       source.saveSnapshot(seed);
     }
+    // An earlier restore ran while the clock was a day ahead.
+    long earlierMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    RaftRuntime.writeSeedIndexFloor(group.getDataDirectory(3), 0, earlierMs * 1000);
     // The group is not placed on the seeded node.
     group.configureNodes(0, 1, 2, 3);
     group.startNodes(0, 1, 2, 3);
     group.configureNodes(0, 1, 2);
     assertThat(group.awaitConvergence()).containsExactly("restored");
+    assertThat(group.writeValue("second")).isGreaterThan(earlierMs * 1000);
+    assertThat(group.getMember(0).getStatus().getTerm()).isGreaterThan(earlierMs);
   }
 
   @Test
@@ -427,7 +484,11 @@ class RaftRuntimeTest {
   }
 
   private GroupRecovery.Result recoverGroup(int nodeIndex) {
-    return new GroupRecovery(group.getMember(nodeIndex).context(), Duration.ZERO)
+    return recoverGroup(nodeIndex, false);
+  }
+
+  private GroupRecovery.Result recoverGroup(int nodeIndex, boolean acceptDataLoss) {
+    return new GroupRecovery(group.getMember(nodeIndex).context(), Duration.ZERO, acceptDataLoss, 0)
         .recoverGroup(0, false);
   }
 

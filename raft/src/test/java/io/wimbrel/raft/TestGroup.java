@@ -25,6 +25,7 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.RaftMessage;
+import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -73,6 +74,7 @@ final class TestGroup implements AutoCloseable {
   private final Set<Integer> isolatedNodes = ConcurrentHashMap.newKeySet();
   private volatile Set<Integer> disconnectedPair = Set.of();
   private List<Integer> configuredNodes = List.of(0, 1, 2);
+  private volatile Runnable rebuildAction = () -> {};
   private long placementVersion;
 
   TestGroup(Path directory, RaftSettings settings) {
@@ -157,6 +159,11 @@ final class TestGroup implements AutoCloseable {
   /** Rejects new calls of any type between the two nodes, and no longer between earlier ones. */
   void disconnectPair(Integer... nodeIndexes) {
     disconnectedPair = Set.of(nodeIndexes);
+  }
+
+  /** Runs action when a rebuild request arrives, before the node handles it. */
+  void runBeforeRebuild(Runnable action) {
+    rebuildAction = action;
   }
 
   void reconnectNode(int index) {
@@ -268,6 +275,9 @@ final class TestGroup implements AutoCloseable {
       return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
         @Override
         public void onMessage(Q message) {
+          if (message instanceof RebuildGroupRequest) {
+            rebuildAction.run();
+          }
           if (message instanceof RaftMessage request
               && request.getType() == RaftMessage.Type.REQUEST_VOTE) {
             candidateNodes.add(senderIndex);
