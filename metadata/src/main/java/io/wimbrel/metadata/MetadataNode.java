@@ -164,7 +164,7 @@ public final class MetadataNode implements Node {
               .storage()
               .addResource(
                   new ClusterStateMachine(
-                      directory, context.config().shardCount(), keyBackup::applyRevocations));
+                      directory, context.config().shardCount(), keyBackup::addLostChanges));
       startClusterServices(
           new ClusterReplica(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine)),
           group.services());
@@ -196,7 +196,7 @@ public final class MetadataNode implements Node {
     detector.setLeadership(replica::isLeader);
     var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
-    groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findSubscribers));
+    groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findIssuedRecords));
     groupServices.addResource(HostExpiry.start(context, replica));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
     // The channels of a new cluster may still be connecting at its first request.

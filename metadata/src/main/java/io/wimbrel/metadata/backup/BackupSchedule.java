@@ -55,11 +55,26 @@ public final class BackupSchedule {
         .allMatch(time -> Duration.between(time, now).abs().compareTo(interval) >= 0);
   }
 
-  static void deleteOldBackups(BackupDirectory directory, int retentionCount, Path newBackup)
+  /**
+   * Deletes the backups before the newest retentionCount scheduled ones, of which newBackup is one.
+   * A backup that started less than interval after its predecessor is a manual one.
+   */
+  static void deleteOldBackups(
+      BackupDirectory directory, int retentionCount, Duration interval, Path newBackup)
       throws IOException {
     List<Path> others =
         directory.listBackups().stream().filter(file -> !file.equals(newBackup)).toList();
-    for (Path file : others.subList(0, Math.max(0, others.size() + 1 - retentionCount))) {
+    int firstKeptIndex = others.size();
+    for (int keptCount = 1; keptCount < retentionCount && firstKeptIndex > 0; ) {
+      firstKeptIndex--;
+      if (firstKeptIndex == 0
+          || !BackupDirectory.getStartTime(others.get(firstKeptIndex - 1))
+              .plus(interval)
+              .isAfter(BackupDirectory.getStartTime(others.get(firstKeptIndex)))) {
+        keptCount++;
+      }
+    }
+    for (Path file : others.subList(0, firstKeptIndex)) {
       Files.delete(file);
     }
   }
@@ -85,7 +100,7 @@ public final class BackupSchedule {
       if (isBackupDue(directory, interval, Instant.now())) {
         Path file = MetadataBackup.writeBackup(context, directory);
         LOGGER.info("Wrote {} ({} bytes)", file, Files.size(file));
-        deleteOldBackups(directory, context.config().backupRetentionCount(), file);
+        deleteOldBackups(directory, context.config().backupRetentionCount(), interval, file);
       }
     }
   }

@@ -1,8 +1,14 @@
 package io.wimbrel.metadata.backup;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.backup.v1.KeyBackupServiceGrpc;
+import io.wimbrel.metadata.backup.v1.KeyRecords;
+import io.wimbrel.metadata.backup.v1.KeyRecordsRequest;
+import io.wimbrel.metadata.cluster.IssuedRecords;
+import io.wimbrel.metadata.cluster.IssuedRecords.Counters;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
@@ -14,13 +20,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the {@link KeyDirectory} in this node's backup_directory current. Thread-safe. */
 public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KeyBackup.class);
   private static final String FAILED_ALERT = "metadata_backup_failed";
   private static final String ALERT_SUBJECT = "subscriber keys";
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
@@ -28,10 +40,16 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   /** Shorter than one attempt of the caller's RPC. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The recorded log index is rounded up to this, which is 10 s of the clock. */
+  private static final long LOG_INDEX_STEP = 10_000_000;
+
   private final NodeContext context;
   private final AlertRegistry alerts;
   private final KeyDirectory directory;
   private List<Subscriber> writtenSubscribers = List.of();
+  private Counters writtenCounters = Counters.ZERO;
 
   public KeyBackup(NodeContext context, AlertRegistry alerts) {
     this.context = context;
@@ -43,18 +61,35 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   /**
    * Blocks until subscriber, whose previous key pair is revoked, is synced here and on every other
-   * member that can store it. The members need not share their backup_directory.
+   * member that can store it. Throws unless those are a majority. The members need not share their
+   * backup_directory.
    */
   public void recordRevocation(Subscriber subscriber) {
+    List<Endpoint> peers = listPeers();
+    int copyCount =
+        1
+            + NodeResponses.callNodes(
+                    context.transport(),
+                    peers,
+                    KeyBackupServiceGrpc.getWriteSubscriberMethod(),
+                    subscriber,
+                    PEER_TIMEOUT)
+                .responses()
+                .size();
     writeLocally(subscriber);
-    NodeResponses.callNodes(
-        context.transport(),
-        context.metadata().getPlacement().nodes().stream()
-            .filter(node -> !node.equals(context.listenAddress()))
-            .toList(),
-        KeyBackupServiceGrpc.getWriteSubscriberMethod(),
-        subscriber,
-        PEER_TIMEOUT);
+    if (2 * copyCount <= peers.size() + 1) {
+      throw createRevocationFailure(
+          subscriber,
+          "only %d of %d metadata nodes stored the revocation in backup_directory"
+              .formatted(copyCount, peers.size() + 1));
+    }
+  }
+
+  @Override
+  public void readKeyRecords(KeyRecordsRequest request, StreamObserver<KeyRecords> observer) {
+    Rpcs.respond(
+        observer,
+        () -> CompletableFuture.completedFuture(directory.readRecords(request.getKnownVersion())));
   }
 
   @Override
@@ -68,45 +103,91 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   }
 
   /**
-   * Starts writing the changes that this node missed. subscriberSource returns nothing for an empty
-   * cluster, whose directory a restore would mistake for that of the lost cluster.
+   * Starts writing the counters, and the changes that this node missed. source returns nothing for
+   * an empty cluster, whose directory a restore would mistake for that of the lost cluster.
    */
-  public PeriodicTask startUpdates(Supplier<Optional<List<Subscriber>>> subscriberSource) {
+  public PeriodicTask startUpdates(Supplier<Optional<IssuedRecords>> source) {
     return PeriodicTask.start(
-        "key-backup", UPDATE_INTERVAL, () -> subscriberSource.get().ifPresent(this::updateFiles));
+        "key-backup", UPDATE_INTERVAL, () -> source.get().ifPresent(this::updateFiles));
   }
 
   /**
-   * Returns the subscribers of a restored or recovered cluster group, without revoked key pairs.
+   * Adds to the records of a restored or recovered cluster group the later revocations and ids that
+   * any reachable member has stored.
    */
-  public List<Subscriber> applyRevocations(List<Subscriber> subscribers) {
+  public IssuedRecords addLostChanges(IssuedRecords issued) {
+    long knownVersion = issued.counters().logIndex();
     KeyDirectory restored =
         MetadataRestore.getSeedKeys(context.dataDirectory(), context.credentials().getMasterKey());
-    return (Files.exists(restored.getPath()) ? restored : directory).updateKeyPairs(subscribers);
+    List<KeyRecords> sources = new ArrayList<>();
+    sources.add(
+        (Files.exists(restored.getPath()) ? restored : directory).readRecords(knownVersion));
+    List<Endpoint> peers = listPeers();
+    Map<Endpoint, KeyRecords> responses =
+        NodeResponses.callNodes(
+                context.transport(),
+                peers,
+                KeyBackupServiceGrpc.getReadKeyRecordsMethod(),
+                KeyRecordsRequest.newBuilder().setKnownVersion(knownVersion).build(),
+                READ_TIMEOUT)
+            .responses();
+    LOGGER.info("Of the other nodes {}, {} sent their key records", peers, responses.keySet());
+    sources.addAll(responses.values());
+    return KeyDirectory.mergeRecords(issued, sources);
+  }
+
+  private List<Endpoint> listPeers() {
+    return context.metadata().getPlacement().nodes().stream()
+        .filter(node -> !node.equals(context.listenAddress()))
+        .toList();
   }
 
   private void writeLocally(Subscriber subscriber) {
     try {
       directory.writeSubscriber(subscriber);
     } catch (IOException e) {
-      throw Status.FAILED_PRECONDITION
-          .withDescription(
-              "the key of subscriber '%s' is revoked, but a restore would revert that, because %s; fix the cause, and repeat a rotation to obtain a key"
-                  .formatted(subscriber.getName(), describeFailure(e)))
-          .asRuntimeException();
+      throw createRevocationFailure(subscriber, describeFailure(e));
     }
   }
 
-  private synchronized void updateFiles(List<Subscriber> subscribers) {
+  private static StatusRuntimeException createRevocationFailure(
+      Subscriber subscriber, String cause) {
+    return Status.FAILED_PRECONDITION
+        .withDescription(
+            "the key of subscriber '%s' is revoked, but a restore would revert that, because %s; fix the cause, and repeat a rotation to obtain a key"
+                .formatted(subscriber.getName(), cause))
+        .asRuntimeException();
+  }
+
+  private synchronized void updateFiles(IssuedRecords issued) {
     try {
-      if (!subscribers.equals(writtenSubscribers) || !Files.exists(directory.getPath())) {
+      if (!Files.exists(directory.getPath())) {
+        writtenCounters = Counters.ZERO;
         writtenSubscribers = List.of();
-        directory.updateFiles(subscribers);
-        writtenSubscribers = subscribers;
+      }
+      updateCounters(issued.counters());
+      if (!issued.subscribers().equals(writtenSubscribers)) {
+        directory.updateFiles(issued.subscribers());
+        writtenSubscribers = issued.subscribers();
       }
       alerts.clearAlert(FAILED_ALERT, ALERT_SUBJECT);
     } catch (IOException e) {
       alerts.raiseAlert(FAILED_ALERT, ALERT_SUBJECT, describeFailure(e));
+    }
+  }
+
+  /** The clock bounds the log indexes of the shards, which a recovery derives from it. */
+  private void updateCounters(Counters issued) throws IOException {
+    long logIndex =
+        Math.max(issued.logIndex(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+    var counters =
+        new Counters(
+            issued.nextHostId(),
+            issued.nextSubscriberId(),
+            Math.ceilDiv(logIndex, LOG_INDEX_STEP) * LOG_INDEX_STEP);
+    if (!counters.equals(writtenCounters)) {
+      directory.writeCounters(context.listenAddress().toString().replace(':', '-'), counters);
+      writtenCounters = counters;
     }
   }
 

@@ -1,5 +1,10 @@
 package io.wimbrel.metadata.backup;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.wimbrel.metadata.backup.v1.KeyRecords;
+import io.wimbrel.metadata.cluster.IssuedRecords;
+import io.wimbrel.metadata.cluster.IssuedRecords.Counters;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -12,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,15 +29,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest record of each subscriber, stored outside the Raft groups so that a restore cannot
- * revert a revocation. Each version is an immutable file, so nodes share the directory without a
- * lock.
+ * The newest record of each subscriber and the highest issued ids, stored outside the Raft groups
+ * so that a restore can neither revert a revocation nor repeat an id. Each subscriber version is an
+ * immutable file, and each node has its own counters, so nodes share the directory without a lock.
  */
 final class KeyDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectory.class);
-  private static final Pattern FILE_NAME = Pattern.compile("(\\d+-\\d+)-(\\d{1,18})\\.key");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("((\\d{1,9})-(\\d{1,18}))-(\\d{1,18})\\.key");
 
-  private record KeyFile(Path path, String identity, long version) {}
+  private static final String COUNTERS_SUFFIX = ".counters";
+
+  /** Of two copies of one version, the intact one is the greater. */
+  private static final Comparator<Subscriber> RECORD_ORDER =
+      Comparator.comparingLong(Subscriber::getVersion)
+          .thenComparing(record -> !record.getDeleted());
+
+  private record KeyFile(
+      Path path, String identity, int subscriberId, long createdAtMs, long version) {}
 
   private final Path path;
   private final byte[] masterKey;
@@ -48,12 +63,13 @@ final class KeyDirectory {
 
   /** Returns once subscriber is synced. */
   void writeSubscriber(Subscriber subscriber) throws IOException {
-    var content = new ByteArrayOutputStream();
-    new BackupWriter(content, masterKey).writeRecord(subscriber);
-    DurableFiles.createDirectories(path);
-    DurableFiles.writeFile(
-        path.resolve(formatIdentity(subscriber) + "-" + subscriber.getVersion() + ".key"),
-        content.toByteArray());
+    writeRecord(formatIdentity(subscriber) + "-" + subscriber.getVersion() + ".key", subscriber);
+  }
+
+  /** Syncs the highest of counters and the stored ones, to a file that only writerName replaces. */
+  void writeCounters(String writerName, Counters counters) throws IOException {
+    writeRecord(
+        writerName + COUNTERS_SUFFIX, toRecords(readCounters().mergeCounters(counters)).build());
   }
 
   /** Writes the subscribers that are newer than their files, and deletes superseded files. */
@@ -83,58 +99,131 @@ final class KeyDirectory {
           target.path.resolve(file.path().getFileName()),
           StandardCopyOption.REPLACE_EXISTING);
     }
+    target.writeCounters("restore", readCounters());
     DurableFiles.syncDirectoryContents(target.path);
   }
 
   /**
-   * Returns subscribers with their newest key pairs. One that was deleted since, or whose newest
-   * file is damaged, gets a key pair that nobody knows, so that a rotation gives access to its
-   * files.
+   * Returns the counters, and each subscriber's newest record if its version exceeds knownVersion.
+   * A damaged record reads as a deletion.
    */
-  List<Subscriber> updateKeyPairs(List<Subscriber> subscribers) {
+  KeyRecords readRecords(long knownVersion) {
     try {
-      Map<String, KeyFile> newestFiles = selectNewest(listFiles());
-      List<Subscriber> result = new ArrayList<>();
-      for (Subscriber subscriber : subscribers) {
-        KeyFile file = newestFiles.get(formatIdentity(subscriber));
-        Subscriber keySource =
-            file == null || file.version() <= subscriber.getVersion() || subscriber.getDeleted()
-                ? subscriber
-                : readSubscriber(file.path())
-                    .filter(newest -> !newest.getDeleted())
-                    .orElseGet(() -> Secrets.generateSubscriber(subscriber.getName()));
-        result.add(
-            subscriber.toBuilder()
-                .setAccessKeyId(keySource.getAccessKeyId())
-                .setSecretAccessKey(keySource.getSecretAccessKey())
-                .build());
+      Counters counters = readCounters();
+      KeyRecords.Builder records = toRecords(counters);
+      for (KeyFile file : selectNewest(listFiles()).values()) {
+        records.setNextSubscriberId(
+            Math.max(records.getNextSubscriberId(), file.subscriberId() + 1));
+        if (file.version() > knownVersion) {
+          records.addSubscribers(readSubscriber(file));
+        }
       }
-      return result;
+      return records.build();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the subscriber keys in " + path + ": " + e, e);
     }
   }
 
+  /**
+   * Returns issued with the highest counters and newest key pairs of sources. A subscriber that was
+   * deleted since gets a key pair that nobody knows, so that a rotation gives access to its files.
+   */
+  static IssuedRecords mergeRecords(IssuedRecords issued, List<KeyRecords> sources) {
+    Counters counters = issued.counters();
+    Map<String, Subscriber> newestRecords = new HashMap<>();
+    for (KeyRecords source : sources) {
+      counters = counters.mergeCounters(toCounters(source));
+      for (Subscriber record : source.getSubscribersList()) {
+        newestRecords.merge(formatIdentity(record), record, BinaryOperator.maxBy(RECORD_ORDER));
+      }
+    }
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (Subscriber subscriber : issued.subscribers()) {
+      Subscriber newest = newestRecords.get(formatIdentity(subscriber));
+      if (newest == null || subscriber.getDeleted()) {
+        subscribers.add(subscriber);
+        continue;
+      }
+      Subscriber keySource =
+          newest.getDeleted() ? Secrets.generateSubscriber(subscriber.getName()) : newest;
+      subscribers.add(
+          subscriber.toBuilder()
+              .setAccessKeyId(keySource.getAccessKeyId())
+              .setSecretAccessKey(keySource.getSecretAccessKey())
+              .build());
+    }
+    return new IssuedRecords(subscribers, counters);
+  }
+
+  private Subscriber readSubscriber(KeyFile file) throws IOException {
+    return readRecord(file.path(), Subscriber.parser())
+        .orElseGet(() ->
+            Subscriber.newBuilder()
+                .setSubscriberId(file.subscriberId())
+                .setCreatedAtMs(file.createdAtMs())
+                .setVersion(file.version())
+                .setDeleted(true)
+                .build());
+  }
+
+  private Counters readCounters() throws IOException {
+    Counters counters = Counters.ZERO;
+    for (Path file : listEntries()) {
+      if (file.toString().endsWith(COUNTERS_SUFFIX)) {
+        KeyRecords stored =
+            readRecord(file, KeyRecords.parser()).orElse(KeyRecords.getDefaultInstance());
+        counters = counters.mergeCounters(toCounters(stored));
+      }
+    }
+    return counters;
+  }
+
+  private static Counters toCounters(KeyRecords records) {
+    return new Counters(
+        records.getNextHostId(), records.getNextSubscriberId(), records.getLogIndex());
+  }
+
+  private static KeyRecords.Builder toRecords(Counters counters) {
+    return KeyRecords.newBuilder()
+        .setNextHostId(counters.nextHostId())
+        .setNextSubscriberId(counters.nextSubscriberId())
+        .setLogIndex(counters.logIndex());
+  }
+
+  private void writeRecord(String fileName, Message record) throws IOException {
+    var content = new ByteArrayOutputStream();
+    new BackupWriter(content, masterKey).writeRecord(record);
+    DurableFiles.createDirectories(path);
+    DurableFiles.writeFile(path.resolve(fileName), content.toByteArray());
+  }
+
   /** Returns nothing if file is damaged. */
-  private Optional<Subscriber> readSubscriber(Path file) throws IOException {
+  private <T> Optional<T> readRecord(Path file, Parser<T> parser) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return Optional.of(Subscriber.parseFrom(new BackupReader(input, masterKey).readRecord()));
+      return Optional.of(parser.parseFrom(new BackupReader(input, masterKey).readRecord()));
     } catch (IllegalArgumentException e) {
-      LOGGER.warn("Cannot use {}, so its subscriber needs a new key: {}", file, e.getMessage());
+      LOGGER.warn("Cannot use {}: {}", file, e.getMessage());
       return Optional.empty();
     }
   }
 
+  private List<Path> listEntries() throws IOException {
+    // Files.exists would also return false for a directory that cannot be read.
+    return Files.notExists(path) ? List.of() : DurableFiles.listDirectory(path);
+  }
+
   private List<KeyFile> listFiles() throws IOException {
     List<KeyFile> files = new ArrayList<>();
-    // Files.exists would also return false for a directory that cannot be read.
-    if (Files.notExists(path)) {
-      return files;
-    }
-    for (Path file : DurableFiles.listDirectory(path)) {
+    for (Path file : listEntries()) {
       Matcher name = FILE_NAME.matcher(file.getFileName().toString());
       if (name.matches()) {
-        files.add(new KeyFile(file, name.group(1), Long.parseLong(name.group(2))));
+        files.add(
+            new KeyFile(
+                file,
+                name.group(1),
+                Integer.parseInt(name.group(2)),
+                Long.parseLong(name.group(3)),
+                Long.parseLong(name.group(4))));
       }
     }
     return files;

@@ -11,11 +11,15 @@ import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.SnapshotBlock;
+import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -26,8 +30,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a snapshot of every group from its leader into one file, while the cluster runs. */
@@ -63,22 +69,15 @@ public final class MetadataBackup {
   static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
-    int featureLevel = fetchFeatureLevel(context);
+    ClusterVersion version = pollSubscribers(context, Long.MAX_VALUE).getVersion();
     Path partialFile = directory.getPartialFile();
     Files.deleteIfExists(partialFile);
     try (var channel =
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       var writer =
           new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
-      writer.writeRecord(createManifest(context.config(), startTime, featureLevel));
-      // The cluster group comes last, so that it has every host and subscriber that a shard names.
-      for (int groupIndex = context.config().shardCount(); groupIndex >= 0; groupIndex--) {
-        copyGroup(
-            context,
-            groupIndex,
-            writer,
-            featureLevel >= FeatureLevels.LEVEL_2 ? MAX_GROUP_RESTARTS : 0);
-      }
+      writer.writeRecord(createManifest(context.config(), startTime, version.getFeatureLevel()));
+      copyGroups(context, version, writer);
       writer.writeEnd();
       channel.force(true);
       DurableFiles.renamePath(partialFile, directory.getBackupFile(startTime));
@@ -91,15 +90,54 @@ public final class MetadataBackup {
     }
   }
 
-  private static int fetchFeatureLevel(NodeContext context) {
+  /**
+   * Copies the cluster group last, so that it has every host and subscriber that a shard names. A
+   * shard is copied again if one of its subscribers was deleted meanwhile, because its copy could
+   * hold files that belong to no subscriber.
+   */
+  private static void copyGroups(
+      NodeContext context, ClusterVersion startVersion, BackupWriter writer)
+      throws IOException, InterruptedException {
+    int maxRestarts =
+        startVersion.getFeatureLevel() >= FeatureLevels.LEVEL_2 ? MAX_GROUP_RESTARTS : 0;
+    long knownVersion = startVersion.getVersion();
+    var groupIndexes = new TreeSet<Integer>();
+    IntStream.range(0, context.config().shardCount())
+        .forEach(shardId -> groupIndexes.add(MetadataGroups.getGroupIndex(shardId)));
+    for (int pass = 0; !groupIndexes.isEmpty(); pass++) {
+      if (pass > maxRestarts) {
+        throw Status.UNAVAILABLE
+            .withDescription("subscribers were deleted during each of " + pass + " backup passes")
+            .asRuntimeException();
+      }
+      groupIndexes.add(MetadataGroups.CLUSTER_GROUP_INDEX);
+      for (int groupIndex : groupIndexes.descendingSet()) {
+        if (pass > 0) {
+          discardGroup(groupIndex, writer);
+        }
+        copyGroup(context, groupIndex, writer, maxRestarts);
+      }
+      ClusterUpdate update = pollSubscribers(context, knownVersion);
+      knownVersion = update.getVersion().getVersion();
+      groupIndexes.clear();
+      update.getSubscribersList().stream()
+          .filter(Subscriber::getDeleted)
+          .forEach(deleted -> groupIndexes.add(MetadataGroups.getGroupIndex(deleted.getShardId())));
+    }
+  }
+
+  private static ClusterUpdate pollSubscribers(NodeContext context, long knownVersion) {
     var request =
         PollClusterRequest.newBuilder()
+            .setKnownVersion(knownVersion)
             .setReturnImmediately(true)
-            .setOmitHosts(true)
-            .setOmitSubscribers(true);
-    return Rpcs.await(context.metadata().pollCluster(request.build()))
-        .getVersion()
-        .getFeatureLevel();
+            .setOmitHosts(true);
+    return Rpcs.await(context.metadata().pollCluster(request.build()));
+  }
+
+  private static void discardGroup(int groupIndex, BackupWriter writer) throws IOException {
+    writer.writeRecord(
+        BackupBlock.newBuilder().setGroupIndex(groupIndex).setRestartGroup(true).build());
   }
 
   /** Restarts an interrupted transfer on the next leader, whose snapshot has other files. */
@@ -136,8 +174,7 @@ public final class MetadataBackup {
         }
       }
       if (started) {
-        writer.writeRecord(
-            BackupBlock.newBuilder().setGroupIndex(groupIndex).setRestartGroup(true).build());
+        discardGroup(groupIndex, writer);
         restartCount++;
         deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
       }

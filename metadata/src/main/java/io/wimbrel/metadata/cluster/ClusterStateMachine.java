@@ -17,7 +17,6 @@ import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
-import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +42,7 @@ public final class ClusterStateMachine
 
   private final MetadataStore store;
   private final int shardCount;
-  private final UnaryOperator<List<Subscriber>> revocationSource;
+  private final UnaryOperator<IssuedRecords> lostChangeSource;
   private final Set<CompletableFuture<Boolean>> pollers = ConcurrentHashMap.newKeySet();
   private ClusterTables tables;
   private volatile Leadership leadership = new Leadership(0, 0);
@@ -51,10 +50,10 @@ public final class ClusterStateMachine
   /** The latest Raft term in which this replica led, and when that began. */
   record Leadership(long term, long startNanos) {}
 
-  /** revocationSource applies the revocations that a restore or recovery may have lost. */
+  /** lostChangeSource adds the revocations and ids that a restore or recovery may have lost. */
   public ClusterStateMachine(
-      Path directory, int shardCount, UnaryOperator<List<Subscriber>> revocationSource) {
-    this.revocationSource = revocationSource;
+      Path directory, int shardCount, UnaryOperator<IssuedRecords> lostChangeSource) {
+    this.lostChangeSource = lostChangeSource;
     this.shardCount = shardCount;
     store = MetadataStore.open(directory, FORMAT_VERSION);
     tables = new ClusterTables(store);
@@ -185,10 +184,10 @@ public final class ClusterStateMachine
     return tables.hasHosts();
   }
 
-  /** Returns all subscribers, deleted ones included, or nothing if the cluster is empty. */
-  public synchronized Optional<List<Subscriber>> findSubscribers() {
-    return Optional.of(tables.listSubscribers())
-        .filter(subscribers -> !subscribers.isEmpty() || tables.hasHosts());
+  /** Returns nothing if the cluster is empty. */
+  public synchronized Optional<IssuedRecords> findIssuedRecords() {
+    return Optional.of(tables.getIssuedRecords())
+        .filter(issued -> !issued.subscribers().isEmpty() || tables.hasHosts());
   }
 
   Leadership getLeadership() {
@@ -224,7 +223,7 @@ public final class ClusterStateMachine
 
   @Override
   public synchronized void markRestored(long logIndex) {
-    tables.markRestored(revocationSource.apply(tables.listSubscribers()), logIndex);
+    tables.markRestored(lostChangeSource.apply(tables.getIssuedRecords()), logIndex);
   }
 
   @Override

@@ -177,9 +177,11 @@ final class ClusterTables {
     return subscribersByName.get(name);
   }
 
-  /** Returns all subscribers by ascending id, deleted ones included. */
-  List<Subscriber> listSubscribers() {
-    return List.copyOf(subscribers.values());
+  IssuedRecords getIssuedRecords() {
+    return new IssuedRecords(
+        List.copyOf(subscribers.values()),
+        new IssuedRecords.Counters(
+            getNextHostId(), getNextSubscriberId(), store.getAppliedIndex()));
   }
 
   HostExpiryPass getHostExpiryPass() {
@@ -229,11 +231,11 @@ final class ClusterTables {
    * Skips the ids that lost commands may have issued, ends the lease, and republishes every record,
    * so that it overrides lost changes that shards and pollers have seen.
    */
-  void markRestored(List<Subscriber> restoredSubscribers, long logIndex) {
+  void markRestored(IssuedRecords issued, long logIndex) {
     idFloors =
         IdFloors.newBuilder()
-            .setHostId(Math.addExact(getNextHostId(), RESTORE_ID_GAP))
-            .setSubscriberId(Math.addExact(getNextSubscriberId(), RESTORE_ID_GAP))
+            .setHostId(Math.addExact(issued.counters().nextHostId(), RESTORE_ID_GAP))
+            .setSubscriberId(Math.addExact(issued.counters().nextSubscriberId(), RESTORE_ID_GAP))
             .build();
     writeRecord(ID_FLOOR_TABLE, 0, idFloors);
     for (HostRecord host : List.copyOf(hosts.values())) {
@@ -241,7 +243,7 @@ final class ClusterTables {
           host.toBuilder().setStatus(host.getStatus().toBuilder().setEventSequence(logIndex)),
           logIndex);
     }
-    restoredSubscribers.forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
+    issued.subscribers().forEach(subscriber -> putSubscriber(subscriber.toBuilder(), logIndex));
     putLease(
         SchedulerLease.newBuilder()
             .setTerm(logIndex)

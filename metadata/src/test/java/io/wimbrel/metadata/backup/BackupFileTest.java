@@ -97,9 +97,20 @@ class BackupFileTest {
     }
     Path unrelated = Files.createFile(directory.resolve("before-upgrade.backup"));
     List<Path> files = backups.listBackups();
-    BackupSchedule.deleteOldBackups(backups, 2, files.getFirst());
+    BackupSchedule.deleteOldBackups(backups, 2, Duration.ofSeconds(1), files.getFirst());
     assertThat(backups.listBackups()).containsExactly(files.getFirst(), files.getLast());
     assertThat(unrelated).exists();
+  }
+
+  @Test
+  void manualBackupsDisplaceNoScheduledOne() throws IOException {
+    var backups = new BackupDirectory(directory);
+    for (int minutes : List.of(0, 5, 65, 125, 130, 131, 132, 192)) {
+      Files.createFile(backups.getBackupFile(START_TIME.plus(Duration.ofMinutes(minutes))));
+    }
+    List<Path> files = backups.listBackups();
+    BackupSchedule.deleteOldBackups(backups, 3, Duration.ofHours(1), files.getLast());
+    assertThat(backups.listBackups()).isEqualTo(files.subList(2, files.size()));
   }
 
   private void assertRejected(

@@ -3,15 +3,19 @@ package io.wimbrel.metadata.backup;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getCreateSubscriberMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getDeleteSubscriberMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRegisterHostsMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
@@ -34,8 +38,8 @@ class KeyRevocationTest {
   void createBackup() throws IOException {
     nodes = new LocalNodes(directory, 1, Map.of());
     nodes.startNode(0);
-    first = nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("first"));
-    second = nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("second"));
+    first = createSubscriber("first");
+    second = createSubscriber("second");
     backupFile =
         MetadataBackup.createBackup(
             nodes.getClient(), new BackupDirectory(directory.resolve("archive")));
@@ -81,6 +85,41 @@ class KeyRevocationTest {
     Files.delete(keyDirectory);
     assertThatThrownBy(() -> restoreBackup(false)).hasMessageContaining("--allow-revoked-keys");
     assertKeyValid(restoreBackup(true), second);
+  }
+
+  @Test
+  void secondRestoreOfBackupIssuesOtherIds() throws IOException {
+    restoreBackup(true);
+    int lostSubscriberId = createSubscriber("lost").getSubscriberId();
+    int lostHostId = registerHost();
+    await()
+        .until(() ->
+            DurableFiles.listDirectory(directory.resolve("backups/keys")).stream()
+                .anyMatch(
+                    file -> file.getFileName().toString().startsWith(lostSubscriberId + "-")));
+
+    restoreBackup(false);
+
+    assertThat(createSubscriber("third").getSubscriberId()).isGreaterThan(lostSubscriberId);
+    assertThat(registerHost()).isGreaterThan(lostHostId);
+  }
+
+  private Subscriber createSubscriber(String name) {
+    return nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber(name));
+  }
+
+  private int registerHost() {
+    var hosts = HostList.newBuilder();
+    hosts
+        .addHostsBuilder()
+        .setAddress("127.0.0.1:1")
+        .setIdentity(ByteString.copyFrom(Secrets.generateBytes(16)))
+        .setSecretKey(ByteString.copyFrom(Secrets.generateBytes(32)));
+    return nodes
+        .callCluster(getRegisterHostsMethod(), hosts.build())
+        .getHosts(0)
+        .getStatus()
+        .getHostId();
   }
 
   private Subscriber rotateKey(String name) {

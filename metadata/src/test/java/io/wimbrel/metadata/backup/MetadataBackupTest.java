@@ -10,7 +10,6 @@ import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
-import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MetadataBackupTest {
   private final List<Integer> exportedGroups = new CopyOnWriteArrayList<>();
+  private volatile long deletedVersion = Long.MAX_VALUE;
 
   /** Leads every group, and fails in the middle of its second export. */
   private final class FailingLeader extends RaftServiceGrpc.RaftServiceImplBase {
@@ -64,19 +64,48 @@ class MetadataBackupTest {
     }
   }
 
-  private static final class ClusterService extends ClusterServiceGrpc.ClusterServiceImplBase {
+  /** Its version is the number of exports. A subscriber of shard 0 is deleted at deletedVersion. */
+  private final class ClusterService extends ClusterServiceGrpc.ClusterServiceImplBase {
     @Override
     public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
-      observer.onNext(
-          ClusterUpdate.newBuilder()
-              .setVersion(ClusterVersion.newBuilder().setFeatureLevel(FeatureLevels.LEVEL_2))
-              .build());
+      var update = ClusterUpdate.newBuilder();
+      update
+          .getVersionBuilder()
+          .setVersion(exportedGroups.size())
+          .setFeatureLevel(FeatureLevels.LEVEL_2);
+      if (request.getKnownVersion() < deletedVersion && deletedVersion <= exportedGroups.size()) {
+        update.addSubscribersBuilder().setDeleted(true).setVersion(deletedVersion);
+      }
+      observer.onNext(update.build());
       observer.onCompleted();
     }
   }
 
   @Test
   void repeatsOnlyInterruptedGroup(@TempDir Path directory) throws IOException {
+    restoreNewBackup(directory);
+
+    assertThat(exportedGroups).containsExactly(1, 0, 0);
+    assertThat(listSeedFiles(directory, 1)).containsExactly("export-1");
+    assertThat(listSeedFiles(directory, 0)).containsExactly("export-3");
+  }
+
+  @Test
+  void copiesShardAgainWhoseSubscriberWasDeletedDuringBackup(@TempDir Path directory)
+      throws IOException {
+    deletedVersion = 1;
+    restoreNewBackup(directory);
+
+    assertThat(exportedGroups).containsExactly(1, 0, 0, 1, 0);
+    assertThat(listSeedFiles(directory, 1)).containsExactly("export-4");
+    assertThat(listSeedFiles(directory, 0)).containsExactly("export-5");
+  }
+
+  private static String[] listSeedFiles(Path directory, int groupIndex) {
+    return RaftRuntime.getSeedDirectory(directory, groupIndex).toFile().list();
+  }
+
+  private void restoreNewBackup(Path directory) throws IOException {
     try (var nodes = new LocalNodes(directory, 1, Map.of())) {
       NodeContext client = nodes.getClient();
       Endpoint address = client.config().metadataNodes().getFirst();
@@ -87,12 +116,6 @@ class MetadataBackupTest {
       Path backupFile = MetadataBackup.createBackup(client, new BackupDirectory(directory));
       MetadataRestore.restoreBackup(
           backupFile, directory, client.config(), client.credentials().getMasterKey(), true);
-
-      assertThat(exportedGroups).containsExactly(1, 0, 0);
-      assertThat(RaftRuntime.getSeedDirectory(directory, 1).toFile().list())
-          .containsExactly("export-1");
-      assertThat(RaftRuntime.getSeedDirectory(directory, 0).toFile().list())
-          .containsExactly("export-3");
     }
   }
 }

@@ -52,7 +52,7 @@ class HistoryTableTest {
   }
 
   private List<HistoryEntry> writeAndReload(List<HistoryEntry> entries) {
-    try (var stateMachine = new ClusterStateMachine(directory, 1, _ -> List.of())) {
+    try (var stateMachine = new ClusterStateMachine(directory, 1, issued -> issued)) {
       var command =
           ClusterCommand.newBuilder()
               .setPutHistory(HistoryEntries.newBuilder().addAllEntries(entries));
@@ -60,7 +60,7 @@ class HistoryTableTest {
           List.of(
               new ReplicatedStateMachine.Entry(1, ByteBuffer.wrap(command.build().toByteArray()))));
     }
-    try (var stateMachine = new ClusterStateMachine(directory, 1, _ -> List.of())) {
+    try (var stateMachine = new ClusterStateMachine(directory, 1, issued -> issued)) {
       return stateMachine
           .listHistory(
               HistoryRequest.newBuilder()

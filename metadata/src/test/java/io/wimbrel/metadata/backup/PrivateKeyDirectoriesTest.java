@@ -1,0 +1,88 @@
+package io.wimbrel.metadata.backup;
+
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getCreateSubscriberMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
+import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.metadata.fixtures.LocalNodes;
+import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import io.wimbrel.protocol.v1.Subscriber;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes that each have their own backup_directory, as with the default configuration. */
+class PrivateKeyDirectoriesTest {
+  private static final int NODE_COUNT = 3;
+
+  @TempDir Path directory;
+  @AutoClose private LocalNodes nodes;
+
+  @BeforeEach
+  void createNodes() {
+    nodes = new LocalNodes(directory, NODE_COUNT, Map.of());
+  }
+
+  @Test
+  void restoreOnNodeThatMissedRotationKeepsNewKey() throws IOException {
+    startNodes();
+    nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("acme"));
+    NodeContext client = nodes.getClient();
+    Path backupFile = MetadataBackup.createBackup(client, new BackupDirectory(getBackupPath(2)));
+    nodes.stopNode(2);
+    Files.createDirectories(getBackupPath(2).resolve("keys"));
+    Subscriber rotated = rotateKey();
+    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+      nodes.stopNode(nodeIndex);
+      DurableFiles.deleteTree(nodes.getDataDirectory(nodeIndex));
+    }
+
+    MetadataRestore.restoreBackup(
+        backupFile,
+        nodes.getDataDirectory(2),
+        client.config(),
+        client.credentials().getMasterKey(),
+        false);
+    startNodes();
+
+    assertThat(
+            nodes
+                .callCluster(getPollClusterMethod(), PollClusterRequest.getDefaultInstance())
+                .getSubscribersList())
+        .extracting(Subscriber::getAccessKeyId)
+        .containsExactly(rotated.getAccessKeyId());
+  }
+
+  @Test
+  void refusesToAcknowledgeRevocationThatOneNodeStored() throws IOException {
+    Files.createFile(getBackupPath(1));
+    Files.createFile(getBackupPath(2));
+    startNodes();
+    nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("acme"));
+
+    assertThatThrownBy(this::rotateKey).hasMessageContaining("only 1 of 3 metadata nodes");
+  }
+
+  private Subscriber rotateKey() {
+    return nodes.callCluster(getRotateSubscriberKeyMethod(), Secrets.generateSubscriber("acme"));
+  }
+
+  private void startNodes() {
+    IntStream.range(0, NODE_COUNT).forEach(index -> nodes.startNode(index, getBackupPath(index)));
+  }
+
+  private Path getBackupPath(int nodeIndex) {
+    return directory.resolve("backups-" + nodeIndex);
+  }
+}
