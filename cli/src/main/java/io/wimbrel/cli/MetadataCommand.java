@@ -227,7 +227,13 @@ final class MetadataCommand {
                   "Rebuild without unreachable nodes and failed replicas. Writes that only they hold are lost.")
           boolean acceptDataLoss) {
     try (var context = cluster.openClient()) {
-      var recovery = new GroupRecovery(context, ELECTION_TIMEOUT, acceptDataLoss, 0);
+      var recovery =
+          new GroupRecovery(
+              context,
+              ELECTION_TIMEOUT,
+              acceptDataLoss,
+              MetadataRestore.readIssuedLogIndex(
+                  context.config(), context.credentials().getMasterKey()));
       List<GroupRecovery.Result> results =
           IntStream.rangeClosed(0, context.config().shardCount())
               .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))

@@ -1,10 +1,13 @@
 package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.wimbrel.protocol.piece.HostListFile;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -31,6 +34,18 @@ class HostRemovalIT {
       assertThat(results)
           .filteredOn(result -> result.exitStatus() != 0)
           .allSatisfy(result -> result.assertFailure(1, "fewer than 20 live pieces"));
+
+      assertImportRestoresHosts(cluster, directory.resolve("all-hosts.csv"), config);
     }
+  }
+
+  private static void assertImportRestoresHosts(LocalCluster cluster, Path file, String config) {
+    HostListFile.writeHosts(file, cluster.getClient().refreshSnapshot().getHosts());
+    CommandResult.runCommand(List.of("host", "import", file.toString(), "--json", config))
+        .parseJson();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() ->
+            assertThat(cluster.getClient().refreshSnapshot().getLiveHostCount()).isEqualTo(30));
   }
 }

@@ -3,20 +3,22 @@ package io.wimbrel.admin.control;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,21 +27,40 @@ import java.util.stream.Collectors;
 
 /** Registers, drains and removes hosts. */
 public final class HostControl {
-  private static final int MAX_REMOVAL_ATTEMPTS = 50;
-  private static final Duration REMOVAL_RETRY_DELAY = Duration.ofMillis(100);
-
   /** Longer than a transfer that chose its hosts before the drain normally takes to commit. */
   private static final int DRAIN_CONFIRMATION_SECONDS = 3;
 
   private HostControl() {}
 
+  /** Registers or updates hosts. One that was removed returns as an offline host. */
   public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {
-    HostList registered =
-        access.callCluster(
-            ClusterServiceGrpc.getRegisterHostsMethod(),
-            HostList.newBuilder().addAllHosts(hosts).build());
+    List<HostStatus> statuses =
+        access
+            .callCluster(
+                ClusterServiceGrpc.getRegisterHostsMethod(),
+                HostList.newBuilder().addAllHosts(hosts).build())
+            .getHostsList()
+            .stream()
+            .map(HostRecord::getStatus)
+            .toList();
+    Set<Integer> removedIds =
+        statuses.stream()
+            .filter(HostStatus::getRemoved)
+            .map(HostStatus::getHostId)
+            .collect(Collectors.toSet());
+    if (!removedIds.isEmpty()) {
+      updateHosts(
+          access,
+          removedIds,
+          HostChange.newBuilder().setRemoved(false).setDraining(false).setOnline(false));
+    }
+    ClusterSnapshot snapshot = access.fetchSnapshot();
     List<HostQuery.Row> rows =
-        registered.getHostsList().stream().map(HostQuery.Row::fromRecord).toList();
+        statuses.stream()
+            .map(status -> snapshot.findHost(status.getHostId()))
+            .filter(Objects::nonNull)
+            .map(HostQuery.Row::fromRecord)
+            .toList();
     recordAction(access, "import", rows.stream().map(HostQuery.Row::id).toList());
     return rows;
   }
@@ -96,23 +117,18 @@ public final class HostControl {
 
   /** Removes the hosts, unless they hold pieces and some chunk would be left unsafe. */
   public static void removeHosts(ClusterAccess access, Set<Integer> hostIds) {
-    for (int attempt = 1; ; attempt++) {
-      UpdateHostsRequest request =
-          createRequest(hostIds, HostChange.newBuilder().setRemoved(true))
-              .setRemovalCheckSequence(access.fetchAppliedHostEventSequence())
-              .build();
-      try {
-        requireSafeRemoval(access, hostIds);
-        access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request);
-        recordAction(access, "remove", hostIds);
-        return;
-      } catch (StatusRuntimeException e) {
-        if (e.getStatus().getCode() != Status.Code.ABORTED || attempt == MAX_REMOVAL_ATTEMPTS) {
-          throw e;
-        }
-      }
-      Uninterruptibles.sleepUninterruptibly(REMOVAL_RETRY_DELAY);
-    }
+    ConditionalChanges.commitChange(
+        access,
+        knownVersion -> {
+          UpdateHostsRequest request =
+              createRequest(hostIds, HostChange.newBuilder().setRemoved(true))
+                  .setKnownVersion(knownVersion)
+                  .setRemovalCheckSequence(access.fetchAppliedHostEventSequence())
+                  .build();
+          requireSafeRemoval(access, hostIds);
+          return access.callCluster(ClusterServiceGrpc.getUpdateHostsMethod(), request);
+        });
+    recordAction(access, "remove", hostIds);
   }
 
   private static void requireSafeRemoval(ClusterAccess access, Set<Integer> hostIds) {
@@ -137,9 +153,18 @@ public final class HostControl {
   private static void changeHosts(
       ClusterAccess access, String action, Set<Integer> hostIds, HostChange.Builder change) {
     access.fetchHosts(hostIds);
-    access.callCluster(
-        ClusterServiceGrpc.getUpdateHostsMethod(), createRequest(hostIds, change).build());
+    updateHosts(access, hostIds, change);
     recordAction(access, action, hostIds);
+  }
+
+  private static void updateHosts(
+      ClusterAccess access, Set<Integer> hostIds, HostChange.Builder change) {
+    ConditionalChanges.commitChange(
+        access,
+        knownVersion ->
+            access.callCluster(
+                ClusterServiceGrpc.getUpdateHostsMethod(),
+                createRequest(hostIds, change).setKnownVersion(knownVersion).build()));
   }
 
   /** Names a provider instead of its hosts if the action covered them all. */

@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardIds;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** Changes the repair settings. */
 public final class RepairControl {
@@ -15,14 +16,14 @@ public final class RepairControl {
 
   public static void setPaused(ClusterAccess access, boolean paused) {
     updateSettings(
-        access, Settings.newBuilder().setRepairPaused(paused), paused ? "pause" : "resume");
+        access, () -> Settings.newBuilder().setRepairPaused(paused), paused ? "pause" : "resume");
   }
 
   /** Limits the repair traffic of all workers together; 0 removes the limit. */
   public static void setBandwidthLimit(ClusterAccess access, long bytesPerSecond) {
     updateSettings(
         access,
-        Settings.newBuilder().setRepairLimitBytesPerS(bytesPerSecond),
+        () -> Settings.newBuilder().setRepairLimitBytesPerS(bytesPerSecond),
         "limit " + (double) bytesPerSecond / (1 << 20));
   }
 
@@ -30,19 +31,31 @@ public final class RepairControl {
   public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
 
     checkRange("shard", shardId, 0, access.getConfig().shardCount() - 1);
-    Set<Integer> shardIds =
-        new TreeSet<>(access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
-    if (excluded ? shardIds.add(shardId) : shardIds.remove(shardId)) {
-      updateSettings(
-          access,
-          Settings.newBuilder().setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds)),
-          (excluded ? "exclude-shard " : "include-shard ") + shardId);
-    }
+    updateSettings(
+        access,
+        () -> {
+          Set<Integer> shardIds =
+              new TreeSet<>(
+                  access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
+          if (excluded) {
+            shardIds.add(shardId);
+          } else {
+            shardIds.remove(shardId);
+          }
+          return Settings.newBuilder()
+              .setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds));
+        },
+        (excluded ? "exclude-shard " : "include-shard ") + shardId);
   }
 
   private static void updateSettings(
-      ClusterAccess access, Settings.Builder changes, String action) {
-    access.callCluster(ClusterServiceGrpc.getUpdateSettingsMethod(), changes.build());
+      ClusterAccess access, Supplier<Settings.Builder> changes, String action) {
+    ConditionalChanges.commitChange(
+        access,
+        knownVersion ->
+            access.callCluster(
+                ClusterServiceGrpc.getUpdateSettingsMethod(),
+                changes.get().setVersion(knownVersion).build()));
     ActionLog.recordAction(access, "repair " + action);
   }
 }

@@ -55,7 +55,13 @@ public final class SubscriberControl {
       MethodDescriptor<Subscriber, Subscriber> method,
       String action,
       String name) {
-    Subscriber subscriber = access.callCluster(method, Secrets.generateSubscriber(name));
+    Subscriber subscriber =
+        ConditionalChanges.commitChange(
+            access,
+            knownVersion ->
+                access.callCluster(
+                    method,
+                    Secrets.generateSubscriber(name).toBuilder().setVersion(knownVersion).build()));
     ActionLog.recordAction(access, "subscriber " + action + " " + name);
     return new KeyPair(name, subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
   }

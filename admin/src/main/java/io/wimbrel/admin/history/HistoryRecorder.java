@@ -56,7 +56,7 @@ public final class HistoryRecorder {
   private final NodeContext context;
   private final ClusterAccess access;
   private List<ProviderTraffic> recordedTraffic = List.of();
-  private long recordedRepairBytes;
+  private List<ProviderTraffic> observedTraffic = List.of();
   private long trafficRecordedAtMs;
 
   private HistoryRecorder(NodeContext context) {
@@ -94,7 +94,7 @@ public final class HistoryRecorder {
         callThisNode(HistoryServiceGrpc.getGetHostUsageMethod(), Empty.getDefaultInstance())
             .getTrafficList();
     long repairBytes =
-        traffic.stream()
+        TrafficTotals.computeIncrease(observedTraffic, traffic).stream()
             .filter(row -> REPAIR_CLASSES.contains(row.getTrafficClass()))
             .mapToLong(row -> row.getSentBytes() + row.getReceivedBytes())
             .sum();
@@ -103,13 +103,10 @@ public final class HistoryRecorder {
     addIncidents(
         lastEntries.apply(ValueCase.INCIDENT),
         new IncidentRules.Observation(
-            sample,
-            lastSample.getRecentSample(),
-            survey.snapshot().getHosts(),
-            repairBytes - recordedRepairBytes),
+            sample, lastSample.getRecentSample(), survey.snapshot().getHosts(), repairBytes),
         entries);
     // Advanced before the write, so that a write with an unknown outcome counts nothing twice.
-    recordedRepairBytes = repairBytes;
+    observedTraffic = traffic;
     addSamples(lastSample, lastEntries.apply(ValueCase.PEAK_SAMPLE), sample, entries);
     if (Math.abs(sample.getTimeMs() - trafficRecordedAtMs) >= TRAFFIC_INTERVAL_MS) {
       addTraffic(lastEntries.apply(ValueCase.DAILY_TRAFFIC), traffic, sample.getTimeMs(), entries);
@@ -184,9 +181,8 @@ public final class HistoryRecorder {
     long epochDay = TimeUnit.MILLISECONDS.toDays(nowMs);
     boolean sameDay = lastDay.getDailyTraffic().getEpochDay() == epochDay;
     var totals = new TrafficTotals();
-    totals.addRows(sameDay ? lastDay.getDailyTraffic().getTrafficList() : List.of(), 1);
-    totals.addRows(traffic, 1);
-    totals.addRows(recordedTraffic, -1);
+    totals.addRows(sameDay ? lastDay.getDailyTraffic().getTrafficList() : List.of());
+    totals.addRows(TrafficTotals.computeIncrease(recordedTraffic, traffic));
     recordedTraffic = traffic;
     trafficRecordedAtMs = nowMs;
     entries

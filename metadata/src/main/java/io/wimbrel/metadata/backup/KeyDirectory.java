@@ -166,7 +166,7 @@ final class KeyDirectory {
                 .build());
   }
 
-  private Counters readCounters() throws IOException {
+  Counters readCounters() throws IOException {
     Counters counters = Counters.ZERO;
     for (Path file : listEntries()) {
       if (file.toString().endsWith(COUNTERS_SUFFIX)) {

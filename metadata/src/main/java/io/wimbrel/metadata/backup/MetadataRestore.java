@@ -65,7 +65,9 @@ public final class MetadataRestore {
       for (byte[] record = reader.readRecord(); record.length > 0; record = reader.readRecord()) {
         appendBlock(staging, BackupBlock.parseFrom(record));
       }
+      long issuedIndex = getSeedKeys(staging, masterKey).readCounters().logIndex();
       for (int groupIndex = 0; groupIndex <= config.shardCount(); groupIndex++) {
+        RaftRuntime.writeSeedIndexFloor(staging, groupIndex, issuedIndex);
         DurableFiles.syncDirectoryContents(RaftRuntime.getSeedDirectory(staging, groupIndex));
       }
       DurableFiles.renamePath(RaftRuntime.getRaftDirectory(staging), raftDirectory);
@@ -74,6 +76,17 @@ public final class MetadataRestore {
       throw new IllegalArgumentException("cannot restore " + backupFile + ": " + e.getMessage(), e);
     } finally {
       DurableFiles.deleteTree(staging);
+    }
+  }
+
+  /** Returns the highest log index that backup_directory records, or 0 if it cannot be read. */
+  public static long readIssuedLogIndex(ClusterConfig config, byte[] masterKey) {
+    try {
+      return new KeyDirectory(Path.of(config.backupDirectory()), masterKey)
+          .readCounters()
+          .logIndex();
+    } catch (IOException _) {
+      return 0;
     }
   }
 

@@ -128,6 +128,8 @@ public final class ClusterStateMachine
   }
 
   private Settings updateSettings(Settings changes, long logIndex) {
+    tables.requireUnchanged(
+        "the settings", tables.getSettings().getVersion(), changes.getVersion());
     Settings.Builder merged = tables.getSettings().toBuilder().mergeFrom(changes);
     if (changes.hasExcludedShards()) {
       merged.setExcludedShards(changes.getExcludedShards());

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.grpc.Status;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
@@ -52,8 +53,8 @@ import org.jspecify.annotations.Nullable;
  * y      entry id       HistoryEntry; one byte with the value's field number precedes the id
  * </pre>
  *
- * <p>The format is version 2 at feature level 1, and 3 at level 2, which adds table y. Version 1
- * has no tables p and e, and is read as it is.
+ * <p>The format is version 2 at feature level 1, 3 at level 2, which adds table y, and 4 at level
+ * 3. Version 1 has no tables p and e, and is read as it is.
  */
 final class ClusterTables {
   private static final byte VERSION_TABLE = 'v';
@@ -128,6 +129,21 @@ final class ClusterTables {
       List.copyOf(hosts.values()).forEach(host -> putHost(host.toBuilder(), logIndex));
     }
     return getVersion();
+  }
+
+  /**
+   * Rejects a command whose caller read knownVersion, if subject has changed since. A delayed copy
+   * of a retried request therefore cannot revert a later command. Version 0 is unconditional.
+   */
+  void requireUnchanged(String subject, long subjectVersion, long knownVersion) {
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_3
+        && knownVersion != 0
+        && subjectVersion > knownVersion) {
+      throw Status.ABORTED
+          .withDescription(
+              subject + " changed after version " + knownVersion + "; repeat the command")
+          .asRuntimeException();
+    }
   }
 
   HistoryTable getHistory() {
@@ -285,7 +301,10 @@ final class ClusterTables {
   }
 
   void putSettings(Settings newSettings, long logIndex) {
-    settings = newSettings;
+    settings =
+        getFeatureLevel() >= FeatureLevels.LEVEL_3
+            ? newSettings.toBuilder().setVersion(logIndex).build()
+            : newSettings;
     writeRecord(SETTINGS_TABLE, 0, settings);
     version.setVersion(logIndex);
   }

@@ -79,7 +79,13 @@ final class HostCommands {
       ClusterTables tables, UpdateHostsRequest request, long logIndex) {
     Set<Integer> hostIds =
         request.getChangesList().stream().map(HostChange::getHostId).collect(Collectors.toSet());
-    hostIds.forEach(hostId -> getHost(tables, hostId));
+    for (HostChange change : request.getChangesList()) {
+      HostStatus status = getHost(tables, change.getHostId()).getStatus();
+      if (!applyChange(status, change).equals(status)) {
+        tables.requireUnchanged(
+            "host " + change.getHostId(), status.getEventSequence(), request.getKnownVersion());
+      }
+    }
     if (request.hasRemovalCheckSequence()
         && !hostIds.containsAll(tables.listHostsRemovedAfter(request.getRemovalCheckSequence()))) {
       throw Status.ABORTED

@@ -27,6 +27,9 @@ final class SubscriberCommands {
       }
       throw createRejection(Status.ALREADY_EXISTS, request, "already exists");
     }
+    if (existing != null) {
+      requireUnchanged(tables, existing, request);
+    }
     int subscriberId = tables.getNextSubscriberId();
     return tables.putSubscriber(
         request.toBuilder().setSubscriberId(subscriberId).setShardId(shardId).clearDeleted(),
@@ -56,6 +59,9 @@ final class SubscriberCommands {
     if (existing == null || existing.getDeleted()) {
       throw createRejection(Status.NOT_FOUND, request, "does not exist");
     }
+    if (!existing.getSecretAccessKey().equals(request.getSecretAccessKey())) {
+      requireUnchanged(tables, existing, request);
+    }
     return tables.putSubscriber(
         existing.toBuilder()
             .setAccessKeyId(request.getAccessKeyId())
@@ -72,6 +78,12 @@ final class SubscriberCommands {
     }
     return tables.putSubscriber(
         existing.toBuilder().setDeleted(true).clearAccessKeyId().clearSecretAccessKey(), logIndex);
+  }
+
+  private static void requireUnchanged(
+      ClusterTables tables, Subscriber existing, Subscriber request) {
+    tables.requireUnchanged(
+        "subscriber '" + request.getName() + "'", existing.getVersion(), request.getVersion());
   }
 
   private static void requireKeyPair(Subscriber request) {

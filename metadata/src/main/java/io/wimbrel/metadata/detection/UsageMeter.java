@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.HostUsage;
 import io.wimbrel.transfer.host.HostClient;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Collects the space and traffic that hosts report in their answers to probes. Thread-safe. */
 final class UsageMeter {
@@ -52,6 +53,8 @@ final class UsageMeter {
 
   synchronized HostUsage getUsage(ClusterSnapshot snapshot) {
     lastResults.keySet().removeIf(hostId -> snapshot.findHost(hostId) == null);
+    traffic.retainProviders(
+        snapshot.getHosts().stream().map(HostRecord::getProvider).collect(Collectors.toSet()));
     var usage = HostUsage.newBuilder().addAllTraffic(traffic.listRows());
     lastResults.forEach((hostId, result) ->
         usage

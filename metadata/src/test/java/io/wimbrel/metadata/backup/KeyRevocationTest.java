@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.context.NodeContext;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,15 @@ class KeyRevocationTest {
 
     assertThat(createSubscriber("third").getSubscriberId()).isGreaterThan(lostSubscriberId);
     assertThat(registerHost()).isGreaterThan(lostHostId);
+  }
+
+  @Test
+  void restoreExceedsIndexesOfClockThatWasAhead() throws IOException {
+    long issuedIndex = TimeUnit.MILLISECONDS.toMicros(2 * System.currentTimeMillis());
+    new KeyDirectory(directory.resolve("backups"), nodes.getClient().credentials().getMasterKey())
+        .writeCounters("other", new IssuedRecords.Counters(1, 1, issuedIndex));
+
+    assertThat(restoreBackup(false).getVersion()).isGreaterThan(issuedIndex);
   }
 
   private Subscriber createSubscriber(String name) {

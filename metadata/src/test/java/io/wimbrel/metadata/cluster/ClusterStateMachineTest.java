@@ -10,6 +10,7 @@ import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.CreateSubscriber;
 import io.wimbrel.metadata.cluster.v1.ExpireHosts;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
@@ -107,6 +108,49 @@ class ClusterStateMachineTest {
   }
 
   @Test
+  void delayedCopyOfRotationOrCreationRevivesNoKey() {
+    applyCommand(ClusterCommand.newBuilder().setRaiseFeatureLevel(FeatureLevels.LEVEL_3));
+    var creation = createSubscriberCommand("acme", 0L);
+    creation.getCreateSubscriberBuilder().getSubscriberBuilder().setVersion(logIndex);
+    applyCommand(creation);
+    var firstRotation = createRotationCommand("acme");
+    applyCommand(firstRotation);
+    assertThat(applyCommand(firstRotation).hasValue()).isTrue();
+    var current = (Subscriber) applyCommand(createRotationCommand("acme")).getValue();
+
+    applyCommand(firstRotation);
+    assertThat(pollUpdate(stateMachine, 0).getSubscribersList()).containsExactly(current);
+
+    applyCommand(ClusterCommand.newBuilder().setDeleteSubscriber(current));
+    applyCommand(creation);
+    assertThat(pollUpdate(stateMachine, 0).getSubscribersList()).allMatch(Subscriber::getDeleted);
+  }
+
+  @Test
+  void delayedCopyOfPauseOrDrainRevertsNoLaterCommand() {
+    applyCommand(ClusterCommand.newBuilder().setRaiseFeatureLevel(FeatureLevels.LEVEL_3));
+    registerHosts(createHost("127.0.0.1:2000"));
+    var pause = ClusterCommand.newBuilder();
+    pause.getUpdateSettingsBuilder().setRepairPaused(true).setVersion(logIndex);
+    var drain = ClusterCommand.newBuilder();
+    drain
+        .getUpdateHostsBuilder()
+        .setKnownVersion(logIndex)
+        .addChanges(HostChange.newBuilder().setHostId(1).setDraining(true));
+    assertThat(applyCommand(pause).hasValue()).isTrue();
+    assertThat(applyCommand(drain).hasValue()).isTrue();
+    applyCommand(
+        ClusterCommand.newBuilder()
+            .setUpdateSettings(Settings.newBuilder().setRepairPaused(false)));
+    changeHost(HostChange.newBuilder().setHostId(1).setDraining(false));
+    ClusterUpdate expected = pollUpdate(stateMachine, 0);
+
+    assertThat(applyCommand(pause).getStatus().getCode()).isEqualTo(Status.Code.ABORTED);
+    assertThat(applyCommand(drain).getStatus().getCode()).isEqualTo(Status.Code.ABORTED);
+    assertThat(pollUpdate(stateMachine, 0)).isEqualTo(expected);
+  }
+
+  @Test
   void ignoresLeaseChangeFromEarlierTerm() {
     applyCommand(
         ClusterCommand.newBuilder().setReplaceLease(SchedulerLease.newBuilder().setHolderId(1)));
@@ -200,6 +244,11 @@ class ClusterStateMachineTest {
             CreateSubscriber.newBuilder()
                 .setSubscriber(Secrets.generateSubscriber(name))
                 .addAllShardChunkCounts(List.of(chunkCounts)));
+  }
+
+  private ClusterCommand.Builder createRotationCommand(String name) {
+    return ClusterCommand.newBuilder()
+        .setRotateSubscriberKey(Secrets.generateSubscriber(name).toBuilder().setVersion(logIndex));
   }
 
   private static HostRecord createHost(String address) {

@@ -3,10 +3,13 @@ package io.wimbrel.metadata.detection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.TrafficTotals;
 import io.wimbrel.protocol.link.TrafficBytes;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.ProviderTraffic;
 import io.wimbrel.transfer.host.HostClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,21 @@ class UsageMeterTest {
     assertThat(getSentBytes()).isPositive();
   }
 
+  @Test
+  void forgetsProviderWithoutHostsAndReportsNoDecrease() {
+    recordSentBytes(0, 100);
+    List<ProviderTraffic> before = listTraffic();
+
+    List<ProviderTraffic> after = meter.getUsage(ClusterSnapshot.EMPTY).getTrafficList();
+
+    assertThat(after).isEmpty();
+    assertThat(TrafficTotals.computeIncrease(before, after)).isEmpty();
+    recordSentBytes(0, 30);
+    assertThat(TrafficTotals.computeIncrease(before, listTraffic()))
+        .extracting(ProviderTraffic::getSentBytes)
+        .containsExactly(30L);
+  }
+
   private void recordSentBytes(long... counters) {
     for (long sentBytes : counters) {
       meter.recordAnswer(
@@ -47,6 +65,11 @@ class UsageMeterTest {
   }
 
   private long getSentBytes() {
-    return meter.getUsage(ClusterSnapshot.EMPTY).getTraffic(0).getSentBytes();
+    return listTraffic().getFirst().getSentBytes();
+  }
+
+  private List<ProviderTraffic> listTraffic() {
+    var update = ClusterUpdate.newBuilder().addHosts(HostRecord.getDefaultInstance());
+    return meter.getUsage(ClusterSnapshot.EMPTY.applyUpdate(update.build())).getTrafficList();
   }
 }

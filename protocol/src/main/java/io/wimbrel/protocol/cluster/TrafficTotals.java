@@ -4,6 +4,7 @@ import io.wimbrel.protocol.v1.ProviderTraffic;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Sums of traffic by provider and traffic class. Not thread-safe. */
 public final class TrafficTotals {
@@ -21,14 +22,34 @@ public final class TrafficTotals {
         .setReceivedBytes(total.getReceivedBytes() + receivedBytes);
   }
 
-  /** Adds each row multiplied by sign, which is 1 or -1. */
-  public void addRows(List<ProviderTraffic> rows, int sign) {
+  public void addRows(List<ProviderTraffic> rows) {
     rows.forEach(row ->
         addTraffic(
-            row.getProvider(),
-            row.getTrafficClass(),
-            sign * row.getSentBytes(),
-            sign * row.getReceivedBytes()));
+            row.getProvider(), row.getTrafficClass(), row.getSentBytes(), row.getReceivedBytes()));
+  }
+
+  public void retainProviders(Set<String> providers) {
+    totals.keySet().removeIf(key -> !providers.contains(key.provider()));
+  }
+
+  /**
+   * Returns the traffic between two readings of sums from which providers may have been removed.
+   */
+  public static List<ProviderTraffic> computeIncrease(
+      List<ProviderTraffic> previousRows, List<ProviderTraffic> currentRows) {
+    var increase = new TrafficTotals();
+    increase.addRows(currentRows);
+    for (ProviderTraffic previous : previousRows) {
+      ProviderTraffic.Builder row =
+          increase.totals.get(new Key(previous.getProvider(), previous.getTrafficClass()));
+      if (row != null
+          && row.getSentBytes() >= previous.getSentBytes()
+          && row.getReceivedBytes() >= previous.getReceivedBytes()) {
+        row.setSentBytes(row.getSentBytes() - previous.getSentBytes())
+            .setReceivedBytes(row.getReceivedBytes() - previous.getReceivedBytes());
+      }
+    }
+    return increase.listRows();
   }
 
   /** Returns the sums that are not 0. */
