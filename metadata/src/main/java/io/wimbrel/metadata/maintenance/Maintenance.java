@@ -5,7 +5,6 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.metadata.backup.BackupDirectory;
-import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
@@ -96,10 +95,10 @@ public final class Maintenance implements AutoCloseable {
   }
 
   /** Returns this node's alerts, and those that a shard's hosts raise before the next step. */
-  public List<Alert> listShardAlerts(HostStatusTable hosts) {
+  public List<Alert> listShardAlerts(Shard shard) {
     List<Alert> alerts = new ArrayList<>(context.alerts().listAlerts());
     if (context.config().maintenanceEnabled()) {
-      auditor.findUnverifiedAlert(hosts).ifPresent(alerts::add);
+      auditor.findUnverifiedAlert(shard.getHostTable()).ifPresent(alerts::add);
     }
     return alerts;
   }

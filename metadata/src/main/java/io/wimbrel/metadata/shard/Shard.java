@@ -4,12 +4,14 @@ import io.wimbrel.health.HealthView;
 import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,12 @@ public interface Shard {
 
   /** Returns the applied host statuses and their event sequence. Needs no lock. */
   HostStatusTable getHostTable();
+
+  /** Sets the test for a host whose pieces count as checked. Without one, every host passes. */
+  void setHostVerifier(Predicate<HostStatus> verifier);
+
+  /** Returns the recorded pieces that must not justify giving up another piece. Needs no lock. */
+  long computeUncheckedMask(ChunkRecord record);
 
   /** Returns one record per index, null where there is none, in one store call. Needs no lock. */
   List<@Nullable ChunkRecord> readChunks(ReadPurpose purpose, int[] chunkIndexes);

@@ -33,12 +33,12 @@ import java.util.function.IntFunction;
 final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServiceImplBase {
   private final IntFunction<ShardReplica> replicas;
   private final String nodeName;
-  private final Function<HostStatusTable, List<Alert>> alertSource;
+  private final Function<Shard, List<Alert>> alertSource;
 
   ShardHealthRpcService(
       IntFunction<ShardReplica> replicas,
       String nodeName,
-      Function<HostStatusTable, List<Alert>> alertSource) {
+      Function<Shard, List<Alert>> alertSource) {
     this.alertSource = alertSource;
     this.replicas = replicas;
     this.nodeName = nodeName;
@@ -55,7 +55,7 @@ final class ShardHealthRpcService extends ShardHealthServiceGrpc.ShardHealthServ
             state.callLocked(_ ->
                 new HealthQueries(state)
                     .getShardStatus(nodeName).toBuilder()
-                        .addAllLeaderAlerts(alertSource.apply(state.getHostTable()))
+                        .addAllLeaderAlerts(alertSource.apply(replicas.apply(request.getShardId())))
                         .build()));
   }
 

@@ -14,6 +14,7 @@ import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -51,6 +52,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,8 @@ public final class ShardReplica implements Shard {
   private CompletableFuture<Void> hostUpdate = CompletableFuture.completedFuture(null);
 
   private ClusterSnapshot hostUpdateSnapshot = ClusterSnapshot.EMPTY;
+
+  private volatile Predicate<HostStatus> hostVerifier = _ -> true;
 
   public ShardReplica(
       ShardStateMachine stateMachine,
@@ -136,6 +140,18 @@ public final class ShardReplica implements Shard {
   @Override
   public long getAppliedIndex() {
     return stateMachine.getAppliedIndex();
+  }
+
+  @Override
+  public void setHostVerifier(Predicate<HostStatus> verifier) {
+    hostVerifier = verifier;
+  }
+
+  @Override
+  public long computeUncheckedMask(ChunkRecord record) {
+    HostStatusTable hosts = getHostTable();
+    return new ChunkLocations(record)
+        .selectPieces(hostId -> !hostVerifier.test(hosts.getStatus(hostId)));
   }
 
   @Override
@@ -480,6 +496,11 @@ public final class ShardReplica implements Shard {
   /** Recounts this replica's health from its tables, and compares it with the cache. */
   public ShardCheck checkShard() {
     return ShardChecker.checkShard(stateMachine);
+  }
+
+  /** Completes once reads of the returned state are linearizable. */
+  CompletableFuture<ShardStateMachine> fetchCurrentState() {
+    return awaitReadIndex().thenApply(_ -> stateMachine);
   }
 
   /** Blocks until reads of the returned state are linearizable. */

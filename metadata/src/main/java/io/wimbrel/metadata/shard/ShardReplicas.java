@@ -145,7 +145,7 @@ public final class ShardReplicas implements AutoCloseable {
     return replica;
   }
 
-  public List<BindableService> createServices(Function<HostStatusTable, List<Alert>> alertSource) {
+  public List<BindableService> createServices(Function<Shard, List<Alert>> alertSource) {
     return List.of(
         new NamespaceRpcService(this::getShard),
         new ShardHealthRpcService(this::getShard, context.name(), alertSource));
