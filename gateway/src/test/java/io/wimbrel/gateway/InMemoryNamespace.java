@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A single-replica model of NamespaceService. */
 final class InMemoryNamespace implements ShardCaller {
@@ -60,6 +61,7 @@ final class InMemoryNamespace implements ShardCaller {
   private int returnedChunkCount;
   private int remainingFailureCount;
   volatile int livePieceCount;
+  volatile Consumer<Object> requestInterceptor = _ -> {};
 
   synchronized void failNextCalls(int count) {
     remainingFailureCount = count;
@@ -79,13 +81,18 @@ final class InMemoryNamespace implements ShardCaller {
 
   @Override
   @SuppressWarnings("unchecked")
-  public synchronized <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q message) {
-    calledMethods.add(method.getBareMethodName());
+  public <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q message) {
+    requestInterceptor.accept(message);
+    return (R) answerCall(method.getBareMethodName(), message);
+  }
+
+  private synchronized Object answerCall(String methodName, Object message) {
+    calledMethods.add(methodName);
     if (remainingFailureCount > 0) {
       remainingFailureCount--;
       throw Status.UNAVAILABLE.withDescription("no leader").asRuntimeException();
     }
-    return (R) handleRequest(method.getBareMethodName(), message);
+    return handleRequest(methodName, message);
   }
 
   private Object handleRequest(String methodName, Object message) {
@@ -102,7 +109,11 @@ final class InMemoryNamespace implements ShardCaller {
       case UploadRequest request when methodName.equals("GetUpload") -> {
         Upload upload = getUpload(request);
         yield upload.info().toBuilder()
-            .addAllParts(upload.parts().values().stream().map(Part::info).toList())
+            .addAllParts(
+                upload.parts().values().stream()
+                    .limit(request.getMaxParts() > 0 ? request.getMaxParts() : Long.MAX_VALUE)
+                    .map(Part::info)
+                    .toList())
             .build();
       }
       default -> applyUpdate(message);
@@ -154,6 +165,10 @@ final class InMemoryNamespace implements ShardCaller {
         : file.getCondition().getIfAbsent()
             || !(ifEtag.isEmpty() || ifEtag.equals(previous.getInfo().getEtag()))) {
       return "PreconditionFailed: condition does not hold";
+    }
+    if (file.getCondition().hasIfUnchanged()
+        && !previous.getInfo().equals(file.getCondition().getIfUnchanged())) {
+      return "ServiceUnavailable: the file changed";
     }
     assertThat(file.getChunksList().stream().mapToLong(NewChunk::getLength).sum())
         .isEqualTo(file.getInfo().getSize());

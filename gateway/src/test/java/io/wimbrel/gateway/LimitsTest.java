@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.v1.ListFilesRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -176,6 +178,39 @@ class LimitsTest {
     unread.close();
     awaitReservedChunks(0);
     assertThat(sendHeaders("GET", BUCKET, "", 0).readResponse()).endsWith("</ListBucketResult>");
+  }
+
+  @Test
+  void fetchesLargePagesWithinMemoryAndSmallOnesAtOnce() throws IOException {
+    startGateway(GatewayLimits.DEFAULT);
+    for (int index = 0; index < 40; index++) {
+      gateway.putObject("key-" + index, new byte[0]);
+    }
+    var pageBarrier = new CompletableFuture<Void>();
+    var largePageCount = new AtomicInteger();
+    gateway.namespace.requestInterceptor =
+        message -> {
+          if (message instanceof ListFilesRequest request && request.getMaxEntries() == 1000) {
+            largePageCount.incrementAndGet();
+            pageBarrier.join();
+          }
+        };
+    List<RawRequest> listings = new ArrayList<>();
+    try {
+      for (int index = 0; index < 10; index++) {
+        listings.add(sendHeaders("GET", BUCKET, "", 0));
+      }
+      await()
+          .during(Duration.ofMillis(300))
+          .untilAsserted(() -> assertThat(largePageCount).hasValue(1));
+      assertThat(sendHeaders("GET", BUCKET, "?prefix=key-1", 0).readResponse()).contains("key-19");
+    } finally {
+      pageBarrier.complete(null);
+    }
+
+    for (RawRequest listing : listings) {
+      assertThat(listing.readResponse()).contains("<Key>key-9</Key>", "<IsTruncated>false");
+    }
   }
 
   @Test

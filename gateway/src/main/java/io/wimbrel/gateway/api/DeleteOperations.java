@@ -32,7 +32,8 @@ final class DeleteOperations {
           .keys()
           .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
     }
-    exchange.sendListing(document, () -> exchange.getBucket().deleteFiles(batch.keys()));
+    exchange.sendListing(
+        document.finishDocument(), () -> exchange.getBucket().deleteFiles(batch.keys()));
   }
 
   private static Batch parseBatch(XmlElement root) {

@@ -9,6 +9,7 @@ import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
 import io.wimbrel.gateway.storage.ObjectStore;
+import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.gateway.storage.Requester;
 import java.io.IOException;
 import java.util.function.Function;
@@ -23,9 +24,6 @@ record Exchange(
     ObjectStore store) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
-  /** Memory of the parsed tree per byte of a document. */
-  private static final int DOCUMENT_EXPANSION = 8;
-
   Bucket getBucket() {
     return requester.bucket();
   }
@@ -38,14 +36,21 @@ record Exchange(
     return request.getParameter("uploadId");
   }
 
-  /** Sends a list of up to 1,000 entries, which a slow client may keep in memory for long. */
-  void sendListing(XmlWriter document) throws IOException {
+  /**
+   * Sends the list of up to 1,000 entries that builder makes of a page. Only the finished document
+   * stays in memory while the client reads it.
+   */
+  void sendListing(Function<PageReader, XmlWriter> builder) throws IOException {
+    byte[] document;
+    try (PageReader pages = store.openPageReader(requester)) {
+      document = builder.apply(pages).finishDocument();
+    }
     sendListing(document, () -> {});
   }
 
   /** Runs write once the memory is reserved, so that SlowDown means that nothing has changed. */
-  void sendListing(XmlWriter document, Runnable write) throws IOException {
-    byte[] bytes = document.finishDocument();
+  void sendListing(byte[] bytes, Runnable write) throws IOException {
+
     try (var _ = store.reserveListingMemory(requester, bytes.length)) {
       write.run();
       response.writeXml(bytes, true);
@@ -62,7 +67,7 @@ record Exchange(
           "%s document must be at most %d bytes, but was %d"
               .formatted(rootName, MAX_DOCUMENT_BYTES, length));
     }
-    try (var _ = store.reserveBuffer(requester, length * DOCUMENT_EXPANSION)) {
+    try (var _ = store.reserveBuffer(requester, XmlElement.estimateMemoryBytes(length))) {
       return converter.apply(XmlElement.parseDocument(body.readFully(algorithm), rootName));
     }
   }

@@ -7,10 +7,10 @@ import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
+import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesResponse;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 
@@ -21,26 +21,26 @@ final class ListOperations {
 
   private ListOperations() {}
 
-  static void listObjects(Exchange exchange) throws IOException {
+  static XmlWriter listObjects(Exchange exchange, PageReader pages) {
     ListingParameters listing = ListingParameters.parseRequest(exchange.request(), "max-keys");
     String marker = exchange.request().getParameter("marker");
-    ListFilesResponse page = fetchPage(exchange, listing, marker);
+    ListFilesResponse page = fetchPage(pages, listing, marker);
     XmlWriter document =
         listing.startDocument("ListBucketResult").addElement("Marker", listing.encodeKey(marker));
     if (page.getTruncated()) {
       document.addElement("NextMarker", listing.encodeKey(getLastEntry(page)));
     }
-    sendPage(exchange, listing, page, document, true);
+    return addPage(exchange, listing, page, document, true);
   }
 
-  static void listObjectsV2(Exchange exchange) throws IOException {
+  static XmlWriter listObjectsV2(Exchange exchange, PageReader pages) {
     S3Request request = exchange.request();
     S3Request.parseInteger("list-type", request.getParameter("list-type"), 2, 2);
     ListingParameters listing = ListingParameters.parseRequest(request, "max-keys");
     String token = request.getParameter("continuation-token");
     String startAfter = request.getParameter("start-after");
     ListFilesResponse page =
-        fetchPage(exchange, listing, token.isEmpty() ? startAfter : decodeToken(token));
+        fetchPage(pages, listing, token.isEmpty() ? startAfter : decodeToken(token));
     XmlWriter document =
         listing
             .startDocument("ListBucketResult")
@@ -50,7 +50,7 @@ final class ListOperations {
     if (page.getTruncated()) {
       document.addElement("NextContinuationToken", encodeToken(getLastEntry(page)));
     }
-    sendPage(
+    return addPage(
         exchange,
         listing,
         page,
@@ -59,27 +59,24 @@ final class ListOperations {
   }
 
   private static ListFilesResponse fetchPage(
-      Exchange exchange, ListingParameters listing, String startAfter) {
+      PageReader pages, ListingParameters listing, String startAfter) {
     if (listing.maxEntries() == 0) {
       return ListFilesResponse.getDefaultInstance();
     }
-    return exchange
-        .getBucket()
-        .listFiles(
-            ListFilesRequest.newBuilder()
-                .setPrefix(listing.prefix())
-                .setDelimiter(listing.delimiter())
-                .setStartAfter(startAfter)
-                .setMaxEntries(listing.maxEntries()));
+    return pages.listFiles(
+        ListFilesRequest.newBuilder()
+            .setPrefix(listing.prefix())
+            .setDelimiter(listing.delimiter())
+            .setStartAfter(startAfter)
+            .setMaxEntries(listing.maxEntries()));
   }
 
-  private static void sendPage(
+  private static XmlWriter addPage(
       Exchange exchange,
       ListingParameters listing,
       ListFilesResponse page,
       XmlWriter document,
-      boolean includeOwner)
-      throws IOException {
+      boolean includeOwner) {
     document
         .addElement("Name", exchange.getBucket().getName())
         .addElement("MaxKeys", listing.maxEntries())
@@ -98,7 +95,7 @@ final class ListOperations {
       document.endElement();
     }
     listing.addCommonPrefixes(document, page.getCommonPrefixesList());
-    exchange.sendListing(document);
+    return document;
   }
 
   /** Compares UTF-8 bytes, whose order differs from String's for supplementary characters. */

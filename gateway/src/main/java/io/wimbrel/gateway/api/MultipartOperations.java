@@ -9,6 +9,7 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.ListUploadsResponse;
@@ -76,9 +77,12 @@ final class MultipartOperations {
   static void completeUpload(Exchange exchange) throws IOException {
     WriteCondition condition = Preconditions.parseWriteCondition(exchange.request());
     // This request's checksum headers describe the object, not the XML body.
-    List<PartInfo> declaredParts =
-        exchange.readDocument("CompleteMultipartUpload", null, PartAssembly::parseParts);
-    FileInfo file = commitParts(exchange, declaredParts, condition);
+    FileInfo file =
+        exchange.readDocument(
+            "CompleteMultipartUpload",
+            null,
+            root -> commitParts(exchange, PartAssembly.parseParts(root), condition));
+
     XmlWriter document =
         startDocument("CompleteMultipartUploadResult", exchange)
             .addElement("Location", PercentEncoding.encodePath(exchange.request().path()))
@@ -91,8 +95,8 @@ final class MultipartOperations {
   private static FileInfo commitParts(
       Exchange exchange, List<PartInfo> declaredParts, WriteCondition condition) {
     Bucket bucket = exchange.getBucket();
-    try {
-      UploadInfo upload = bucket.getUpload(exchange.getKey(), exchange.getUploadId());
+    try (PageReader pages = exchange.store().openPageReader(exchange.requester())) {
+      UploadInfo upload = pages.getUpload(exchange.getKey(), exchange.getUploadId());
       List<PartInfo> parts = PartAssembly.selectParts(upload, declaredParts);
       FileInfo file = PartAssembly.createFileInfo(exchange.request(), upload, parts);
       bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
@@ -109,10 +113,10 @@ final class MultipartOperations {
     }
   }
 
-  static void listParts(Exchange exchange) throws IOException {
+  static XmlWriter listParts(Exchange exchange, PageReader pages) {
     int maxParts = ListingParameters.parsePageSize(exchange.request(), "max-parts");
     int marker = exchange.request().getNonNegativeParameter("part-number-marker", 0);
-    UploadInfo upload = exchange.getBucket().getUpload(exchange.getKey(), exchange.getUploadId());
+    UploadInfo upload = pages.getUpload(exchange.getKey(), exchange.getUploadId());
     List<PartInfo> remaining =
         upload.getPartsList().stream().filter(part -> part.getPartNumber() > marker).toList();
 
@@ -135,24 +139,22 @@ final class MultipartOperations {
       ObjectAttributes.addChecksumElements(document, part.getAttributesMap());
       document.endElement();
     }
-    exchange.sendListing(document);
+    return document;
   }
 
-  static void listUploads(Exchange exchange) throws IOException {
+  static XmlWriter listUploads(Exchange exchange, PageReader pages) {
     ListingParameters listing = ListingParameters.parseRequest(exchange.request(), "max-uploads");
     String keyMarker = exchange.request().getParameter("key-marker");
     String uploadIdMarker = exchange.request().getParameter("upload-id-marker");
     ListUploadsResponse page =
         listing.maxEntries() == 0
             ? ListUploadsResponse.getDefaultInstance()
-            : exchange
-                .getBucket()
-                .listUploads(
-                    ListUploadsRequest.newBuilder()
-                        .setPrefix(listing.prefix())
-                        .setKeyMarker(keyMarker)
-                        .setUploadIdMarker(uploadIdMarker)
-                        .setMaxEntries(listing.maxEntries()));
+            : pages.listUploads(
+                ListUploadsRequest.newBuilder()
+                    .setPrefix(listing.prefix())
+                    .setKeyMarker(keyMarker)
+                    .setUploadIdMarker(uploadIdMarker)
+                    .setMaxEntries(listing.maxEntries()));
     XmlWriter document =
         listing
             .startDocument("ListMultipartUploadsResult")
@@ -188,7 +190,7 @@ final class MultipartOperations {
     // The page that ended at keyMarker has already returned that key's common prefix.
     commonPrefixes.removeIf(keyMarker::startsWith);
     listing.addCommonPrefixes(document, commonPrefixes);
-    exchange.sendListing(document);
+    return document;
   }
 
   private static void addUploadElements(XmlWriter document, Bucket bucket, UploadInfo upload) {

@@ -56,7 +56,7 @@ final class PartAssembly {
           part.putAttributes(
               ChecksumAlgorithm.parseName(field.name().substring("Checksum".length()))
                   .getHeaderName(),
-              field.text().strip());
+              element.getText(field.name()).strip());
         }
       }
       parts.add(part.build());

@@ -124,8 +124,10 @@ public final class S3Handler extends Handler.Abstract {
       case GET_BUCKET_VERSIONING -> BucketOperations.getVersioning(exchange);
       case HEAD_BUCKET -> BucketOperations.headBucket(exchange);
       case CREATE_BUCKET -> BucketOperations.createBucket(exchange);
-      case LIST_OBJECTS -> ListOperations.listObjects(exchange);
-      case LIST_OBJECTS_V2 -> ListOperations.listObjectsV2(exchange);
+      case LIST_OBJECTS ->
+          exchange.sendListing(pages -> ListOperations.listObjects(exchange, pages));
+      case LIST_OBJECTS_V2 ->
+          exchange.sendListing(pages -> ListOperations.listObjectsV2(exchange, pages));
       case GET_OBJECT -> reads.getObject(exchange);
       case HEAD_OBJECT -> reads.headObject(exchange);
       case GET_OBJECT_TAGGING -> reads.getTagging(exchange);
@@ -139,8 +141,10 @@ public final class S3Handler extends Handler.Abstract {
       case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(exchange);
       case COMPLETE_MULTIPART_UPLOAD -> MultipartOperations.completeUpload(exchange);
       case ABORT_MULTIPART_UPLOAD -> MultipartOperations.abortUpload(exchange);
-      case LIST_PARTS -> MultipartOperations.listParts(exchange);
-      case LIST_MULTIPART_UPLOADS -> MultipartOperations.listUploads(exchange);
+      case LIST_PARTS ->
+          exchange.sendListing(pages -> MultipartOperations.listParts(exchange, pages));
+      case LIST_MULTIPART_UPLOADS ->
+          exchange.sendListing(pages -> MultipartOperations.listUploads(exchange, pages));
     }
   }
 

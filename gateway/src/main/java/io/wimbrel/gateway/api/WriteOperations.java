@@ -2,6 +2,7 @@ package io.wimbrel.gateway.api;
 
 import io.wimbrel.gateway.checksum.ChecksumAlgorithm;
 import io.wimbrel.gateway.http.ByteRange;
+import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.ObjectAddress;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.Preconditions;
@@ -37,7 +38,12 @@ final class WriteOperations {
   }
 
   void putObject(Exchange exchange) throws IOException {
-    storeBody(exchange, createObjectTarget(exchange, exchange.request().headers()));
+    storeBody(
+        exchange,
+        createObjectTarget(
+            exchange,
+            exchange.request().headers(),
+            Preconditions.parseWriteCondition(exchange.request())));
   }
 
   void uploadPart(Exchange exchange) throws IOException {
@@ -70,12 +76,40 @@ final class WriteOperations {
       algorithm =
           ChecksumAlgorithm.findAlgorithms(sourceAttributes).stream().findFirst().orElse(null);
     }
-    storeCopy(
-        exchange,
-        new CopySource(source, new ByteRange(0, source.getInfo().getSize()), algorithm),
-        createObjectTarget(
-            exchange, directive.equals("COPY") ? sourceAttributes : request.headers()),
-        "CopyObjectResult");
+    boolean replacesSource = source.getInfo().getKey().equals(exchange.getKey());
+    WriteCondition condition = Preconditions.parseWriteCondition(request);
+    try {
+      storeCopy(
+          exchange,
+          new CopySource(source, new ByteRange(0, source.getInfo().getSize()), algorithm),
+          createObjectTarget(
+              exchange,
+              directive.equals("COPY") ? sourceAttributes : request.headers(),
+              replacesSource ? requireSourceUnchanged(condition, source.getInfo()) : condition),
+          "CopyObjectResult");
+    } catch (GatewayException e) {
+      if (e.getError() == S3Error.PRECONDITION_FAILED
+          && condition.equals(WriteCondition.getDefaultInstance())) {
+        throw S3Error.SERVICE_UNAVAILABLE.createException(
+            "the source was overwritten during the copy");
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Keeps a copy onto its source from reverting a write that was acknowledged while it ran. Below
+   * feature level 3 a shard compares only the ETag.
+   */
+  private static WriteCondition requireSourceUnchanged(WriteCondition condition, FileInfo source) {
+    if (!condition.getIfEtag().isEmpty() && !condition.getIfEtag().equals(source.getEtag())) {
+      throw S3Error.PRECONDITION_FAILED.createException(
+          "If-Match was %s, but the ETag is %s".formatted(condition.getIfEtag(), source.getEtag()));
+    }
+    if (condition.getIfAbsent()) {
+      throw S3Error.PRECONDITION_FAILED.createException("the key already exists");
+    }
+    return condition.toBuilder().setIfEtag(source.getEtag()).setIfUnchanged(source).build();
   }
 
   void copyPart(Exchange exchange) throws IOException {
@@ -127,7 +161,7 @@ final class WriteOperations {
             .clearAttributes()
             .putAllAttributes(attributes)
             .build();
-    exchange.getBucket().updateAttributes(file);
+    exchange.getBucket().updateAttributes(source, file);
     sendCopyResult(exchange, "CopyObjectResult", file);
   }
 
@@ -178,12 +212,13 @@ final class WriteOperations {
         .resolveRange(sourceSize);
   }
 
-  private static ObjectTarget createObjectTarget(Exchange exchange, Map<String, String> headers) {
+  private static ObjectTarget createObjectTarget(
+      Exchange exchange, Map<String, String> headers, WriteCondition condition) {
     return new ObjectTarget(
         exchange.getBucket(),
         exchange.getKey(),
         ObjectAttributes.selectMetadata(headers),
-        Preconditions.parseWriteCondition(exchange.request()));
+        condition);
   }
 
   private static PartTarget createPartTarget(Exchange exchange) {

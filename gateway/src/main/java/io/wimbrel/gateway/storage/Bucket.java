@@ -95,11 +95,15 @@ public final class Bucket {
     }
   }
 
-  /** Stores the attributes and modification time of file, if it is still the current version. */
-  public void updateAttributes(FileInfo file) {
+  /** Stores the attributes and modification time of file, if the key still holds source. */
+  public void updateAttributes(FileInfo source, FileInfo file) {
     callShard(
         NamespaceServiceGrpc.getUpdateAttributesMethod(),
-        UpdateAttributesRequest.newBuilder().setHeader(createWriteHeader()).setInfo(file).build());
+        UpdateAttributesRequest.newBuilder()
+            .setHeader(createWriteHeader())
+            .setInfo(file)
+            .setIfUnchanged(source)
+            .build());
   }
 
   public void deleteFiles(List<String> keys) {
@@ -108,12 +112,12 @@ public final class Bucket {
         DeleteFilesRequest.newBuilder().setHeader(createWriteHeader()).addAllKeys(keys).build());
   }
 
-  public ListFilesResponse listFiles(ListFilesRequest.Builder request) {
+  ListFilesResponse listFiles(ListFilesRequest.Builder request) {
     return callShard(
         NamespaceServiceGrpc.getListFilesMethod(), request.setHeader(createReadHeader()).build());
   }
 
-  public ListUploadsResponse listUploads(ListUploadsRequest.Builder request) {
+  ListUploadsResponse listUploads(ListUploadsRequest.Builder request) {
     return callShard(
         NamespaceServiceGrpc.getListUploadsMethod(), request.setHeader(createReadHeader()).build());
   }
@@ -139,8 +143,10 @@ public final class Bucket {
     return uploadId;
   }
 
-  public UploadInfo getUpload(String key, String uploadId) {
-    return callShard(NamespaceServiceGrpc.getGetUploadMethod(), createUploadRequest(key, uploadId));
+  UploadInfo getUpload(String key, String uploadId, int maxParts) {
+    return callShard(
+        NamespaceServiceGrpc.getGetUploadMethod(),
+        createUploadRequest(key, uploadId).toBuilder().setMaxParts(maxParts).build());
   }
 
   public UploadInfo getUploadWithoutParts(String key, String uploadId) {

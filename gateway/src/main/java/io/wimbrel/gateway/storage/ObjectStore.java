@@ -14,7 +14,8 @@ import java.time.Duration;
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
  * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
- * and the chunk records of reads may hold a further eighth, and cached chunks a 32nd.
+ * and the chunk records of reads may hold a further 12th, pages that are being fetched a 20th, and
+ * cached chunks a 32nd.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -32,6 +33,7 @@ public final class ObjectStore {
   private final Duration memoryTimeout;
   private final MemoryBudget workingMemory;
   private final MemoryBudget metadataMemory;
+  private final MemoryBudget pageMemory;
   private final ChunkUploads uploads;
   private final ReadPipeline.Context readContext;
   private final int chunkBytes;
@@ -55,7 +57,8 @@ public final class ObjectStore {
             new BacklogLimit(
                 Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes),
                 Ticker.systemTicker()));
-    metadataMemory = new MemoryBudget(memoryBytes / 8, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    metadataMemory = new MemoryBudget(memoryBytes / 12, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    pageMemory = new MemoryBudget(memoryBytes / 20, MemoryBudget.Holder.CLUSTER, memoryTimeout);
     uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());
     readContext =
@@ -71,7 +74,8 @@ public final class ObjectStore {
   public long getReservedBytes() {
     return clientMemory.getReservedBytes()
         + workingMemory.getReservedBytes()
-        + metadataMemory.getReservedBytes();
+        + metadataMemory.getReservedBytes()
+        + pageMemory.getReservedBytes();
   }
 
   /** Reserves memory for buffers that the caller allocates. */
@@ -79,6 +83,10 @@ public final class ObjectStore {
     MemoryBudget.Reservation reservation = clientMemory.reserveBytes(requester, bytes, false);
     buffers.discardExcessArrays();
     return reservation;
+  }
+
+  public PageReader openPageReader(Requester requester) {
+    return new PageReader(pageMemory, requester);
   }
 
   /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */

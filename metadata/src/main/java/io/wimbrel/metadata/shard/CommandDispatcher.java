@@ -87,7 +87,7 @@ final class CommandDispatcher {
       case CLOSE_SUBSCRIBER ->
           requests.applyOnce(
               command.getCloseSubscriber(),
-              _ -> files.closeSubscriber(command.getCloseSubscriber().getSubscriberId()));
+              _ -> uploads.closeSubscriber(command.getCloseSubscriber().getSubscriberId()));
       case PURGE_CHUNKS -> {
         deletion.purgeChunks();
         yield new CommandResult.Completed();

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -92,6 +93,9 @@ final class FileCommands {
       throw new RejectedRequestException(
           "ServiceUnavailable", "version %d was overwritten or deleted", info.getVersion());
     }
+    if (request.hasIfUnchanged()) {
+      requireUnchanged(file, request.getIfUnchanged());
+    }
     FileRow.Builder updated = file.toBuilder();
     updated
         .getInfoBuilder()
@@ -120,11 +124,9 @@ final class FileCommands {
     return request.getKeysCount() - keyIndex;
   }
 
-  /**
-   * Rejects the request if the subscriber has a file, and otherwise every later attempt to save
-   * one.
-   */
-  void closeSubscriber(int subscriberId) {
+  /** Rejects the request if the subscriber has a file. */
+  void requireNoFiles(int subscriberId) {
+
     byte[] prefix = ShardKeys.encodeKey(ShardKeys.FILES, subscriberId);
     context.rows.forEachRow(
         prefix,
@@ -135,8 +137,24 @@ final class FileCommands {
               "the bucket is not empty; delete its files first, such as '%s'",
               file.getInfo().getKey());
         });
+  }
+
+  /** Rejects every later attempt to save a file. */
+  void closeSubscriber(int subscriberId) {
     context.batch.putValue(
         ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId), new byte[0]);
+  }
+
+  boolean isClosed(int subscriberId) {
+    return context.batch.getValue(
+            ReadPurpose.CLIENT, ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId))
+        != null;
+  }
+
+  void requireOpen(int subscriberId) {
+    if (isClosed(subscriberId)) {
+      throw new RejectedRequestException("NoSuchBucket", "the bucket has been deleted");
+    }
   }
 
   /**
@@ -144,11 +162,8 @@ final class FileCommands {
    * the subscriber is closed.
    */
   @Nullable FileRow checkCondition(int subscriberId, String key, WriteCondition condition) {
-    if (context.batch.getValue(
-            ReadPurpose.CLIENT, ShardKeys.encodeKey(ShardKeys.CLOSED_SUBSCRIBERS, subscriberId))
-        != null) {
-      throw new RejectedRequestException("NoSuchBucket", "the bucket has been deleted");
-    }
+    requireOpen(subscriberId);
+
     FileRow current = context.rows.findFile(subscriberId, key);
     if (condition.getIfAbsent() && current != null) {
       throw new RejectedRequestException("PreconditionFailed", "the key already exists");
@@ -165,7 +180,19 @@ final class FileCommands {
             current.getInfo().getEtag());
       }
     }
+    if (condition.hasIfUnchanged()) {
+      requireUnchanged(current, condition.getIfUnchanged());
+    }
     return current;
+  }
+
+  /** Compares more than the version, which an update of the attributes retains. */
+  private void requireUnchanged(@Nullable FileRow current, FileInfo expected) {
+    if (context.getFeatureLevel() >= FeatureLevels.LEVEL_3
+        && (current == null || !current.getInfo().equals(expected))) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable", "version %d changed during the request", expected.getVersion());
+    }
   }
 
   /** Removes the chunks and node of a version, if any, whose row the caller replaces or deletes. */

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import com.google.common.collect.Maps;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.PartRow;
@@ -25,10 +26,43 @@ import org.jspecify.annotations.Nullable;
 /** Answers reads of files and uploads from one consistent view of the store. */
 final class NamespaceQueries {
   private static final int MAX_LIST_ENTRIES = 1000;
-  private static final int MAX_LIST_BYTES = 2 << 20;
+
   private static final int MAX_CHUNKS_PER_RESPONSE = 4096;
 
+  /** The attributes that a listing of uploads shows. The others may have 16 KiB per entry. */
+  private static final String LISTED_ATTRIBUTE_PREFIX = "x-amz-checksum-";
+
+  /** Upper bounds for the parsed and the serialized form together. */
+  private static final long INFO_MEMORY_BYTES = 48 << 10;
+
+  private static final long LIST_ENTRY_MEMORY_BYTES = 4 << 10;
+  private static final long CHUNK_MEMORY_BYTES = 1 << 10;
+  private static final long PART_MEMORY_BYTES = 1 << 10;
+
   private NamespaceQueries() {}
+
+  static long estimateMemoryBytes(GetFileRequest request) {
+    return INFO_MEMORY_BYTES
+        + Math.clamp(request.getMaxChunks(), 0, MAX_CHUNKS_PER_RESPONSE) * CHUNK_MEMORY_BYTES;
+  }
+
+  static long estimateMemoryBytes(UploadRequest request) {
+    return INFO_MEMORY_BYTES + getMaxParts(request) * PART_MEMORY_BYTES;
+  }
+
+  static long estimateListingMemoryBytes(int maxEntries) {
+    return INFO_MEMORY_BYTES
+        + Math.clamp(maxEntries, 0, MAX_LIST_ENTRIES) * LIST_ENTRY_MEMORY_BYTES;
+  }
+
+  private static int getMaxParts(UploadRequest request) {
+    if (request.getOmitParts()) {
+      return 0;
+    }
+    return request.getMaxParts() > 0
+        ? Math.min(request.getMaxParts(), UploadCommands.MAX_PART_NUMBER)
+        : UploadCommands.MAX_PART_NUMBER;
+  }
 
   static GetFileResponse getFile(ShardRows rows, HostStatusTable hosts, GetFileRequest request) {
     RejectedRequestException.requireRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
@@ -101,7 +135,6 @@ final class NamespaceQueries {
     private final ListFilesResponse.Builder response = ListFilesResponse.newBuilder();
     private final byte[] startAfter;
     private byte @Nullable [] seekKey;
-    private int responseBytes;
 
     FileListing(ListFilesRequest request) {
       this.request = request;
@@ -118,15 +151,12 @@ final class NamespaceQueries {
       boolean listed =
           commonPrefix == null || Arrays.compareUnsigned(encodeKey(commonPrefix), startAfter) > 0;
       int entryCount = response.getFilesCount() + response.getCommonPrefixesCount();
-      if (listed
-          && (entryCount >= Math.min(request.getMaxEntries(), MAX_LIST_ENTRIES)
-              || responseBytes >= MAX_LIST_BYTES)) {
+      if (listed && entryCount >= Math.min(request.getMaxEntries(), MAX_LIST_ENTRIES)) {
         response.setTruncated(true);
         return false;
       }
       if (commonPrefix == null) {
-        response.addFiles(info);
-        responseBytes += info.getSerializedSize();
+        response.addFiles(info.toBuilder().clearAttributes());
         return true;
       }
       if (listed) {
@@ -145,12 +175,17 @@ final class NamespaceQueries {
 
   static UploadInfo getUpload(ShardRows rows, UploadRequest request) {
     UploadRow upload = rows.requireUpload(request);
-    if (request.getOmitParts()) {
-      return upload.getUpload();
+    UploadInfo.Builder response = upload.getUpload().toBuilder();
+    int maxParts = getMaxParts(request);
+    if (maxParts > 0) {
+      byte[] prefix = ShardKeys.encodeKey(ShardKeys.PARTS, upload.getFileIndex());
+      rows.scanRows(
+          prefix,
+          prefix,
+          PartRow.parser(),
+          (_, row) -> response.addParts(row.getPart()).getPartsCount() < maxParts);
     }
-    return upload.getUpload().toBuilder()
-        .addAllParts(rows.readParts(upload).values().stream().map(PartRow::getPart).toList())
-        .build();
+    return response.build();
   }
 
   static ListUploadsResponse listUploads(ShardRows rows, ListUploadsRequest request) {
@@ -175,11 +210,23 @@ final class NamespaceQueries {
               response.setTruncated(true);
               return false;
             }
-            response.addUploads(upload);
+            response.addUploads(removeUnlistedAttributes(upload));
           }
           return true;
         });
     return response.build();
+  }
+
+  private static UploadInfo removeUnlistedAttributes(UploadInfo upload) {
+    UploadInfo.Builder listed = upload.toBuilder();
+    listed
+        .getInfoBuilder()
+        .clearAttributes()
+        .putAllAttributes(
+            Maps.filterKeys(
+                upload.getInfo().getAttributesMap(),
+                name -> name.startsWith(LISTED_ATTRIBUTE_PREFIX)));
+    return listed.build();
   }
 
   private static byte[] getGreaterKey(byte[] first, byte[] second) {

@@ -24,17 +24,23 @@ import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /**
- * Serves files and uploads. Reads follow ReadIndex. The handlers that MetadataNode lists as
- * non-blocking run on the I/O thread.
+ * Serves files and uploads. Reads follow ReadIndex, and then wait for memory. The handlers that
+ * MetadataNode lists as non-blocking run on the I/O thread.
  */
 final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImplBase {
 
+  /** Queries may take this fraction of the heap, and of the direct memory that equals it. */
+  private static final int QUERY_MEMORY_DIVISOR = 8;
+
+  private static final int QUERY_THREAD_COUNT = 16;
+
   private final IntFunction<ShardReplica> replicas;
+  private final QueryLimiter limiter =
+      new QueryLimiter(Runtime.getRuntime().maxMemory() / QUERY_MEMORY_DIVISOR, QUERY_THREAD_COUNT);
 
   NamespaceRpcService(IntFunction<ShardReplica> replicas) {
     this.replicas = replicas;
@@ -59,7 +65,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
 
   @Override
   public void getFile(GetFileRequest request, StreamObserver<GetFileResponse> observer) {
-    Rpcs.respond(observer, () -> getReplica(request.getHeader()).getFile(request));
+    respondWithQuery(
+        request.getHeader(),
+        NamespaceQueries.estimateMemoryBytes(request),
+        observer,
+        (rows, hosts) -> NamespaceQueries.getFile(rows, hosts, request));
   }
 
   @Override
@@ -75,7 +85,10 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   @Override
   public void listFiles(ListFilesRequest request, StreamObserver<ListFilesResponse> observer) {
     respondWithQuery(
-        request.getHeader(), observer, rows -> NamespaceQueries.listFiles(rows, request));
+        request.getHeader(),
+        NamespaceQueries.estimateListingMemoryBytes(request.getMaxEntries()),
+        observer,
+        (rows, _) -> NamespaceQueries.listFiles(rows, request));
   }
 
   @Override
@@ -102,14 +115,20 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   @Override
   public void getUpload(UploadRequest request, StreamObserver<UploadInfo> observer) {
     respondWithQuery(
-        request.getHeader(), observer, rows -> NamespaceQueries.getUpload(rows, request));
+        request.getHeader(),
+        NamespaceQueries.estimateMemoryBytes(request),
+        observer,
+        (rows, _) -> NamespaceQueries.getUpload(rows, request));
   }
 
   @Override
   public void listUploads(
       ListUploadsRequest request, StreamObserver<ListUploadsResponse> observer) {
     respondWithQuery(
-        request.getHeader(), observer, rows -> NamespaceQueries.listUploads(rows, request));
+        request.getHeader(),
+        NamespaceQueries.estimateListingMemoryBytes(request.getMaxEntries()),
+        observer,
+        (rows, _) -> NamespaceQueries.listUploads(rows, request));
   }
 
   @Override
@@ -122,12 +141,16 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   }
 
   private <T> void respondWithQuery(
-      RequestHeader header, StreamObserver<T> observer, Function<ShardRows, T> query) {
-    Rpcs.respond(
+      RequestHeader header,
+      long memoryBytes,
+      StreamObserver<T> observer,
+      BiFunction<ShardRows, HostStatusTable, T> query) {
+    limiter.respondWithQuery(
         observer,
-        () -> {
-          ShardStateMachine state = getReplica(header).awaitCurrentState();
-          return CompletableFuture.completedFuture(state.queryRows(ReadPurpose.CLIENT, query));
-        });
+        header.getSubscriberId(),
+        _ -> memoryBytes,
+        () -> getReplica(header).fetchCurrentState(),
+        state ->
+            state.queryRows(ReadPurpose.CLIENT, rows -> query.apply(rows, state.getHostTable())));
   }
 }

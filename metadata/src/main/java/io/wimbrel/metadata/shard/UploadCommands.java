@@ -10,6 +10,7 @@ import io.wimbrel.metadata.shard.v1.PartRow;
 import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.shard.v1.UploadRowOrBuilder;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -35,7 +36,7 @@ import java.util.Set;
 final class UploadCommands {
   static final int MAX_OPEN_UPLOADS_PER_SUBSCRIBER = 10_000;
   private static final int MAX_CHUNKS_PER_UPLOAD = 1 << 20;
-  private static final int MAX_PART_NUMBER = 10_000;
+  static final int MAX_PART_NUMBER = 10_000;
   private static final int MAX_PART_INFO_BYTES = 1024;
   private static final int MAX_UPLOAD_ID_BYTES = 128;
 
@@ -65,9 +66,12 @@ final class UploadCommands {
     RejectedRequestException.requireRange(
         "upload_id length", info.getUploadIdBytes().size(), 1, MAX_UPLOAD_ID_BYTES);
     files.requireFreeIndexes();
+    requireOpen(subscriberId);
+    // A client can neither list nor abort the upload of a single PUT, so it must not block others.
+    boolean exempt = isLevel3() && !info.getMultipart();
     var upload =
         UploadRow.newBuilder()
-            .setUpload(info.toBuilder().clearParts())
+            .setUpload(info.toBuilder().clearParts().setExemptFromLimit(exempt))
             .setSubscriberId(subscriberId)
             .setActiveAtMs(timeMs);
     byte[] key = encodeKey(upload);
@@ -75,14 +79,17 @@ final class UploadCommands {
       throw new RejectedRequestException(
           "InvalidArgument", "upload_id %s is already open", info.getUploadId());
     }
-    int uploadCount = readUploadCount(subscriberId);
-    if (uploadCount >= MAX_OPEN_UPLOADS_PER_SUBSCRIBER) {
-      throw new RejectedRequestException(
-          "InvalidRequest",
-          "the bucket has the maximum of %d open uploads; complete or abort one",
-          uploadCount);
+    if (!exempt) {
+      int uploadCount = readUploadCount(subscriberId);
+      if (uploadCount >= MAX_OPEN_UPLOADS_PER_SUBSCRIBER) {
+        throw new RejectedRequestException(
+            "InvalidRequest",
+            "the bucket has the maximum of %d open uploads; complete or abort one",
+            uploadCount);
+      }
+      writeUploadCount(subscriberId, uploadCount + 1);
     }
-    writeUploadCount(subscriberId, uploadCount + 1);
+
     context.putRow(
         key,
         upload
@@ -91,6 +98,7 @@ final class UploadCommands {
   }
 
   void appendChunks(AppendChunksRequest request, long timeMs) {
+    requireOpen(request.getUpload().getHeader().getSubscriberId());
     UploadRow.Builder upload = context.rows.requireUpload(request.getUpload()).toBuilder();
     int fileIndex = upload.getFileIndex();
     int partNumber = request.getPartNumber();
@@ -179,7 +187,7 @@ final class UploadCommands {
             previousNumber);
       }
       PartRow stored = storedParts.get(partNumber);
-      if (stored == null || !stored.getPart().getEtag().equals(requested.getEtag())) {
+      if (stored == null || !matchesPart(stored.getPart(), requested)) {
         throw new RejectedRequestException(
             "InvalidPart",
             "the upload has no part %d with ETag %.128s",
@@ -195,6 +203,16 @@ final class UploadCommands {
     return extents;
   }
 
+  /** The file's checksum derives from those of the parts, which an equal MD5 does not imply. */
+  private boolean matchesPart(PartInfo stored, PartInfo requested) {
+    return stored.getEtag().equals(requested.getEtag())
+        && (!isLevel3()
+            || stored
+                .getAttributesMap()
+                .entrySet()
+                .containsAll(requested.getAttributesMap().entrySet()));
+  }
+
   void abortUpload(UploadRequest request) {
     discardUpload(context.rows.requireUpload(request));
   }
@@ -204,6 +222,40 @@ final class UploadCommands {
     if (upload.getActiveAtMs() == command.getActiveAtMs()) {
       discardUpload(upload);
     }
+  }
+
+  /**
+   * Closes a subscriber that has neither a file nor an open multipart upload. The uploads of its
+   * unacknowledged PUTs can no longer complete; their gateways abort them, or they expire.
+   */
+  void closeSubscriber(int subscriberId) {
+    files.requireNoFiles(subscriberId);
+    // A repeated call succeeds, even if the first one ran below level 3.
+    if (isLevel3() && !files.isClosed(subscriberId)) {
+      context.rows.forEachRow(
+          ShardKeys.encodeUploadPrefix(subscriberId, ""),
+          UploadRow.parser(),
+          (_, row) -> {
+            if (row.getUpload().getMultipart()) {
+              throw new RejectedRequestException(
+                  "BucketNotEmpty",
+                  "the bucket is not empty; abort its multipart uploads first, such as %s of '%s'",
+                  row.getUpload().getUploadId(),
+                  row.getUpload().getInfo().getKey());
+            }
+          });
+    }
+    files.closeSubscriber(subscriberId);
+  }
+
+  private void requireOpen(int subscriberId) {
+    if (isLevel3()) {
+      files.requireOpen(subscriberId);
+    }
+  }
+
+  private boolean isLevel3() {
+    return context.getFeatureLevel() >= FeatureLevels.LEVEL_3;
   }
 
   private void discardUpload(UploadRow upload) {
@@ -223,7 +275,9 @@ final class UploadCommands {
         PartRow.parser(),
         (key, _) -> context.batch.deleteKey(key));
     context.batch.deleteKey(encodeKey(upload));
-    writeUploadCount(upload.getSubscriberId(), readUploadCount(upload.getSubscriberId()) - 1);
+    if (!upload.getUpload().getExemptFromLimit()) {
+      writeUploadCount(upload.getSubscriberId(), readUploadCount(upload.getSubscriberId()) - 1);
+    }
   }
 
   /** Deletes the extent rows under prefix, and returns the number of chunks removed with them. */

@@ -18,6 +18,7 @@ import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesResponse;
 import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -356,7 +357,7 @@ class FileCommandsTest extends ShardFixture {
   @Test
   void closesOnlyEmptySubscriberWhichThenSavesNoFile() {
     shard.putFile("file");
-    shard.beginUpload("large", "upload", true);
+    shard.beginUpload("large", "upload", false);
     shard.uploadPart("large", "upload", 1, shard.createChunk(1, 2, 3, 4));
     assertThatThrownBy(() -> Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader())))
         .hasMessageContaining("BucketNotEmpty");
@@ -367,5 +368,42 @@ class FileCommandsTest extends ShardFixture {
     assertThat(shard.tryPutFile(TestShard.createFile("late"))).startsWith("NoSuchBucket");
     assertThatThrownBy(() -> shard.completeUpload("large", "upload", 1))
         .hasMessageContaining("NoSuchBucket");
+  }
+
+  @Test
+  void rejectsWritesDerivedFromFileThatHasChanged() {
+    shard.putFile("key");
+    FileInfo source = shard.getFile("key").getInfo();
+    var update =
+        UpdateAttributesRequest.newBuilder()
+            .setInfo(source.toBuilder().putAttributes("name", "first"))
+            .setIfUnchanged(source);
+    NewFile.Builder copy = TestShard.createFile("key");
+    copy.getConditionBuilder().setIfUnchanged(source);
+    Rpcs.await(shard.replica.updateAttributes(update.setHeader(TestShard.createHeader()).build()));
+
+    assertThat(shard.tryPutFile(copy)).startsWith("ServiceUnavailable");
+    update.setHeader(TestShard.createHeader()).setInfo(source);
+    assertThatThrownBy(() -> Rpcs.await(shard.replica.updateAttributes(update.build())))
+        .hasMessageContaining("changed during the request");
+    assertThat(shard.getFile("key").getInfo().getAttributesMap()).containsEntry("name", "first");
+
+    copy.getConditionBuilder().setIfUnchanged(shard.getFile("key").getInfo());
+    assertThat(shard.tryPutFile(copy)).isEmpty();
+    assertThat(shard.tryPutFile(copy)).startsWith("ServiceUnavailable");
+    shard.deleteFile("key");
+    assertThat(shard.tryPutFile(copy)).startsWith("ServiceUnavailable");
+  }
+
+  @Test
+  void listsFilesWithoutTheirAttributes() {
+    NewFile.Builder file = TestShard.createFile("key");
+    file.getInfoBuilder().putAttributes("x-amz-meta-name", "x".repeat(2000));
+    assertThat(shard.tryPutFile(file)).isEmpty();
+    var request =
+        ListFilesRequest.newBuilder().setHeader(TestShard.createHeader()).setMaxEntries(1).build();
+
+    assertThat(shard.queryRows(rows -> NamespaceQueries.listFiles(rows, request)).getFilesList())
+        .containsExactly(shard.getFile("key").getInfo().toBuilder().clearAttributes().build());
   }
 }

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.ListUploadsRequest;
 import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.UploadInfo;
@@ -165,6 +170,112 @@ class UploadCommandsTest extends ShardFixture {
                     .setKeyMarker("a")
                     .setUploadIdMarker("2")))
         .containsExactly("3", "1");
+  }
+
+  @Test
+  void doesNotCountUploadsOfSinglePuts() {
+    shard.beginUpload("a", "abandoned", false);
+    for (int index = 0; index < UploadCommands.MAX_OPEN_UPLOADS_PER_SUBSCRIBER; index++) {
+      shard.beginUpload("a", "u" + index, true);
+    }
+
+    shard.beginUpload("a", "long-put", false);
+    Rpcs.await(shard.replica.abortUpload(TestShard.createUploadRequest("a", "abandoned")));
+
+    assertThatThrownBy(() -> shard.beginUpload("a", "extra", true))
+        .hasMessageContaining("10000 open uploads");
+  }
+
+  @Test
+  void closesSubscriberOnlyWithoutMultipartUploadsAndThenStoresNothing() {
+    shard.beginUpload("a", "long-put", false);
+    shard.beginUpload("b", "u", true);
+    assertThatThrownBy(this::closeSubscriber).hasMessageContainingAll("BucketNotEmpty", "u of 'b'");
+    shard.uploadPart("b", "u", 1, shard.createChunk(1, 2, 3, 4));
+    Rpcs.await(shard.replica.abortUpload(TestShard.createUploadRequest("b", "u")));
+
+    closeSubscriber();
+    closeSubscriber();
+
+    assertThatThrownBy(() -> shard.beginUpload("c", "u", true))
+        .hasMessageContaining("NoSuchBucket");
+    assertThatThrownBy(() -> shard.uploadPart("a", "long-put", 1))
+        .hasMessageContaining("NoSuchBucket");
+  }
+
+  @Test
+  void rejectsCompletionWithPartThatWasReplacedUnderEqualEtag() {
+    shard.beginUpload("a", "u", true);
+    var part = PartInfo.newBuilder().setPartNumber(1).setEtag("part");
+    shard.appendChunks(
+        TestShard.createAppend("a", "u", 1, 1)
+            .setCompletedPart(part.putAttributes("checksum", "new")));
+    var request =
+        CompleteUploadRequest.newBuilder()
+            .setUpload(TestShard.createUploadRequest("a", "u"))
+            .addParts(part.putAttributes("checksum", "old"))
+            .build();
+
+    assertThatThrownBy(() -> Rpcs.await(shard.replica.completeUpload(request)))
+        .hasMessageContaining("InvalidPart");
+  }
+
+  @Test
+  void replaysCommandsOfLevel2AsBefore(@TempDir Path directory) {
+    try (var old = TestShard.createLeader(directory, FeatureLevels.LEVEL_2)) {
+      old.putFile("a");
+      NewFile.Builder copy = TestShard.createFile("a");
+      copy.getConditionBuilder().setIfUnchanged(FileInfo.getDefaultInstance());
+      assertThat(old.tryPutFile(copy)).isEmpty();
+      old.deleteFile("a");
+      old.beginUpload("a", "u", true);
+      Rpcs.await(old.replica.closeSubscriber(TestShard.createHeader()));
+      old.beginUpload("a", "long-put", false);
+      old.uploadPart("a", "u", 1);
+
+      var request = TestShard.createUploadRequest("a", "long-put");
+      assertThat(
+              old.queryRows(rows -> rows.requireUpload(request)).getUpload().getExemptFromLimit())
+          .isFalse();
+    }
+  }
+
+  @Test
+  void returnsOnlyRequestedPartsAndListedAttributes() {
+    var upload = UploadInfo.newBuilder().setUploadId("u").setMultipart(true);
+    upload
+        .getInfoBuilder()
+        .setKey("a")
+        .putAttributes("x-amz-checksum-type", "COMPOSITE")
+        .putAttributes("expires", "x".repeat(15_000));
+    Rpcs.await(
+        shard.replica.beginUpload(
+            BeginUploadRequest.newBuilder()
+                .setHeader(TestShard.createHeader())
+                .setUpload(upload)
+                .build()));
+    shard.uploadPart("a", "u", 1);
+    shard.uploadPart("a", "u", 2);
+    var listing =
+        ListUploadsRequest.newBuilder()
+            .setHeader(TestShard.createHeader())
+            .setMaxEntries(1)
+            .build();
+    var firstPart = TestShard.createUploadRequest("a", "u").toBuilder().setMaxParts(1).build();
+
+    assertThat(
+            shard
+                .queryRows(rows -> NamespaceQueries.listUploads(rows, listing))
+                .getUploads(0)
+                .getInfo()
+                .getAttributesMap())
+        .containsOnlyKeys("x-amz-checksum-type");
+    assertThat(shard.queryRows(rows -> NamespaceQueries.getUpload(rows, firstPart)).getPartsList())
+        .hasSize(1);
+  }
+
+  private void closeSubscriber() {
+    Rpcs.await(shard.replica.closeSubscriber(TestShard.createHeader()));
   }
 
   private List<String> listUploadIds(ListUploadsRequest.Builder request) {

@@ -1,0 +1,68 @@
+package io.wimbrel.gateway;
+
+import static io.wimbrel.gateway.GatewayFixture.BUCKET;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestDocumentTest {
+  @AutoClose private final GatewayFixture gateway = new GatewayFixture(640);
+
+  @ParameterizedTest
+  @CsvSource({
+    "NotImplemented,<Delete><Object><Key>a<Unknown>b</Unknown>c</Key></Object></Delete>",
+    "NotImplemented,<Delete><Quiet><Unknown/></Quiet><Object><Key>ac</Key></Object></Delete>",
+    "MalformedXML,<Delete><Object><Key>ac</Key><Key>b</Key></Object></Delete>",
+    "MalformedXML,<Delete><Object>directory/<Key>ac</Key></Object></Delete>",
+    "MalformedXML,<Delete><Object><Key>ac</Key></Object></Delete><Delete/>"
+  })
+  void deletesNothingIfPartOfDocumentWouldBeIgnored(String expectedCode, String document)
+      throws IOException {
+    gateway.putObject("ac", new byte[1]);
+    assertThat(sendDeletion(document)).contains("<Code>" + expectedCode + "</Code>");
+    assertThat(gateway.listKeys()).containsExactly("ac");
+  }
+
+  @Test
+  void acceptsCommentsWhitespaceAndCharacterData() throws IOException {
+    gateway.putObject("a<c", new byte[1]);
+    assertThat(
+            sendDeletion(
+                "\uFEFF<?xml version='1.0'?>\r\n<!-- a -->\r\n<Delete>\r\n <Object><Key>a<![CDATA[<]]>c</Key></Object>\r\n</Delete>\r\n"))
+        .startsWith("HTTP/1.1 200");
+    assertThat(gateway.listKeys()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<a/>",
+        "<?a?>",
+        "<a b='' c='' d='' e='' f='' g='' h='' i='' j='' k='' l='' m='' n='' o='' p=''/>"
+      })
+  void stopsParsingAtNodeLimit(String node) throws IOException {
+    assertThat(sendDeletion("<Delete>" + node.repeat(8_000_000 / node.length()) + "</Delete>"))
+        .contains("more than 120000 elements");
+  }
+
+  private String sendDeletion(String document) throws IOException {
+    byte[] body = document.getBytes(UTF_8);
+    try (var request =
+        new RawRequest(
+            gateway.endpoint,
+            "POST",
+            BUCKET,
+            "?delete",
+            Map.of("Content-Length", Integer.toString(body.length)))) {
+      request.sendBody(body);
+      return request.readResponse();
+    }
+  }
+}
