@@ -92,7 +92,8 @@ final class LogCompactor {
 
   private boolean needsCompaction(Segment segment, int maxCopyRatio) {
     long garbageBytes = segment.getGarbageBytes();
-    return garbageBytes * maxCopyRatio >= segment.getRetainedBytes()
+    return !segment.partlyRecovered
+        && garbageBytes * maxCopyRatio >= segment.liveBytes
         && (!log.isActive(segment) || garbageBytes >= MIN_ACTIVE_GARBAGE_BYTES)
         && isRetryDue(segment.compactionFailureTime, clock);
   }
@@ -140,6 +141,7 @@ final class LogCompactor {
       if (index.findCurrentPiece(piece) != null) {
         ByteBuffer payload = source.readPayload(header);
         if (header.matchesPayload(payload)) {
+          source.segment.readFailureTimes.remove(Segment.getOffset(source.getLocation()));
           copies.add(
               new Copy(
                   piece,
@@ -153,20 +155,23 @@ final class LogCompactor {
 
   /**
    * Copies a piece whose header alone may be damaged; its readers authenticate it. Deletes a piece
-   * that fails its checksum, or is still unreadable in a later attempt, so that repair replaces it.
+   * that fails its checksum, or has been unreadable for RETRY_DELAY, so that repair replaces it.
    */
   private void readDamagedPiece(SegmentScanner source, IndexedPiece piece) {
     int offset = Segment.getOffset(piece.entry().location());
     ByteBuffer payload = ByteBuffer.allocate(piece.entry().length());
     try {
       source.segment.readFully(payload.duplicate(), (long) offset + RecordHeader.BYTES);
+      source.segment.readFailureTimes.remove(offset);
       RecordHeader header = source.readHeader(offset);
       if (header == null || header.matchesPayload(payload)) {
         copies.add(new Copy(piece, payload, RecordHeader.computeChecksum(payload.duplicate())));
         return;
       }
     } catch (IOException e) {
-      if (source.segment.compactionFailureTime == null) {
+      Instant failureTime =
+          source.segment.readFailureTimes.computeIfAbsent(offset, _ -> clock.instant());
+      if (!isRetryDue(failureTime, clock)) {
         return;
       }
     }

@@ -58,7 +58,7 @@ final class LogRecovery {
         recoverSegment(segment, coveredRanges.getOrDefault(segment.id, TreeRangeSet.create()));
       } catch (IOException e) {
         LOG.error("Cannot recover {}; the other segments are served", segment.path, e);
-        segment.unreadableBytes = Integer.MAX_VALUE;
+        segment.partlyRecovered = true;
         log.sealSegments(segment.id);
       }
     }
@@ -181,7 +181,7 @@ final class LogRecovery {
       LOG.warn("Skipped {} bytes of torn or damaged records in {}", damagedBytes, segment.path);
     }
     if (scanner.hasReadFailed()) {
-      segment.unreadableBytes += damagedBytes;
+      segment.partlyRecovered |= damagedBytes > 0;
       log.sealSegments(segment.id);
     } else if (log.isAppendable(segment) && endOffset == segment.length) {
       segment.getChannel().truncate(scanner.getRecordEnd()).force(false);

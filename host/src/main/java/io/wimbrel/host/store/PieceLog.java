@@ -12,9 +12,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The segment files. Only {@link #findSegment} may be called outside the writer thread. */
 final class PieceLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceLog.class);
+
   private final NumberedFiles files;
   private final IndexJournal journal;
   private final int segmentBytes;
@@ -75,10 +79,12 @@ final class PieceLog implements AutoCloseable {
     lastSealedId = Math.max(lastSealedId, lastId);
   }
 
-  /** Starts a batch of appends. It discards an earlier batch that failed before its commit. */
+  /**
+   * Starts a batch of appends. After a batch that failed before its commit, it starts a new
+   * segment, because the cause may be a bad range of the file.
+   */
   void beginBatch() throws IOException {
-    discardBatch();
-    if (active.length >= segmentBytes || !isAppendable(active)) {
+    if (rollbackNeeded || active.length >= segmentBytes || !isAppendable(active)) {
       rollSegment();
     }
     buffer.resetBuffer(active);
@@ -107,15 +113,23 @@ final class PieceLog implements AutoCloseable {
     rollbackNeeded = false;
   }
 
-  /** Seals the active segment. A sealed segment never has a torn record. */
+  /** Seals the active segment, or deletes it if only a failed batch has used it. */
   void rollSegment() throws IOException {
-    discardBatch();
-    Segment next = createSegment(Math.max(active.id, lastSealedId) + 1);
-    if (isAppendable(active)) {
-      journal.sealRange(active.length);
+    Segment previous = active;
+    boolean unused = rollbackNeeded && previous.length == Segment.HEADER_BYTES;
+    if (rollbackNeeded) {
+      discardBatch();
+    }
+    Segment next = createSegment(Math.max(previous.id, lastSealedId) + 1);
+    if (isAppendable(previous)) {
+      journal.sealRange(previous.length);
     }
     active = next;
+    rollbackNeeded = false;
     journal.beginRange(active, active.length);
+    if (unused) {
+      deleteSegment(previous);
+    }
   }
 
   void deleteSegment(Segment segment) throws IOException {
@@ -132,10 +146,12 @@ final class PieceLog implements AutoCloseable {
     segments.clear();
   }
 
-  private void discardBatch() throws IOException {
-    if (rollbackNeeded) {
+  /** If the truncation fails, the sealed length in the index excludes the torn records. */
+  private void discardBatch() {
+    try {
       active.getChannel().truncate(active.length).force(false);
-      rollbackNeeded = false;
+    } catch (IOException e) {
+      LOG.debug("Cannot remove a failed batch from {}: {}", active.path, e.toString());
     }
   }
 

@@ -8,6 +8,8 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,11 @@ final class Segment {
   /** Bytes of the records that the index refers to. */
   int liveBytes;
 
-  /** Bytes that recovery could not read. They may hold pieces, so they are not garbage. */
-  int unreadableBytes;
+  /** Recovery could not read a range. It may hold pieces, which only a later start can find. */
+  boolean partlyRecovered;
+
+  /** By record offset, when compaction first failed to read a piece that it has not read since. */
+  final Map<Integer, Instant> readFailureTimes = new HashMap<>();
 
   /** When compaction last failed, or null. */
   @Nullable Instant compactionFailureTime;
@@ -57,12 +62,9 @@ final class Segment {
     return ((long) id << 32) | offset;
   }
 
-  long getRetainedBytes() {
-    return (long) liveBytes + unreadableBytes;
-  }
-
+  /** Returns the bytes that compaction can free. */
   long getGarbageBytes() {
-    return Math.max(0, length - getRetainedBytes() - HEADER_BYTES);
+    return partlyRecovered ? 0 : Math.max(0, length - liveBytes - HEADER_BYTES);
   }
 
   synchronized FileChannel getChannel() throws IOException {

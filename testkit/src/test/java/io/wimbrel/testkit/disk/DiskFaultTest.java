@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Range;
 import io.wimbrel.host.store.StateChange;
+import io.wimbrel.protocol.piece.Frame;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -99,6 +100,68 @@ class DiskFaultTest {
     store.disk.unreadableRanges.clear();
     store.restartStore();
     assertThat(store.readPieces()).hasSize(30);
+  }
+
+  @Test
+  void keepsASegmentWithGarbageAndARangeThatTheStartCouldNotRead() throws IOException {
+    deleteIndexFiles();
+    store.disk.unreadableRanges.put(firstSegment, Range.closed(0L, 511L));
+    store.restartStore();
+    store.disk.unreadableRanges.clear();
+    // The first segment has more garbage, so its compaction would precede that of the second.
+    store.changePieces(DROP, LongStream.range(1, 15));
+    awaitDeletion(getSegment(2));
+
+    store.restartStore();
+
+    assertThat(store.readPieces()).containsKey(0L);
+  }
+
+  @Test
+  void keepsAPieceThatIsFirstUnreadableInTheSecondCompactionAttempt() {
+    store.disk.unreadableRanges.put(firstSegment, Range.closed(54_272L, 54_783L));
+    store.disk.unwritableFiles = path -> path.toString().endsWith(".log");
+    store.changePieces(DROP, LongStream.concat(LongStream.range(0, 4), LongStream.range(10, 20)));
+    awaitDeletion(getSegment(2));
+    await().until(() -> store.disk.failedWriteCount.get() > 0);
+    store.disk.unwritableFiles = _ -> false;
+    store.writePieces(35, 36);
+
+    store.time = Instant.ofEpochSecond(5000);
+    // The third segment has less garbage, so its attempt follows that of the first.
+    store.changePieces(DROP, LongStream.range(20, 23));
+    awaitDeletion(getSegment(3));
+    store.disk.unreadableRanges.clear();
+
+    assertThat(store.readPieces()).hasSize(19).containsKey(5L);
+  }
+
+  @Test
+  void continuesInANewSegmentAfterAWriteError() {
+    store.disk.unwritableFiles = getSegment(4)::equals;
+    assertThat(store.writePiece(35)).isEqualTo(Frame.Type.STORAGE_ERROR);
+
+    store.writePieces(35, 40);
+    store.restartStore();
+
+    assertThat(store.readPieces()).hasSize(40);
+  }
+
+  @Test
+  void keepsNoSegmentForEachFailedBatch() throws IOException {
+    store.disk.unsyncableFiles = path -> path.toString().endsWith(".log");
+    for (int attempt = 0; attempt < 20; attempt++) {
+      assertThat(store.writePiece(35)).isEqualTo(Frame.Type.STORAGE_ERROR);
+    }
+    try (var segments = Files.newDirectoryStream(directory, "*.log")) {
+      assertThat(segments).hasSizeLessThanOrEqualTo(5);
+    }
+
+    store.disk.unsyncableFiles = _ -> false;
+    store.writePieces(35, 40);
+    store.restartStore();
+
+    assertThat(store.readPieces()).hasSize(40);
   }
 
   @Test

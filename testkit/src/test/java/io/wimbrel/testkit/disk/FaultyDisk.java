@@ -18,8 +18,10 @@ final class FaultyDisk implements DiskAccess, DiskObserver {
   final Map<Path, Range<Long>> unreadableRanges = new ConcurrentHashMap<>();
   final Set<Path> readFiles = ConcurrentHashMap.newKeySet();
   final Map<Path, Long> syncedLengths = new ConcurrentHashMap<>();
+  final AtomicInteger failedWriteCount = new AtomicInteger();
   final AtomicInteger syncCount = new AtomicInteger();
   volatile Predicate<Path> unwritableFiles = _ -> false;
+  volatile Predicate<Path> unsyncableFiles = _ -> false;
   volatile Runnable syncListener = () -> {};
   volatile long usableBytes = 1L << 40;
 
@@ -42,7 +44,9 @@ final class FaultyDisk implements DiskAccess, DiskObserver {
       if (unreadable != null && unreadable.isConnected(Range.closed(offset, offset + length - 1))) {
         throw new IOException("Input/output error");
       }
-    } else if (operation == Operation.WRITE && unwritableFiles.test(path)) {
+    } else if ((operation == Operation.WRITE && unwritableFiles.test(path))
+        || (operation == Operation.SYNC && unsyncableFiles.test(path))) {
+      failedWriteCount.incrementAndGet();
       throw new IOException("Input/output error");
     } else if (operation == Operation.SYNC) {
       syncListener.run();

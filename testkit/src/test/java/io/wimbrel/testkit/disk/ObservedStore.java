@@ -49,18 +49,22 @@ final class ObservedStore implements AutoCloseable {
 
   void writePieces(int startId, int endId) {
     for (int id = startId; id < endId; id++) {
-      var status = new CompletableFuture<Frame.Type>();
-      store.writePiece(
-          new PieceWrite(
-              host,
-              toKey(id),
-              1,
-              ByteBuffer.wrap(createPiece(id)),
-              RankedQueue.CLIENT_RANK,
-              false,
-              status::complete));
-      assertThat(status.join()).isEqualTo(Frame.Type.OK);
+      assertThat(writePiece(id)).isEqualTo(Frame.Type.OK);
     }
+  }
+
+  Frame.Type writePiece(int id) {
+    var status = new CompletableFuture<Frame.Type>();
+    store.writePiece(
+        new PieceWrite(
+            host,
+            toKey(id),
+            1,
+            ByteBuffer.wrap(createPiece(id)),
+            RankedQueue.CLIENT_RANK,
+            false,
+            status::complete));
+    return status.join();
   }
 
   void changePieces(StateChange change, LongStream chunkIds) {
