@@ -10,12 +10,14 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,6 +80,45 @@ class ChunkWriterTest {
     await().until(() -> fixture.hosts.writeCount.get() == 20);
     fixture.changeStatus(fixture.hosts.faults.keySet(), status -> status.setOnline(false));
     assertThat(write.join().getPiecesList()).hasSize(20).allMatch(piece -> piece.getHostId() > 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ_ONLY, 1", "UNREACHABLE, 1", "FULL, 1", "READ_ONLY, 4"})
+  void storesEveryPieceWhileLargeProvidersFailAllWrites(Fault fault, int failingProviderCount) {
+    int hostsPerProvider = 500;
+    fixture.transfers.updateHosts(
+        IntStream.range(0, (failingProviderCount + 1) * hostsPerProvider)
+            .mapToObj(index ->
+                TransferFixture.createHostRecord(
+                    index + 1, "provider-" + index / hostsPerProvider, 1000))
+            .toList());
+    failHosts(failingProviderCount * hostsPerProvider, fault);
+
+    assertThat(fixture.writeChunk(plaintext).getHostIdsList()).doesNotContain(0);
+  }
+
+  @Test
+  void replacesPiecesConfirmedWithAnUnknownBootId() {
+    try (var smallFixture = new TransferFixture(32)) {
+      smallFixture.injectFault(List.of(1, 2), Fault.WRONG_BOOT_ID);
+
+      NewChunk chunk =
+          smallFixture.transfers.getWriter().writeChunk(SHARD_ID, 1, plaintext, 5000).join();
+
+      assertThat(chunk.getPiecesList())
+          .hasSize(30)
+          .allMatch(piece -> piece.getBootId() == InMemoryHosts.BOOT_ID);
+    }
+  }
+
+  @Test
+  void keepsPiecesWithAnUnknownBootIdAfterAllHostsHaveRestarted() {
+    failHosts(40, Fault.WRONG_BOOT_ID);
+
+    ChunkRecord record = fixture.writeChunk(plaintext);
+
+    assertThat(record.getHostIdsList()).doesNotHaveDuplicates().doesNotContain(0);
+    assertThat(fixture.readChunk(record)).isEqualTo(plaintext);
   }
 
   private void failHosts(int hostCount, Fault fault) {

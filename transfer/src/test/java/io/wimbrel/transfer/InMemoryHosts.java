@@ -26,6 +26,9 @@ public final class InMemoryHosts implements HostClient {
     SILENT,
     UNREACHABLE,
     FULL,
+    READ_ONLY,
+    /** Confirms writes with a boot id that its probes do not show. */
+    WRONG_BOOT_ID,
     CORRUPT,
     MISSING,
     TRUNCATED,
@@ -57,7 +60,9 @@ public final class InMemoryHosts implements HostClient {
   /** The progress of every pending transfer. */
   volatile int transferredBytes;
 
-  /** The answer to every load query. */
+  final Map<Integer, LinkLoad> loadsByHostId = new ConcurrentHashMap<>();
+
+  /** The answer of every other host to a load query. */
   volatile LinkLoad load = LinkLoad.UNKNOWN;
 
   private final Map<Location, byte[]> pieces = new ConcurrentHashMap<>();
@@ -78,7 +83,8 @@ public final class InMemoryHosts implements HostClient {
   @Override
   public CompletableFuture<LinkLoad> queryLoad(
       HostRecord host, Direction direction, int byteCount, Priority priority, Duration timeout) {
-    return probeHost(host, timeout).thenApply(_ -> load);
+    return probeHost(host, timeout)
+        .thenApply(_ -> loadsByHostId.getOrDefault(host.getStatus().getHostId(), load));
   }
 
   @Override
@@ -121,8 +127,11 @@ public final class InMemoryHosts implements HostClient {
           if (getFault(host) == Fault.FULL) {
             throw new HostException(HostException.Code.FULL, key.toString());
           }
+          if (getFault(host) == Fault.READ_ONLY) {
+            throw new HostException(HostException.Code.STORAGE_ERROR, key.toString());
+          }
           pieces.put(new Location(host.getStatus().getHostId(), key), sealedPiece.clone());
-          return BOOT_ID;
+          return getFault(host) == Fault.WRONG_BOOT_ID ? BOOT_ID + 1 : BOOT_ID;
         });
   }
 

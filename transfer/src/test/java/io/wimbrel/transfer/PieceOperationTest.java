@@ -12,8 +12,11 @@ import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
+import io.wimbrel.transfer.fleet.DurationEstimate;
 import io.wimbrel.transfer.fleet.HostTracker;
+import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
+import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.piece.HedgeBudget;
 import io.wimbrel.transfer.piece.PieceDownload;
 import io.wimbrel.transfer.piece.PieceUpload;
@@ -21,10 +24,13 @@ import io.wimbrel.transfer.piece.StoredChunk;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferMetrics;
 import io.wimbrel.transfer.piece.TransferPolicy;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -74,12 +80,56 @@ class PieceOperationTest implements TaskTimer {
   }
 
   @Test
+  void uploadAbandonsAHostWhoseLoadReportPredictsHours() {
+    fixture.hosts.load = new LinkLoad(0, 10_000_000);
+    fixture.hosts.loadsByHostId.put(1, new LinkLoad(Long.MAX_VALUE, 1));
+    TransferContext context = createContext();
+
+    assertUploadAbandonsFirstHost(context, 100_000);
+  }
+
+  @Test
+  void uploadAbandonsAHostWhoseEarlierWritesTookHours() {
+    TransferContext context = createContext();
+    for (int hostId : new int[] {2, 1}) {
+      DurationEstimate estimate =
+          context.hosts().findHost(hostId).getLink(Direction.WRITE).getEstimate(1000);
+      long elapsedNanos = hostId == 1 ? TimeUnit.HOURS.toNanos(100) : 1_000_000;
+      estimate.completeRequest(1000, estimate.beginRequest(1000), elapsedNanos, getTimeNanos());
+    }
+
+    assertUploadAbandonsFirstHost(context, 1000);
+  }
+
+  @Test
   void uploadWithoutPiecesReportsNoFullHosts() {
     TransferContext context = createContext();
     var plan = new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[CONFIG.totalPieces()][], 0, 0, 1);
     var upload = new PieceUpload(context, POLICY, plan, context.hosts().createPlacement(100, 1));
 
     assertThat(upload.startOperation(new CompletableFuture<>()).join().allHostsFull()).isFalse();
+  }
+
+  /** Uploads to 30 hosts, of which the first trickles, until just before the total timeout. */
+  private void assertUploadAbandonsFirstHost(TransferContext context, int pieceBytes) {
+    fixture.injectFault(List.of(1), Fault.STALLED);
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = 1;
+    context
+        .hosts()
+        .updateHosts(IntStream.rangeClosed(1, 30).mapToObj(fixture.hostRecords::get).toList());
+    Placement placement = context.hosts().createPlacement(pieceBytes, 3);
+    var plan =
+        new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[30][pieceBytes], (1L << 30) - 1, 0, 20);
+    CompletableFuture<PieceUpload.Result> upload =
+        new PieceUpload(context, TransferPolicy.CLIENT_WRITE, plan, placement)
+            .startOperation(new CompletableFuture<>());
+    await().until(() -> fixture.hosts.writeCount.get() == 30);
+
+    clockOffsetSeconds = 250;
+
+    assertThat(upload).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(upload.join().storedPieces()).hasSize(29);
   }
 
   private CompletableFuture<PieceDownload.Result> startDownload(ChunkRecord record, int liveCount) {

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DurationEstimate {
   private static final double SAMPLE_WEIGHT = 0.25;
-  private static final double FLEET_SAMPLE_WEIGHT = 0.02;
 
   /** An estimate of this age weighs as much as the fleet mean, so a slow host is tried again. */
   private static final double HALF_WEIGHT_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -54,9 +53,8 @@ public final class DurationEstimate {
     }
 
     private void addSample(double sample, double loadedSample) {
-      double mean = MovingAverage.addSample(nanosPerCost, sample, FLEET_SAMPLE_WEIGHT);
-      double loadedMean =
-          MovingAverage.addSample(loadedNanosPerCost, loadedSample, FLEET_SAMPLE_WEIGHT);
+      double mean = LinkObservations.addFleetSample(nanosPerCost, sample);
+      double loadedMean = LinkObservations.addFleetSample(loadedNanosPerCost, loadedSample);
       nanosPerCost = mean;
       loadedNanosPerCost = loadedMean;
     }

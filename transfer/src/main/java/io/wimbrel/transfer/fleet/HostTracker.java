@@ -11,9 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,6 @@ public final class HostTracker {
   private final Supplier<RandomGenerator> random;
   private final LinkObservations.Fleet reads = new LinkObservations.Fleet();
   private final LinkObservations.Fleet writes = new LinkObservations.Fleet();
-  private final Map<String, Integer> providerIds = new HashMap<>();
   private volatile Int2ObjectMap<TrackedHost> hostsById = new Int2ObjectOpenHashMap<>();
   private volatile IntSet offlineIds = new IntOpenHashSet();
   private volatile PlacementPool placementPool;
@@ -57,9 +54,9 @@ public final class HostTracker {
                 new LinkObservations(reads),
                 new LinkObservations(writes),
                 timer.getTimeNanos());
+      } else if (!host.getRecord().equals(record)) {
+        host.updateRecord(record);
       }
-      host.updateRecord(
-          record, providerIds.computeIfAbsent(record.getProvider(), _ -> providerIds.size()));
       updated.put(host.getHostId(), host);
       if (HostStatuses.acceptsPieces(record.getStatus())) {
         writableHosts.add(host);

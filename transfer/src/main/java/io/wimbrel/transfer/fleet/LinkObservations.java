@@ -10,6 +10,9 @@ public final class LinkObservations {
   private static final double HOST_SAMPLE_WEIGHT = 0.25;
   private static final double FLEET_SAMPLE_WEIGHT = 0.02;
 
+  /** A mean then grows without bound only if one in this many samples keeps exceeding it. */
+  private static final double MAX_FLEET_SAMPLE_FACTOR = 8;
+
   /** More urgent requests that arrive later make any report wrong by a factor up to this one. */
   private static final double TOLERATED_ERROR_FACTOR = 2;
 
@@ -49,6 +52,14 @@ public final class LinkObservations {
     sliced = new DurationEstimate(fleet.sliced);
   }
 
+  /** Returns a mean over all hosts with one more sample, of which one host has bounded control. */
+  static double addFleetSample(double mean, double sample) {
+    return mean == 0
+        ? sample
+        : MovingAverage.addSample(
+            mean, Math.min(sample, MAX_FLEET_SAMPLE_FACTOR * mean), FLEET_SAMPLE_WEIGHT);
+  }
+
   public DurationEstimate getEstimate(int byteCount) {
     return Frame.isSliced(byteCount) ? sliced : inline;
   }
@@ -64,8 +75,7 @@ public final class LinkObservations {
 
   /** Records the duration on an idle link that the host's report implies for a request. */
   public void recordReportedNanos(long idleNanos) {
-    double mean =
-        MovingAverage.addSample(fleet.reportedNanos, (double) idleNanos, FLEET_SAMPLE_WEIGHT);
+    double mean = addFleetSample(fleet.reportedNanos, (double) idleNanos);
     fleet.reportedNanos = mean;
   }
 

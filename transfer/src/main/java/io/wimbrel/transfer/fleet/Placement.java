@@ -9,19 +9,23 @@ import io.wimbrel.transfer.host.Direction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the provider cap only after a
- * host within it was tried, and a piece that moves between providers never does. Not thread-safe.
+ * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the provider cap or the
+ * machine cap only after a host within both was tried, and a piece that moves between providers
+ * never does. Not thread-safe.
  */
 public final class Placement {
   private static final int MAX_SAMPLE_COUNT = 32;
@@ -41,15 +45,20 @@ public final class Placement {
 
   private final ListMultimap<Integer, TrackedHost> choicesByPiece = ArrayListMultimap.create();
 
-  /** By piece index, the suspect host that was chosen to meet the cap. */
+  /** By piece index, the suspect or refusing host that was chosen to meet the cap. */
   private final Int2ObjectMap<TrackedHost> trialHosts = new Int2ObjectArrayMap<>();
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
+
+  /** The providers of the choices that a later choice has superseded. */
+  private final IntSet failedProviderIds = new IntArraySet();
+
   private List<TrackedHost> rankedHosts = List.of();
   private @Nullable SlidingWindow window;
   private long overwritableMask;
   private long deferredMask;
   private long misplacedMask;
+  private long divertedMask;
 
   /**
    * Creates an empty placement.
@@ -123,6 +132,14 @@ public final class Placement {
     }
   }
 
+  /**
+   * Makes the piece's further choices avoid providers at which a request has failed, even if that
+   * exceeds the cap. Otherwise one large provider that fails all writes could use up its requests.
+   */
+  public void avoidFailedProviders(int pieceIndex) {
+    divertedMask |= 1L << pieceIndex;
+  }
+
   /** Returns the pieces that were passed to {@link #movePiece}. */
   public long getMovedMask() {
     return deferredMask;
@@ -151,7 +168,7 @@ public final class Placement {
   }
 
   public boolean hasEligibleHost(long nowNanos) {
-    return overwritableMask != 0 || findHost(nowNanos) != null;
+    return overwritableMask != 0 || findHost(_ -> true, nowNanos) != null;
   }
 
   /** Returns a host that holds no other piece of the chunk, or null when none remains. */
@@ -160,17 +177,21 @@ public final class Placement {
     boolean strict = choices.size() < STRICT_CHOICE_COUNT;
     // Only one copy of a piece is recorded, so a hedge does not compete with its overdue request.
     boolean hedging = strict && !choices.isEmpty() && countedHosts.remove(choices.getLast());
-    TrackedHost host = findHost(nowNanos);
+    if (!choices.isEmpty()) {
+      failedProviderIds.add(choices.getLast().getProviderId());
+    }
+    boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
+    TrackedHost host =
+        !misplaced && PieceMasks.containsIndex(divertedMask, pieceIndex)
+            ? findHostOfOtherProvider(choices, nowNanos)
+            : findHost(_ -> true, nowNanos);
     if (host != null && !isBelowCap(host)) {
-      boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
-      TrackedHost suspect =
-          strict && !trialHosts.containsKey(pieceIndex)
-              ? scanProviders(other -> other.isSuspect() && isBelowCap(other))
-              : null;
-      if (suspect != null) {
-        trialHosts.put(pieceIndex, suspect);
+      TrackedHost trial =
+          strict && !trialHosts.containsKey(pieceIndex) ? scanProviders(this::isBelowCap) : null;
+      if (trial != null) {
+        trialHosts.put(pieceIndex, trial);
       }
-      host = suspect != null || misplaced ? suspect : host;
+      host = trial != null || misplaced ? trial : host;
     }
     if (hedging && (host == null || host.getProviderId() != choices.getLast().getProviderId())) {
       addProviderPiece(choices.getLast());
@@ -192,19 +213,40 @@ public final class Placement {
     return !host.isSuspect() || host.equals(trialHosts.get(pieceIndex));
   }
 
-  private @Nullable TrackedHost findHost(long nowNanos) {
+  private @Nullable TrackedHost findHostOfOtherProvider(List<TrackedHost> choices, long nowNanos) {
+    TrackedHost host =
+        findHost(other -> !failedProviderIds.contains(other.getProviderId()), nowNanos);
+    if (host == null) {
+      host =
+          findHost(
+              other ->
+                  choices.stream()
+                      .noneMatch(tried -> tried.getProviderId() == other.getProviderId()),
+              nowNanos);
+    }
+    return host != null ? host : findHost(_ -> true, nowNanos);
+  }
+
+  private @Nullable TrackedHost findHost(Predicate<TrackedHost> filter, long nowNanos) {
     if (pool.isEmpty()) {
       return null;
     }
-    TrackedHost host = Iterables.find(rankedHosts, ranked -> isPreferred(ranked, nowNanos), null);
+    Predicate<TrackedHost> preferred = other -> filter.test(other) && isPreferred(other, nowNanos);
+    TrackedHost host = Iterables.find(rankedHosts, preferred::test, null);
     if (host == null) {
-      host = sampleHosts(nowNanos);
+      host = sampleHosts(preferred, nowNanos);
     }
     if (host == null) {
-      host = scanProviders(other -> other.isPreferredTarget(nowNanos));
+      host = scanMachines(filter.and(other -> other.isPreferredTarget(nowNanos)));
     }
     // Local observations only rank hosts: an isolated process must not conclude that none exists.
-    return host != null ? host : scanProviders(_ -> true);
+    return host != null ? host : scanMachines(filter);
+  }
+
+  /** The machine cap precedes the provider cap, because a host states its own provider. */
+  private @Nullable TrackedHost scanMachines(Predicate<TrackedHost> filter) {
+    TrackedHost host = scanProviders(filter.and(this::isBelowMachineCap));
+    return host != null ? host : scanProviders(filter);
   }
 
   private boolean isPreferred(TrackedHost host, long nowNanos) {
@@ -212,10 +254,15 @@ public final class Placement {
   }
 
   private boolean isBelowCap(TrackedHost host) {
-    return countProviderPieces(host) < pool.getProviderCap();
+    return countProviderPieces(host) < pool.getProviderCap() && isBelowMachineCap(host);
   }
 
-  private @Nullable TrackedHost sampleHosts(long nowNanos) {
+  private boolean isBelowMachineCap(TrackedHost host) {
+    return countedHosts.size() < pool.getMachineCap()
+        || countPieces(host, TrackedHost::getMachineId) < pool.getMachineCap();
+  }
+
+  private @Nullable TrackedHost sampleHosts(Predicate<TrackedHost> filter, long nowNanos) {
     TrackedHost best = null;
     long bestNanos = Long.MAX_VALUE;
     int comparedCount = 0;
@@ -226,7 +273,7 @@ public final class Placement {
           window == null
               ? pool.sampleHost(random.get())
               : pool.sampleHost(random.get(), window, sealedBytes);
-      if (isPreferred(host, nowNanos)) {
+      if (filter.test(host)) {
         comparedCount++;
         long predictedNanos = host.predictNanos(Direction.WRITE, sealedBytes, nowNanos);
         if (predictedNanos < bestNanos) {
@@ -266,10 +313,15 @@ public final class Placement {
   }
 
   private int countProviderPieces(TrackedHost host) {
-    int providerId = host.getProviderId();
+    return countPieces(host, TrackedHost::getProviderId);
+  }
+
+  /** Counts the pieces in the group of host. */
+  private int countPieces(TrackedHost host, ToIntFunction<TrackedHost> groupId) {
+    int hostGroupId = groupId.applyAsInt(host);
     int pieceCount = 0;
     for (TrackedHost counted : countedHosts) {
-      if (counted.getProviderId() == providerId) {
+      if (groupId.applyAsInt(counted) == hostGroupId) {
         pieceCount++;
       }
     }

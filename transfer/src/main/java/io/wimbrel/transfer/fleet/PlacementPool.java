@@ -1,9 +1,12 @@
 package io.wimbrel.transfer.fleet;
 
+import com.google.common.math.Quantiles;
 import io.wimbrel.protocol.config.ClusterConfig;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -11,28 +14,37 @@ import java.util.stream.Collectors;
 final class PlacementPool {
   private static final int MEAN_SLOTS_PER_HOST = 16;
 
-  /** Each host appears in proportion to its free space, and at least once. */
+  /**
+   * A host states its own capacity and free space, so at most this multiple of the median counts.
+   */
+  private static final int MAX_WEIGHT_FACTOR = 2;
+
+  /** Each host appears in proportion to its bounded free space, and at least once. */
   private final List<TrackedHost> slots = new ArrayList<>();
 
   private final List<List<TrackedHost>> hostsByProvider;
   private final int providerCap;
+  private final int machineCap;
 
   PlacementPool(List<TrackedHost> hosts, ClusterConfig config) {
-    double meanFreeBytes =
-        hosts.stream().mapToDouble(PlacementPool::getFreeBytes).average().orElse(1);
-    for (TrackedHost host : hosts) {
-      int slotCount = (int) Math.round(MEAN_SLOTS_PER_HOST * getFreeBytes(host) / meanFreeBytes);
-      slots.addAll(Collections.nCopies(Math.max(1, slotCount), host));
+    double[] weights = hosts.stream().mapToDouble(PlacementPool::getFreeBytes).toArray();
+    double maxWeight =
+        hosts.isEmpty() ? 1 : MAX_WEIGHT_FACTOR * Quantiles.median().compute(weights);
+    Arrays.setAll(weights, index -> Math.min(weights[index], maxWeight));
+    double meanWeight = Arrays.stream(weights).average().orElse(1);
+    for (int index = 0; index < weights.length; index++) {
+      int slotCount = (int) Math.round(MEAN_SLOTS_PER_HOST * weights[index] / meanWeight);
+      slots.addAll(Collections.nCopies(Math.max(1, slotCount), hosts.get(index)));
     }
-    hostsByProvider =
-        List.copyOf(
-            hosts.stream().collect(Collectors.groupingBy(TrackedHost::getProviderId)).values());
-    int cap = config.maxPiecesPerProvider();
-    while (countPlaceablePieces(hostsByProvider, cap)
-        < Math.min(config.totalPieces(), hosts.size())) {
-      cap++;
-    }
-    providerCap = cap;
+    int pieceCount = Math.min(config.totalPieces(), hosts.size());
+    hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
+    providerCap = computeAttainableCap(hostsByProvider, config.maxPiecesPerProvider(), pieceCount);
+    List<List<TrackedHost>> hostsByMachine = groupHosts(hosts, TrackedHost::getMachineId);
+    int minMachineCap = Math.max(providerCap, config.totalPieces() - config.minUploadPieces());
+    machineCap =
+        hostsByMachine.size() <= 1
+            ? Integer.MAX_VALUE
+            : computeAttainableCap(hostsByMachine, minMachineCap, pieceCount);
   }
 
   boolean isEmpty() {
@@ -56,8 +68,31 @@ final class PlacementPool {
     return providerCap;
   }
 
-  private static int countPlaceablePieces(List<List<TrackedHost>> hostsByProvider, int cap) {
-    return hostsByProvider.stream().mapToInt(hosts -> Math.min(cap, hosts.size())).sum();
+  /**
+   * Returns the most pieces at one address, whatever providers its hosts claim: as many as a chunk
+   * can lose and stay safe, raised as little as lets a whole chunk be placed. It is never below the
+   * provider cap, so it has no effect while each address has one provider.
+   */
+  int getMachineCap() {
+    return machineCap;
+  }
+
+  private static List<List<TrackedHost>> groupHosts(
+      List<TrackedHost> hosts, Function<TrackedHost, Integer> groupId) {
+    return List.copyOf(hosts.stream().collect(Collectors.groupingBy(groupId)).values());
+  }
+
+  private static int computeAttainableCap(
+      List<List<TrackedHost>> groups, int minCap, int pieceCount) {
+    int cap = minCap;
+    while (countPlaceablePieces(groups, cap) < pieceCount) {
+      cap++;
+    }
+    return cap;
+  }
+
+  private static int countPlaceablePieces(List<List<TrackedHost>> groups, int cap) {
+    return groups.stream().mapToInt(hosts -> Math.min(cap, hosts.size())).sum();
   }
 
   /** Hosts report their own free space, so the registered capacity bounds it. */

@@ -1,8 +1,10 @@
 package io.wimbrel.transfer.fleet;
 
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** A host's cluster record, with what this process observed of it. Thread-safe. */
@@ -14,6 +16,7 @@ public final class TrackedHost {
   private final LinkObservations writeLink;
   private volatile HostRecord record;
   private volatile int providerId;
+  private volatile int machineId;
   private volatile boolean online;
   private volatile boolean suspect;
   private volatile long responseTimeNanos;
@@ -23,11 +26,11 @@ public final class TrackedHost {
       HostRecord record, LinkObservations readLink, LinkObservations writeLink, long nowNanos) {
     hostId = record.getStatus().getHostId();
     this.record = record;
-    online = isOnline(record.getStatus());
     this.readLink = readLink;
     this.writeLink = writeLink;
     responseTimeNanos = nowNanos - TimeUnit.DAYS.toNanos(1);
     writeRefusalExpiryNanos = nowNanos;
+    updateRecord(record);
   }
 
   public int getHostId() {
@@ -42,10 +45,23 @@ public final class TrackedHost {
     return record;
   }
 
-  void updateRecord(HostRecord newRecord, int newProviderId) {
+  /** Returns a hash of the address without its port. */
+  int getMachineId() {
+    return machineId;
+  }
+
+  void updateRecord(HostRecord newRecord) {
+    String address = newRecord.getAddress().toLowerCase(Locale.ROOT);
     record = newRecord;
     online = isOnline(newRecord.getStatus());
-    providerId = newProviderId;
+    providerId = HostStatuses.computeProviderId(newRecord.getProvider());
+    machineId = HostStatuses.computeProviderId(address.substring(0, address.lastIndexOf(':') + 1));
+  }
+
+  /** Returns whether the host's record has another boot id, so that a shard would not count it. */
+  public boolean contradictsBootId(long bootId) {
+    long knownBootId = record.getStatus().getBootId();
+    return knownBootId != 0 && knownBootId != bootId;
   }
 
   public boolean isOnline() {

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.piece;
 
+import com.google.common.primitives.Longs;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.transfer.fleet.LinkObservations;
@@ -7,6 +8,7 @@ import io.wimbrel.transfer.fleet.TrackedHost;
 import io.wimbrel.transfer.host.Direction;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,16 @@ final class HostSurvey {
   /** Waiting for further answers may cost this fraction of the transfer's predicted duration. */
   private static final int WAIT_DIVISOR = 4;
 
-  /** Assumed when no host knows its rate. Only the backlogs then order the hosts. */
+  /** A write that is not urgent waits at least this long, which covers a distant round trip. */
+  private static final long MIN_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The answers of one in this many queried hosts are never needed, so none of them is awaited. */
+  private static final int QUERIES_PER_OPTIONAL_ANSWER = 10;
+
+  /** Of this many values, one host controls neither the median nor the second highest. */
+  static final int MIN_SAMPLE_COUNT = 3;
+
+  /** Assumed when too few hosts know their rate. Only the backlogs then order the hosts. */
   private static final long DEFAULT_BYTES_PER_SECOND = 1 << 20;
 
   /**
@@ -39,7 +50,9 @@ final class HostSurvey {
   private final Direction direction;
   private final TrafficClass trafficClass;
   private final Map<TrackedHost, Answer> answers = new LinkedHashMap<>();
+  private int knownRateCount;
   private long maxBytesPerSecond;
+  private long secondBytesPerSecond;
   private int unansweredCount;
   private int neededCount;
   private int pieceBytes;
@@ -57,7 +70,7 @@ final class HostSurvey {
    */
   void openSurvey(int queryCount, int hostCount, int byteCount, long nowNanos) {
     unansweredCount += queryCount;
-    neededCount = hostCount;
+    neededCount = Math.min(hostCount, queryCount - queryCount / QUERIES_PER_OPTIONAL_ANSWER);
     pieceBytes = byteCount;
     startNanos = nowNanos;
     open = true;
@@ -69,8 +82,12 @@ final class HostSurvey {
     if (answer == null) {
       answers.remove(host);
     } else {
-      answers.put(host, answer);
-      maxBytesPerSecond = Math.max(maxBytesPerSecond, answer.load().bytesPerSecond());
+      long bytesPerSecond = answer.load().bytesPerSecond();
+      if (answers.put(host, answer) == null && bytesPerSecond > 0) {
+        knownRateCount++;
+        secondBytesPerSecond = Math.clamp(bytesPerSecond, secondBytesPerSecond, maxBytesPerSecond);
+        maxBytesPerSecond = Math.max(maxBytesPerSecond, bytesPerSecond);
+      }
     }
   }
 
@@ -96,11 +113,21 @@ final class HostSurvey {
 
   /** Returns the prediction for the slowest of the best hosts. There must be an answer. */
   Prediction getLastNeeded(long nowNanos) {
+    return listPredictions(nowNanos).get(Math.clamp(neededCount, 1, answers.size()) - 1);
+  }
+
+  /** Returns the median prediction of the hosts that have answered, or 0 if they are too few. */
+  long getMedianNanos(long nowNanos) {
+    return answers.size() < MIN_SAMPLE_COUNT
+        ? 0
+        : listPredictions(nowNanos).get(answers.size() / 2).nanos();
+  }
+
+  private List<Prediction> listPredictions(long nowNanos) {
     return answers.keySet().stream()
         .map(host -> predictRequest(host, pieceBytes, nowNanos))
         .sorted(Comparator.comparingLong(Prediction::nanos))
-        .toList()
-        .get(Math.min(neededCount, answers.size()) - 1);
+        .toList();
   }
 
   Prediction predictRequest(TrackedHost host, int byteCount, long nowNanos) {
@@ -123,18 +150,23 @@ final class HostSurvey {
   }
 
   /**
-   * Only hosts that answer in time get pieces. A routine repair waits as long as a transfer takes,
-   * or all pieces would migrate to the nearest hosts; see journal/piece-concentration.md.
+   * Only hosts that answer in time get pieces. A write that is not urgent waits as long as a
+   * transfer takes, or all pieces would go to the nearest hosts; see
+   * journal/piece-concentration.md.
    */
   private long computeWaitNanos(Prediction lastNeeded) {
-    boolean routineWrite = direction == Direction.WRITE && trafficClass == TrafficClass.REPAIR;
-    return Math.max(lastNeeded.nanos() / WAIT_DIVISOR, routineWrite ? lastNeeded.idleNanos() : 0);
+    long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
+    return direction == Direction.WRITE && trafficClass != TrafficClass.URGENT_REPAIR
+        ? Longs.max(waitNanos, lastNeeded.idleNanos(), MIN_WRITE_WAIT_NANOS)
+        : waitNanos;
   }
 
   /** A host that does not know its rate counts as fast, so that a transfer measures it. */
   private long getBytesPerSecond(LinkLoad load) {
-    long bytesPerSecond = load.bytesPerSecond() > 0 ? load.bytesPerSecond() : maxBytesPerSecond;
-    return bytesPerSecond > 0 ? bytesPerSecond : DEFAULT_BYTES_PER_SECOND;
+    if (load.bytesPerSecond() > 0) {
+      return load.bytesPerSecond();
+    }
+    return knownRateCount >= MIN_SAMPLE_COUNT ? secondBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
   }
 
   /** Keeps sums and multiples of an untrusted report from overflowing. */

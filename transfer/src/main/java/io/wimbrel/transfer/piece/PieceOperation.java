@@ -8,6 +8,8 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.transfer.fleet.TrackedHost;
 import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.host.HostException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,9 @@ public abstract class PieceOperation<R> {
   /** A request that is late by this further factor is hedged even without budget. */
   private static final int UNBUDGETED_HEDGE_FACTOR = 4;
 
+  /** No request is expected to take more than this multiple of what other hosts take. */
+  private static final int MAX_EXPECTED_SLOWDOWN = 4;
+
   /** A request fails at this age plus the time that its bytes would take at 1 kB/s. */
   private static final long TOTAL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -68,6 +73,7 @@ public abstract class PieceOperation<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger eventCount = new AtomicInteger();
+  private final LongList predictionsNanos = new LongArrayList();
   private Supplier<Priority> prioritySource;
   private @Nullable Runnable timerCancellation;
   private long timerDeadlineNanos;
@@ -79,6 +85,10 @@ public abstract class PieceOperation<R> {
   private boolean deadlinesChanged;
   private boolean released;
   private long medianNanos;
+
+  /** The median prediction of the candidates; 0 if they are too few, and -1 until it is needed. */
+  private long medianPredictionNanos = -1;
+
   private int sentCount;
   private int succeededCount;
   private int failedCount;
@@ -180,6 +190,8 @@ public abstract class PieceOperation<R> {
             nowNanos);
     request.overdue = !reliable;
     pendingRequests.add(request);
+    predictionsNanos.add(request.prediction.nanos());
+    medianPredictionNanos = -1;
     sentCount++;
     deadlinesChanged = true;
     return request;
@@ -245,7 +257,36 @@ public abstract class PieceOperation<R> {
   }
 
   long getHedgeDelayNanos(PieceRequest request, long nowNanos) {
-    return policy.computeHedgeDelayNanos(request, medianNanos, nowNanos);
+    long expectedNanos = policy.computeExpectedNanos(request, medianNanos, nowNanos);
+    return policy.computeHedgeDelayNanos(
+        limitExpectedNanos(expectedNanos, request, nowNanos),
+        medianNanos > 0 || request.hasReport());
+  }
+
+  /**
+   * A host controls the prediction for itself, through its load report, its probe latency and its
+   * earlier delays. So values that no single host controls bound it, if there are any.
+   */
+  private long limitExpectedNanos(long expectedNanos, PieceRequest request, long nowNanos) {
+    long referenceNanos = Math.max(medianNanos, request.getFleetTypicalNanos());
+    if (expectedNanos > MAX_EXPECTED_SLOWDOWN * referenceNanos) {
+      referenceNanos = Math.max(referenceNanos, getMedianPredictionNanos(nowNanos));
+    }
+    return referenceNanos == 0
+        ? expectedNanos
+        : Math.min(expectedNanos, MAX_EXPECTED_SLOWDOWN * referenceNanos);
+  }
+
+  private long getMedianPredictionNanos(long nowNanos) {
+    if (medianPredictionNanos < 0) {
+      medianPredictionNanos = survey.getMedianNanos(nowNanos);
+      if (predictionsNanos.size() >= HostSurvey.MIN_SAMPLE_COUNT) {
+        predictionsNanos.unstableSort(null);
+        medianPredictionNanos =
+            Math.max(medianPredictionNanos, predictionsNanos.getLong(predictionsNanos.size() / 2));
+      }
+    }
+    return medianPredictionNanos;
   }
 
   /** Makes advanceOperation run again after at most delayNanos. */

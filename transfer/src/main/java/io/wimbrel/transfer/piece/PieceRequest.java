@@ -58,7 +58,12 @@ final class PieceRequest {
   long getTypicalNanos(long nowNanos) {
     return hasReport()
         ? (long) (prediction.reportedNanos() * link.getFleetErrorFactor(trafficClass, nowNanos))
-        : link.getEstimate(byteCount).getFleetTypicalNanos(byteCount);
+        : getFleetTypicalNanos();
+  }
+
+  /** Returns the mean duration of recent requests of this size to all hosts; 0 without samples. */
+  long getFleetTypicalNanos() {
+    return link.getEstimate(byteCount).getFleetTypicalNanos(byteCount);
   }
 
   /** Records success, and returns how long the request would have taken on an idle link. */

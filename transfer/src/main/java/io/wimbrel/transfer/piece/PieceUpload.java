@@ -54,6 +54,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   /** Refusals are immediate and do not count. */
   private static final int MAX_REQUESTS_PER_PIECE = 5;
 
+  /** A piece's further requests go to other providers, even above the cap. */
+  private static final int MAX_REQUESTS_WITHIN_CAP = 3;
+
   private static final int MAX_REFUSAL_COUNT = 256;
   private static final long MIN_ABANDON_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -62,6 +65,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
 
   /** Unless the chunk is at risk, a host this many times slower than needed is as good as any. */
   private static final int ACCEPTED_SLOWDOWN = 4;
+
+  /** So is a host that needs this long, however fast the others are or claim to be. */
+  private static final long MIN_ACCEPTED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final int SPARE_CANDIDATE_COUNT = 6;
   private static final int SPARE_STAGE_PIECE_COUNT = 2;
@@ -136,7 +142,8 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     long acceptedNanos =
         policy.priority().trafficClass() == TrafficClass.URGENT_REPAIR
             ? 0
-            : ACCEPTED_SLOWDOWN * survey.getLastNeeded(nowNanos).idleNanos();
+            : Math.max(
+                MIN_ACCEPTED_NANOS, ACCEPTED_SLOWDOWN * survey.getLastNeeded(nowNanos).idleNanos());
     Map<TrackedHost, Long> nanosByHost = new LinkedHashMap<>();
     for (TrackedHost host : unrankedCandidates) {
       if (survey.hasAnswered(host)) {
@@ -185,6 +192,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
         return null;
       }
     }
+    if (reopenPiecesOfRestartedHosts()) {
+      return advanceOperation(nowNanos);
+    }
     boolean allHostsFull =
         plan.pieceMask() != 0
             && storedPieces.isEmpty()
@@ -193,10 +203,39 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     return new Result(storedPieces, allHostsFull, getStatistics());
   }
 
+  /**
+   * A shard drops a piece whose boot id differs from the host's. So a client's upload offers each
+   * such piece to other hosts within the cap, after all other pieces have a host. A repair may
+   * already have committed the piece, and is repeated anyway if the shard drops it.
+   */
+  private boolean reopenPiecesOfRestartedHosts() {
+    if (!priority.isClient() || storedPieces.size() < plan.requiredCount()) {
+      return false;
+    }
+    long reopenedMask = 0;
+    for (StoredPiece piece : storedPieces) {
+      TrackedHost host = context.hosts().findHost(piece.getHostId());
+      if (host != null
+          && host.contradictsBootId(piece.getBootId())
+          && !PieceMasks.containsIndex(remainingMask, piece.getPieceIndex())
+          && requestCounts[piece.getPieceIndex()] < MAX_REQUESTS_WITHIN_CAP) {
+        placement.removeProviderPiece(host);
+        placement.movePiece(piece.getPieceIndex(), host);
+        reopenedMask |= 1L << piece.getPieceIndex();
+      }
+    }
+    remainingMask |= reopenedMask;
+    exhaustedMask &= ~reopenedMask;
+    return reopenedMask != 0;
+  }
+
   @Override
   void handleFailure(PieceRequest request, HostException.Code code, long nowNanos) {
     placement.removeProviderPiece(request.host);
-    if (code == HostException.Code.FULL || code == HostException.Code.STORAGE_ERROR) {
+    // A host whose disk hangs still answers probes, so a timeout does not make it suspect for long.
+    if (code == HostException.Code.FULL
+        || code == HostException.Code.STORAGE_ERROR
+        || code == HostException.Code.TIMEOUT) {
       request.host.recordWriteRefusal(nowNanos);
     }
     if (code == HostException.Code.FULL && refusalCount < MAX_REFUSAL_COUNT) {
@@ -238,6 +277,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
 
   /** Returns whether the piece was sent to a host that is expected to respond. */
   private boolean sendPiece(int index, long nowNanos) {
+    if (requestCounts[index] >= MAX_REQUESTS_WITHIN_CAP) {
+      placement.avoidFailedProviders(index);
+    }
     TrackedHost host =
         requestCounts[index] < MAX_REQUESTS_PER_PIECE
             ? placement.chooseHost(index, nowNanos)
@@ -279,14 +321,16 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       return;
     }
     long nowNanos = context.getTimeNanos();
-    long knownBootId = host.getRecord().getStatus().getBootId();
-    if (knownBootId != 0 && bootId != knownBootId) {
+    if (host.contradictsBootId(bootId)) {
       // The shard records the piece only if the host shows this boot id in its next probe.
       host.recordWriteRefusal(nowNanos);
     }
     remainingMask &= ~(1L << index);
     if (requestCounts[index] > 1 && exhaustedMask == 0) {
       withdrawRequests(request -> request.pieceIndex == index);
+    }
+    if (requestCounts[index] > 1) {
+      storedPieces.removeIf(piece -> piece.getPieceIndex() == index);
     }
     storedPieces.add(
         StoredPiece.newBuilder()

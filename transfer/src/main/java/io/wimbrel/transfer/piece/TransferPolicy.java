@@ -64,11 +64,11 @@ public record TransferPolicy(
   }
 
   /**
-   * Returns the age at which a request may be overdue.
+   * Returns how long a request should take, by what its host has reported and done.
    *
    * @param medianNanos the median duration of the operation's requests; 0 until half succeeded
    */
-  long computeHedgeDelayNanos(PieceRequest request, long medianNanos, long nowNanos) {
+  long computeExpectedNanos(PieceRequest request, long medianNanos, long nowNanos) {
     // Where extra requests are cheap, a prediction that is too high must not delay them.
     long expectedNanos =
         sparePieceCount > 0 && medianNanos > 0
@@ -77,8 +77,17 @@ public record TransferPolicy(
     if (request.hasReport() || !priority.isClient()) {
       expectedNanos = Math.max(expectedNanos, request.getTypicalNanos(nowNanos));
     }
+    return expectedNanos;
+  }
+
+  /**
+   * Returns the age at which a request may be overdue.
+   *
+   * @param confirmed whether a load report or other requests of the operation support expectedNanos
+   */
+  long computeHedgeDelayNanos(long expectedNanos, boolean confirmed) {
     long delayNanos =
         Math.max(TimeUnit.MILLISECONDS.toNanos(minimumHedgeDelayMs), hedgeFactor * expectedNanos);
-    return medianNanos == 0 && !request.hasReport() ? NO_MEDIAN_FACTOR * delayNanos : delayNanos;
+    return confirmed ? delayNanos : NO_MEDIAN_FACTOR * delayNanos;
   }
 }

@@ -1,9 +1,11 @@
 package io.wimbrel.transfer.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.transfer.TransferFixture;
 import io.wimbrel.transfer.host.Direction;
+import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -12,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlacementTest {
@@ -92,6 +96,63 @@ class PlacementTest {
   void weightsHostsByFreeSpace() {
     addHosts(100, hostId -> "provider-" + hostId, hostId -> hostId <= 50 ? 3000 : 1000);
     assertThat(countChoicesOfFirstFiftyHosts(1)).isBetween(7200L, 7800L);
+  }
+
+  @Test
+  void boundsTheWeightOfHostsThatClaimAHugeCapacity() {
+    addHosts(500, hostId -> "provider-" + hostId, hostId -> hostId <= 50 ? 1L << 50 : 1000);
+
+    assertThat(countChoicesOfFirstFiftyHosts(1)).isBetween(1500L, 2100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 100})
+  void boundsThePiecesAtOneAddressWhateverItsHostsClaim(int otherProviderCount) {
+    table.updateHosts(
+        IntStream.rangeClosed(1, 1100)
+            .mapToObj(hostId ->
+                TransferFixture.createHostRecord(
+                        hostId,
+                        hostId <= 1000
+                            ? "claimed-" + hostId
+                            : "real-" + hostId % otherProviderCount,
+                        1000)
+                    .toBuilder()
+                    .setAddress(
+                        hostId <= 1000 ? "one.example:" + hostId : "host" + hostId + ".example:1")
+                    .build())
+            .toList());
+    Placement placement = table.createPlacement(PIECE_BYTES, 4);
+
+    assertThat(
+            IntStream.range(0, 30)
+                .mapToObj(index -> placement.chooseHost(index, System.nanoTime())))
+        .filteredOn(host -> host.getHostId() <= 1000)
+        .hasSizeLessThanOrEqualTo(10);
+  }
+
+  @Test
+  void keepsProviderCapWhenMostHostsHaveRecentlyRefusedAWrite() {
+    addHosts(300, hostId -> "provider-" + hostId % 6, _ -> 1000);
+    table.listHosts().stream()
+        .filter(host -> host.getHostId() % 6 != 0)
+        .forEach(host -> host.recordWriteRefusal(System.nanoTime()));
+
+    assertThat(countPiecesByProvider()).containsExactly(5L, 5L, 5L, 5L, 5L, 5L);
+  }
+
+  @Test
+  void retainsNoProviderOfAHostThatIsGone() {
+    addHosts(1, hostId -> "expired-" + hostId, _ -> 1000);
+    var provider = new WeakReference<>(table.findHost(1).getRecord().getProvider());
+
+    addHosts(0, _ -> "", _ -> 0);
+
+    await()
+        .until(() -> {
+          System.gc();
+          return provider.refersTo(null);
+        });
   }
 
   @Test

@@ -10,18 +10,21 @@ import io.wimbrel.transfer.TransferFixture;
 import io.wimbrel.transfer.fleet.HostTracker;
 import io.wimbrel.transfer.host.Direction;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostSurveyTest {
   @ParameterizedTest
   @CsvSource({
-    "WRITE, REPAIR, 100",
+    "WRITE, REPAIR, 180",
     "WRITE, URGENT_REPAIR, 10",
-    "WRITE, CLIENT, 10",
+    "WRITE, CLIENT, 180",
     "READ, REPAIR, 10"
   })
-  void onlyRoutineRepairWritesAwaitDistantHosts(
+  void onlyWritesThatAreNotUrgentAwaitDistantHosts(
       Direction direction, TrafficClass trafficClass, long expectedRemainingMs) {
     HostTracker hosts = TransferFixture.createHostTracker();
     hosts.updateHosts(List.of(TransferFixture.createHostRecord(1, "near", 1000)));
@@ -35,5 +38,40 @@ class HostSurveyTest {
 
     assertThat(survey.getRemainingNanos(roundTripNanos))
         .isEqualTo(MILLISECONDS.toNanos(expectedRemainingMs));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Long.MAX_VALUE})
+  void oneHostDoesNotSetTheRateOfHostsThatKnowNone(long claimedBytesPerSecond) {
+    HostTracker hosts = createHosts(2);
+    var survey = new HostSurvey(Direction.READ, TrafficClass.CLIENT);
+    survey.openSurvey(2, 1, 1 << 20, 0);
+    survey.recordAnswer(
+        hosts.findHost(1), new HostSurvey.Answer(new LinkLoad(0, claimedBytesPerSecond), 0, 0));
+    survey.recordAnswer(hosts.findHost(2), new HostSurvey.Answer(LinkLoad.UNKNOWN, 0, 0));
+
+    assertThat(survey.predictRequest(hosts.findHost(2), 1 << 20, 0).nanos())
+        .isEqualTo(MILLISECONDS.toNanos(1000));
+  }
+
+  @Test
+  void oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates() {
+    HostTracker hosts = createHosts(30);
+    var survey = new HostSurvey(Direction.WRITE, TrafficClass.CLIENT);
+    survey.openSurvey(30, 30, 100_000, 0);
+    for (int hostId = 1; hostId < 30; hostId++) {
+      survey.recordAnswer(hosts.findHost(hostId), new HostSurvey.Answer(LinkLoad.UNKNOWN, 0, 0));
+    }
+
+    assertThat(survey.getRemainingNanos(MILLISECONDS.toNanos(200))).isZero();
+  }
+
+  private static HostTracker createHosts(int hostCount) {
+    HostTracker hosts = TransferFixture.createHostTracker();
+    hosts.updateHosts(
+        IntStream.rangeClosed(1, hostCount)
+            .mapToObj(hostId -> TransferFixture.createHostRecord(hostId, "provider", 1000))
+            .toList());
+    return hosts;
   }
 }
