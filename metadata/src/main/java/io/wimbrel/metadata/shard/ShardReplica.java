@@ -280,11 +280,6 @@ public final class ShardReplica implements Shard {
             Stream.empty()));
   }
 
-  /** Completes once reads of the returned state are linearizable. */
-  CompletableFuture<ShardStateMachine> fetchCurrentState() {
-    return awaitReadIndex().thenApply(_ -> stateMachine);
-  }
-
   CompletableFuture<Empty> closeSubscriber(RequestHeader header) {
     return discardResult(
         proposeWrite(header, ShardCommand.newBuilder().setCloseSubscriber(header), Stream.empty()));
