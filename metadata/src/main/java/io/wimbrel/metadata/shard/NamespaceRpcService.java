@@ -8,6 +8,7 @@ import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.protocol.v1.GetFileResponse;
@@ -56,6 +57,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
               .awaitReadIndex()
               .thenApply(_ -> WriteEpoch.newBuilder().setEpoch(replica.getWriteEpoch()).build());
         });
+  }
+
+  @Override
+  public void renewEpochLease(EpochLease request, StreamObserver<Empty> observer) {
+    Rpcs.respond(observer, () -> replicas.apply(request.getShardId()).renewEpochLease(request));
   }
 
   @Override

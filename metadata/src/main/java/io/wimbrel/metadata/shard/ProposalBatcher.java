@@ -8,13 +8,18 @@ import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /**
  * Combines concurrent commands into one log entry. It has no thread or timer: a command is proposed
- * at once unless the pipeline is full, and otherwise when an earlier entry completes. Thread-safe.
+ * at once unless the pipeline is full, and otherwise when an earlier entry completes. Subscribers
+ * take turns, so that the backlog of one delays neither the others nor repair. Thread-safe.
  */
 final class ProposalBatcher {
   /** One entry replicates while the previous one is applied. */
@@ -28,11 +33,15 @@ final class ProposalBatcher {
   /**
    * encodedCommand is a serialized entry with one command; concatenating such entries merges them.
    */
-  private record Proposal(ByteString encodedCommand, CompletableFuture<CommandResult> result) {}
+  private record Proposal(
+      ByteString encodedCommand, long costBytes, CompletableFuture<CommandResult> result) {}
 
   private final ReplicatedLog<ShardResult> log;
   private final IntSupplier featureLevel;
-  private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
+
+  /** The subscriber whose turn is next comes first. No queue is empty. */
+  private final SequencedMap<Integer, Deque<Proposal>> queuesBySubscriber = new LinkedHashMap<>();
+
   private long queuedBytes;
   private int inFlightCount;
 
@@ -46,16 +55,22 @@ final class ProposalBatcher {
     var proposal =
         new Proposal(
             ShardLogEntry.newBuilder().addCommands(command).build().toByteString(),
+            CommandCosts.estimateBytes(command),
             new CompletableFuture<>());
+    int subscriberId = CommandCosts.getSubscriberId(command);
     synchronized (this) {
-      if (queuedBytes > MAX_QUEUED_BYTES) {
+      // Half of the limit is for the cluster, and for subscribers that have nothing queued.
+      if (queuedBytes
+          > (queuesBySubscriber.containsKey(subscriberId) && subscriberId != 0
+              ? MAX_QUEUED_BYTES / 2
+              : MAX_QUEUED_BYTES)) {
         return CompletableFuture.failedFuture(
             Status.UNAVAILABLE
                 .withDescription(
                     "the shard already has " + queuedBytes + " bytes of queued commands")
                 .asRuntimeException());
       }
-      queue.add(proposal);
+      queuesBySubscriber.computeIfAbsent(subscriberId, _ -> new ArrayDeque<>()).add(proposal);
       queuedBytes += proposal.encodedCommand().size();
     }
     proposeQueuedCommands();
@@ -96,13 +111,21 @@ final class ProposalBatcher {
   }
 
   private synchronized List<Proposal> takeBatch() {
-    if (queue.isEmpty() || inFlightCount == MAX_ENTRIES_IN_FLIGHT) {
+    if (queuesBySubscriber.isEmpty() || inFlightCount == MAX_ENTRIES_IN_FLIGHT) {
       return List.of();
     }
     List<Proposal> batch = new ArrayList<>();
     long batchBytes = 0;
-    while (!queue.isEmpty() && batchBytes < TARGET_ENTRY_BYTES) {
-      batch.add(queue.remove());
+    long costBytes = 0;
+    while (!queuesBySubscriber.isEmpty()
+        && batchBytes < TARGET_ENTRY_BYTES
+        && costBytes < CommandCosts.TARGET_BYTES) {
+      Map.Entry<Integer, Deque<Proposal>> next = queuesBySubscriber.pollFirstEntry();
+      batch.add(next.getValue().remove());
+      if (!next.getValue().isEmpty()) {
+        queuesBySubscriber.put(next.getKey(), next.getValue());
+      }
+      costBytes += batch.getLast().costBytes();
       batchBytes += batch.getLast().encodedCommand().size();
     }
     queuedBytes -= batchBytes;

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.shard;
 
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -24,9 +25,8 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.FileInfo;
-import io.wimbrel.protocol.v1.GetFileRequest;
-import io.wimbrel.protocol.v1.GetFileResponse;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -78,6 +78,7 @@ public final class ShardReplica implements Shard {
   private final ClusterSource cluster;
   private final InstantSource clock;
   private final ProposalBatcher batcher;
+  private final EpochLeases epochLeases = new EpochLeases(Ticker.systemTicker());
   private final AtomicBoolean purging = new AtomicBoolean();
   private final Map<ByteString, CompletableFuture<WriteResult>> pendingWrites =
       new ConcurrentHashMap<>();
@@ -159,12 +160,12 @@ public final class ShardReplica implements Shard {
     return stateMachine.getHostTable();
   }
 
-  CompletableFuture<GetFileResponse> getFile(GetFileRequest request) {
+  CompletableFuture<Empty> renewEpochLease(EpochLease lease) {
     return awaitReadIndex()
-        .thenApply(_ ->
-            stateMachine.queryRows(
-                ReadPurpose.CLIENT,
-                rows -> NamespaceQueries.getFile(rows, getHostTable(), request)));
+        .thenApply(_ -> {
+          epochLeases.renewLease(lease);
+          return Empty.getDefaultInstance();
+        });
   }
 
   @Override
@@ -226,7 +227,8 @@ public final class ShardReplica implements Shard {
 
   @Override
   public CompletableFuture<Long> fenceEpochs(long minimumEpoch) {
-    return updateEpochs(UpdateEpochs.newBuilder().setMinimumEpoch(minimumEpoch))
+    return updateEpochs(
+            UpdateEpochs.newBuilder().setMinimumEpoch(epochLeases.limitFence(minimumEpoch)))
         .thenApply(CommandResult.Epochs::minimumEpoch);
   }
 
@@ -252,24 +254,27 @@ public final class ShardReplica implements Shard {
   /** Each step's request id derives from stored results, so a retry repeats the same steps. */
   private CompletableFuture<Empty> deleteLastKeys(DeleteFilesRequest request, int keyCount) {
     int totalCount = request.getKeysCount();
+    List<String> keys = request.getKeysList().subList(totalCount - keyCount, totalCount);
+    int stepCount = CommandCosts.countKeysWithinTarget(keys);
+    ByteString requestId = request.getHeader().getRequestId();
+    if (stepCount < totalCount) {
+      requestId = requestId.concat(ByteString.copyFrom(Ints.toByteArray(keyCount)));
+    }
+    // Older builds put every remaining key into a step, so their results must not be mistaken.
+    if (stepCount < keyCount) {
+      requestId = requestId.concat(ByteString.copyFrom(Ints.toByteArray(stepCount)));
+    }
     var step =
         DeleteFilesRequest.newBuilder()
-            .setHeader(request.getHeader())
-            .addAllKeys(request.getKeysList().subList(totalCount - keyCount, totalCount));
-    if (keyCount < totalCount) {
-      step.getHeaderBuilder()
-          .setRequestId(
-              request
-                  .getHeader()
-                  .getRequestId()
-                  .concat(ByteString.copyFrom(Ints.toByteArray(keyCount))));
-    }
+            .setHeader(request.getHeader().toBuilder().setRequestId(requestId))
+            .addAllKeys(keys.subList(0, stepCount));
     return proposeWrite(
             step.getHeader(), ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
-        .thenCompose(result ->
-            result.getRemainingKeyCount() == 0
+        .thenApply(result -> keyCount - stepCount + result.getRemainingKeyCount())
+        .thenCompose(remainingCount ->
+            remainingCount == 0
                 ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
-                : deleteLastKeys(request, result.getRemainingKeyCount()));
+                : deleteLastKeys(request, remainingCount));
   }
 
   CompletableFuture<Empty> updateAttributes(UpdateAttributesRequest request) {

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import io.grpc.Status;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardLogEntry;
@@ -44,6 +45,26 @@ class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
     entryResults.get(2).complete(new ShardResult(expected));
     assertThat(results.subList(2, 4)).extracting(CompletableFuture::resultNow).isEqualTo(expected);
     assertThat(results.get(1)).isNotDone();
+  }
+
+  @Test
+  void limitsDeepKeysPerEntryAndLetsSubscribersTakeTurns() {
+    for (int subscriberId :
+        Ints.concat(IntStream.generate(() -> 1).limit(100).toArray(), new int[] {2})) {
+      var command = ShardCommand.newBuilder();
+      command
+          .getDeleteFilesBuilder()
+          .addKeys("/".repeat(1024))
+          .getHeaderBuilder()
+          .setSubscriberId(subscriberId);
+      var _ = batcher.proposeCommand(command);
+    }
+
+    entryResults.getFirst().completeExceptionally(Status.UNAVAILABLE.asRuntimeException());
+
+    assertThat(entries.get(2).getCommandsList())
+        .extracting(command -> command.getDeleteFiles().getHeader().getSubscriberId())
+        .containsExactly(1, 2, 1, 1);
   }
 
   @Test
