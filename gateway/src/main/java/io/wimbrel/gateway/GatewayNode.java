@@ -4,15 +4,18 @@ import io.micrometer.core.instrument.Gauge;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
+import io.wimbrel.gateway.storage.EpochHolds;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.transfer.Transfers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,10 +49,23 @@ public final class GatewayNode implements Node {
             Transfers.open(context, view).startWarmup(CompletableFuture.completedFuture(true)));
 
     ClusterConfig config = context.config();
+    var epochHolds =
+        new EpochHolds(lease ->
+            view.getSnapshot().getFeatureLevel() < FeatureLevels.LEVEL_3
+                ? CompletableFuture.completedFuture(true)
+                : context
+                    .metadata()
+                    .callShard(
+                        lease.getShardId(),
+                        NamespaceServiceGrpc.getRenewEpochLeaseMethod(),
+                        lease));
+    resources.addResource(
+        PeriodicTask.start("epoch-leases", EpochHolds.RENEWAL_INTERVAL, epochHolds::renewLeases));
     var store =
         new ObjectStore(
             transfers.getReader(),
             transfers.getWriter(),
+            epochHolds,
             config.dataPieces() * config.pieceBytes(),
             computeMemoryBytes(config.gatewayMemoryMib(), Runtime.getRuntime().maxMemory()),
             GatewayLimits.DEFAULT.admissionTimeout(),

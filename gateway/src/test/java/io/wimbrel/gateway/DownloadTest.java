@@ -177,7 +177,7 @@ class DownloadTest {
 
   @Test
   void finishesOverwrittenFileAndFetchesEachRecordOnce() {
-    int chunkCount = 3000;
+    int chunkCount = 20_000;
     gateway = resources.addResource(new GatewayFixture(64));
     byte[] content = createContent(64 * chunkCount);
     gateway.putObject("key", content);

@@ -106,21 +106,23 @@ class FailureHandlingTest {
     gateway.putObject("key", content);
     failReads(100, Integer.MAX_VALUE);
 
-    assertDownloadAbortsWithPrefixOf(content);
+    assertDownloadAbortsWithPrefixOf(gateway, content);
   }
 
   @Test
   void abortsConnectionInsteadOfMixingVersions() throws IOException {
-    // The spare memory holds the records of 8,192 chunks.
-    byte[] content = createContent(9000 * 640);
-    gateway.putObject("key", content);
-    gateway.chunks.readInterceptor =
-        () -> {
-          gateway.chunks.readInterceptor = () -> {};
-          gateway.putObject("key", new byte[content.length]);
-        };
+    // The spool holds the records of fewer chunks than this.
+    byte[] content = createContent(9000 * 64);
+    try (var limited = new GatewayFixture(64, 64 << 10, null)) {
+      limited.putObject("key", content);
+      limited.chunks.readInterceptor =
+          () -> {
+            limited.chunks.readInterceptor = () -> {};
+            limited.putObject("key", new byte[content.length]);
+          };
 
-    assertDownloadAbortsWithPrefixOf(content);
+      assertDownloadAbortsWithPrefixOf(limited, content);
+    }
   }
 
   @ParameterizedTest
@@ -262,7 +264,8 @@ class FailureHandlingTest {
         };
   }
 
-  private void assertDownloadAbortsWithPrefixOf(byte[] content) throws IOException {
+  private static void assertDownloadAbortsWithPrefixOf(GatewayFixture gateway, byte[] content)
+      throws IOException {
     var received = new ByteArrayOutputStream();
     try (var stream = gateway.client.getObject(request -> request.bucket(BUCKET).key("key"))) {
       assertThatThrownBy(() -> stream.transferTo(received)).isInstanceOf(IOException.class);

@@ -8,9 +8,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
 import io.wimbrel.gateway.auth.SubscriberDirectory;
+import io.wimbrel.gateway.storage.EpochHolds;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadRetryPolicy;
 import io.wimbrel.protocol.security.Secrets;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -19,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -53,22 +58,26 @@ final class GatewayFixture implements AutoCloseable {
   final InMemoryChunks chunks = new InMemoryChunks();
   final InMemoryNamespace namespace = new InMemoryNamespace();
   final MeterRegistry metrics = new SimpleMeterRegistry();
+  final List<EpochLease> leases = new CopyOnWriteArrayList<>();
+  final EpochHolds epochHolds =
+      new EpochHolds(lease -> CompletableFuture.completedFuture(leases.add(lease)));
+  final Map<String, Subscriber> subscribers = new ConcurrentHashMap<>(SUBSCRIBERS);
   final GatewayServer server;
   final URI endpoint;
   final S3Client client;
   final ObjectStore store;
 
-  private static final class FixedSubscribers implements SubscriberDirectory {
+  private final class FixedSubscribers implements SubscriberDirectory {
     @Override
     public Optional<Subscriber> findByAccessKey(String accessKeyId) {
-      return SUBSCRIBERS.values().stream()
+      return subscribers.values().stream()
           .filter(subscriber -> subscriber.getAccessKeyId().equals(accessKeyId))
           .findFirst();
     }
 
     @Override
     public boolean containsBucket(String bucket) {
-      return SUBSCRIBERS.containsKey(bucket);
+      return subscribers.containsKey(bucket);
     }
   }
 
@@ -83,7 +92,13 @@ final class GatewayFixture implements AutoCloseable {
   GatewayFixture(int chunkBytes, long memoryBytes, SSLContext sslContext, GatewayLimits limits) {
     store =
         new ObjectStore(
-            chunks, chunks, chunkBytes, memoryBytes, limits.admissionTimeout(), RETRY_POLICY);
+            chunks,
+            chunks,
+            epochHolds,
+            chunkBytes,
+            memoryBytes,
+            limits.admissionTimeout(),
+            RETRY_POLICY);
     server =
         new GatewayServer(
             new InetSocketAddress("127.0.0.1", 0),

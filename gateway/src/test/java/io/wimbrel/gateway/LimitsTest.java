@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.protocol.v1.ListFilesRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -216,22 +217,44 @@ class LimitsTest {
   @Test
   void boundsChunkRecordsOfConcurrentDownloads() throws IOException {
     int downloadCount = 20;
-    // An eighth of the memory is for metadata, and its spare half holds two pages of 1,024 records.
+    // The memory for pages holds one of 1,024 records.
+
     gateway = resources.addResource(new GatewayFixture(16, MEMORY_BYTES, null));
     String content = HexFormat.of().formatHex(createContent(20_000));
     for (int index = 0; index < downloadCount; index++) {
       gateway.putObject("key-" + index, content.getBytes(StandardCharsets.UTF_8));
     }
+    var largePageCount = new AtomicInteger();
+    var pageBarrier = new CompletableFuture<Void>();
+    gateway.namespace.requestInterceptor =
+        message -> {
+          if (message instanceof GetFileRequest request && request.getMaxChunks() > 32) {
+            largePageCount.incrementAndGet();
+            pageBarrier.join();
+          }
+        };
     gateway.chunks.readBarrier = new CompletableFuture<>();
     List<RawRequest> downloads = new ArrayList<>();
     for (int index = 0; index < downloadCount; index++) {
       downloads.add(sendHeaders("GET", BUCKET, "key-" + index, 0));
     }
-    await().until(() -> gateway.chunks.startedReadCount.get() == downloadCount * 32);
-    int recordCount = gateway.namespace.getReturnedChunkCount();
-    gateway.chunks.readBarrier.complete(null);
+    try {
+      await().until(() -> gateway.namespace.getReturnedChunkCount() == downloadCount * 32);
+      await()
+          .during(Duration.ofMillis(300))
+          .untilAsserted(() -> assertThat(largePageCount).hasValue(1));
+      pageBarrier.complete(null);
+      await().until(() -> gateway.chunks.startedReadCount.get() == downloadCount * 32);
+      // Beyond the plaintext and working memory of the started reads, no record occupies memory.
+      assertThat(gateway.store.getReservedBytes()).isEqualTo(downloadCount * 32 * 3 * 16);
+      for (int index = 0; index < downloadCount; index++) {
+        gateway.putObject("key-" + index, new byte[0]);
+      }
+    } finally {
+      pageBarrier.complete(null);
+      gateway.chunks.readBarrier.complete(null);
+    }
 
-    assertThat(recordCount).isLessThanOrEqualTo(2 * 1024 + downloadCount * 2 * 32);
     for (RawRequest download : downloads) {
       assertThat(download.readResponse()).endsWith("\r\n" + content);
     }

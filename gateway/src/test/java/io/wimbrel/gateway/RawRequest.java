@@ -50,6 +50,14 @@ final class RawRequest implements AutoCloseable {
     socket.getOutputStream().write(bytes);
   }
 
+  void closeOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
+  byte[] readBytes(int length) throws IOException {
+    return socket.getInputStream().readNBytes(length);
+  }
+
   String readHeaders() throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     var headers = new StringBuilder();

@@ -52,6 +52,24 @@ class RequestDocumentTest {
         .contains("more than 120000 elements");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "200|Range|a,b",
+        "501|Range|bytes=0-0, 2-2",
+        "412|If-Unmodified-Since|Mon, 01 Jan 1900 00:00:00 GMT",
+        "200|If-Unmodified-Since|yesterday"
+      })
+  void ignoresOnlyMalformedHeaders(int expectedStatus, String name, String value)
+      throws IOException {
+    gateway.putObject("key", new byte[3]);
+    try (var request =
+        new RawRequest(gateway.endpoint, "GET", BUCKET, "key", Map.of(name, value))) {
+      assertThat(request.readHeaders()).startsWith("HTTP/1.1 " + expectedStatus);
+    }
+  }
+
   private String sendDeletion(String document) throws IOException {
     byte[] body = document.getBytes(UTF_8);
     try (var request =

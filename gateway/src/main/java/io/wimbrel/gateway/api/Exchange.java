@@ -67,8 +67,19 @@ record Exchange(
           "%s document must be at most %d bytes, but was %d"
               .formatted(rootName, MAX_DOCUMENT_BYTES, length));
     }
-    try (var _ = store.reserveBuffer(requester, XmlElement.estimateMemoryBytes(length))) {
-      return converter.apply(XmlElement.parseDocument(body.readFully(algorithm), rootName));
+    try (var memory = store.reserveBuffer(requester, XmlElement.estimateMemoryBytes(length))) {
+      byte[] document =
+          body.readFully(
+              algorithm,
+              () -> {
+                if (memory.shouldYield()) {
+                  throw S3Error.SLOW_DOWN.createException(
+                      "the "
+                          + rootName
+                          + " document arrived slowly while other subscribers waited for memory");
+                }
+              });
+      return converter.apply(XmlElement.parseDocument(document, rootName));
     }
   }
 }

@@ -1,65 +1,150 @@
 package io.wimbrel.gateway.api;
 
-import com.google.common.collect.MapMaker;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.S3Error;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
- * Limits concurrent requests, in total and per bucket. A burst beyond a bucket's limit waits
- * without holding gateway slots, so it does not affect other buckets. Thread-safe.
+ * Limits concurrent requests, in total and per bucket. The last quarter of the slots is only for
+ * buckets that hold few, so that busy ones cannot exclude them. A burst beyond a bucket's limit
+ * waits without holding gateway slots. Thread-safe.
  */
 final class RequestSlots {
+  private static final int RESERVE_DIVISOR = 4;
+
+  /** A bucket that holds this many slots takes none from the reserve. */
+  private static final int MAX_RESERVE_SLOTS_PER_BUCKET = 8;
+
   private final GatewayLimits limits;
-  private final AtomicInteger activeCount = new AtomicInteger();
-  private final AtomicInteger waitingCount = new AtomicInteger();
-  private final Map<String, Semaphore> slotsByBucket = new MapMaker().weakValues().makeMap();
+  private final Map<String, Integer> slotCountsByBucket = new HashMap<>();
+
+  /** No set is empty. */
+  private final Map<String, SequencedSet<CompletableFuture<Boolean>>> waitersByBucket =
+      new HashMap<>();
+
+  private int activeCount;
+  private int bucketSlotCount;
+  private int waitingCount;
 
   RequestSlots(GatewayLimits limits) {
     this.limits = limits;
   }
 
-  int getActiveCount() {
-    return activeCount.get();
+  synchronized int getActiveCount() {
+    return activeCount;
   }
 
   /** Never waits. Call {@link #releaseGatewaySlot} afterwards, also if this throws SlowDown. */
-  void acquireGatewaySlot() {
-    if (activeCount.incrementAndGet() > limits.maxRequests()) {
+  synchronized void acquireGatewaySlot() {
+    if (++activeCount > limits.maxRequests()) {
       throw S3Error.SLOW_DOWN.createException(
           "gateway is at its limit of " + limits.maxRequests() + " concurrent requests");
     }
   }
 
-  void releaseGatewaySlot() {
-    activeCount.decrementAndGet();
+  synchronized void releaseGatewaySlot() {
+    activeCount--;
   }
 
-  /** Returns the semaphore to release, or throws SlowDown. The caller holds a gateway slot. */
-  Semaphore acquireBucketSlot(String bucketName) {
-    Semaphore slots =
-        slotsByBucket.computeIfAbsent(
-            bucketName, _ -> new Semaphore(limits.maxRequestsPerBucket(), true));
-    if ((!slots.hasQueuedThreads() && slots.tryAcquire()) || awaitSlot(slots)) {
-      return slots;
+  /**
+   * Throws SlowDown, or else requires {@link #releaseBucketSlot}. The caller holds a gateway slot.
+   *
+   * @param awaiter waits for a future, or throws to give up
+   */
+  void acquireBucketSlot(String bucketName, Consumer<CompletableFuture<?>> awaiter) {
+    var granted = new CompletableFuture<Boolean>();
+    synchronized (this) {
+      if (!waitersByBucket.containsKey(bucketName) && fitsShare(bucketName)) {
+        addSlots(bucketName, 1);
+        return;
+      }
+      if (waitingCount >= limits.maxRequests()) {
+        throw createLimitException(bucketName);
+      }
+      waitersByBucket.computeIfAbsent(bucketName, _ -> new LinkedHashSet<>()).add(granted);
+      waitingCount++;
+      activeCount--;
     }
-    throw S3Error.SLOW_DOWN.createException(
-        "bucket %s is at its limit of %d concurrent requests on this gateway"
-            .formatted(bucketName, limits.maxRequestsPerBucket()));
-  }
-
-  private boolean awaitSlot(Semaphore slots) {
-    activeCount.decrementAndGet();
     try {
-      return waitingCount.incrementAndGet() <= limits.maxRequests()
-          && Uninterruptibles.tryAcquireUninterruptibly(
-              slots, limits.admissionTimeout().toMillis(), TimeUnit.MILLISECONDS);
-    } finally {
-      waitingCount.decrementAndGet();
-      activeCount.incrementAndGet();
+      awaiter.accept(
+          granted.completeOnTimeout(
+              false, limits.admissionTimeout().toNanos(), TimeUnit.NANOSECONDS));
+    } catch (RuntimeException e) {
+      synchronized (this) {
+        if (!removeWaiter(bucketName, granted)) {
+          releaseBucketSlot(bucketName);
+        }
+      }
+      throw e;
     }
+    synchronized (this) {
+      if (removeWaiter(bucketName, granted)) {
+        throw createLimitException(bucketName);
+      }
+    }
+  }
+
+  /** Passes the slot on to the waiting bucket that holds the fewest. */
+  synchronized void releaseBucketSlot(String bucketName) {
+    addSlots(bucketName, -1);
+    while (!waitersByBucket.isEmpty()) {
+      String nextName =
+          Collections.min(waitersByBucket.keySet(), Comparator.comparingInt(this::getSlotCount));
+      if (!fitsShare(nextName)) {
+        return;
+      }
+      CompletableFuture<Boolean> waiter =
+          Objects.requireNonNull(waitersByBucket.get(nextName)).getFirst();
+      removeWaiter(nextName, waiter);
+      addSlots(nextName, 1);
+      waiter.complete(true);
+    }
+  }
+
+  private boolean fitsShare(String bucketName) {
+    int slotCount = getSlotCount(bucketName);
+    int reserveCount =
+        slotCount < MAX_RESERVE_SLOTS_PER_BUCKET ? 0 : limits.maxRequests() / RESERVE_DIVISOR;
+    return slotCount < limits.maxRequestsPerBucket()
+        && bucketSlotCount < limits.maxRequests() - reserveCount;
+  }
+
+  private int getSlotCount(String bucketName) {
+    return slotCountsByBucket.getOrDefault(bucketName, 0);
+  }
+
+  private void addSlots(String bucketName, int count) {
+    bucketSlotCount += count;
+    slotCountsByBucket.merge(bucketName, count, Integer::sum);
+    slotCountsByBucket.remove(bucketName, 0);
+  }
+
+  /** Returns whether waiter was still waiting. It then holds its gateway slot again. */
+  private boolean removeWaiter(String bucketName, CompletableFuture<Boolean> waiter) {
+    SequencedSet<CompletableFuture<Boolean>> waiters = waitersByBucket.get(bucketName);
+    if (waiters == null || !waiters.remove(waiter)) {
+      return false;
+    }
+    if (waiters.isEmpty()) {
+      waitersByBucket.remove(bucketName);
+    }
+    waitingCount--;
+    activeCount++;
+    return true;
+  }
+
+  private GatewayException createLimitException(String bucketName) {
+    return S3Error.SLOW_DOWN.createException(
+        "bucket %s is at its current limit of %d concurrent requests on this gateway"
+            .formatted(bucketName, getSlotCount(bucketName)));
   }
 }

@@ -17,7 +17,6 @@ import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpException;
@@ -67,7 +66,7 @@ public final class S3Handler extends Handler.Abstract {
     httpRequest.addIdleTimeoutListener(_ -> false);
     long startNanos = System.nanoTime();
     String requestId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    var connection = new ClientConnection(httpRequest, limits.stallTimeout());
+    var connection = new ClientConnection(httpRequest, httpResponse, limits.stallTimeout());
     var response = new S3Response(httpResponse, connection);
     response.setHeader("x-amz-request-id", requestId);
     String operationName = "unknown";
@@ -79,7 +78,7 @@ public final class S3Handler extends Handler.Abstract {
           authenticator.authenticateRequest(request, connection.openRequestBody());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
-      var bucket = new Bucket(shards, caller.subscriber());
+      var bucket = new Bucket(shards, caller.subscriber(), authenticator::checkKey);
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
       if (operation.reportsEncryption()) {
@@ -106,11 +105,15 @@ public final class S3Handler extends Handler.Abstract {
   }
 
   private void admitRequest(Operation operation, Exchange exchange) throws IOException {
-    Semaphore bucketSlots = slots.acquireBucketSlot(exchange.getBucket().getName());
+    ClientConnection connection = exchange.requester().connection();
+    if (operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY) {
+      connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
+    }
+    slots.acquireBucketSlot(exchange.getBucket().getName(), connection::awaitResult);
     try {
       executeOperation(operation, exchange);
     } finally {
-      bucketSlots.release();
+      slots.releaseBucketSlot(exchange.getBucket().getName());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.auth;
 
+import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.gateway.http.S3Request;
@@ -48,18 +49,32 @@ public final class Authenticator {
                 request
                     .parameters()
                     .getOrDefault("X-Amz-Content-Sha256", SignedBody.UNSIGNED_PAYLOAD));
-    Subscriber subscriber =
-        subscribers
-            .findByAccessKey(authorization.accessKeyId())
-            .orElseThrow(() ->
-                S3Error.INVALID_ACCESS_KEY_ID.createException(
-                    "no subscriber has the request's access key id"));
+    Subscriber subscriber = getSubscriber(authorization.accessKeyId());
     var signatures =
         new SignatureChain(
             subscriber.getSecretAccessKey(), authorization.timestamp(), authorization.scope());
     signatures.verifyRequest(
         createCanonicalRequest(request, authorization, payloadHash), authorization.signature());
     return new Result(subscriber, new SignedBody(request, rawBody, payloadHash, signatures));
+  }
+
+  /** Throws InvalidAccessKeyId unless the key of an earlier result still belongs to subscriber. */
+  public void checkKey(Subscriber subscriber) {
+    Subscriber current = getSubscriber(subscriber.getAccessKeyId());
+    if (current.getSubscriberId() != subscriber.getSubscriberId()) {
+      throw createUnknownKeyException();
+    }
+  }
+
+  private Subscriber getSubscriber(String accessKeyId) {
+    return subscribers
+        .findByAccessKey(accessKeyId)
+        .orElseThrow(Authenticator::createUnknownKeyException);
+  }
+
+  private static GatewayException createUnknownKeyException() {
+    return S3Error.INVALID_ACCESS_KEY_ID.createException(
+        "no subscriber has the request's access key id");
   }
 
   private static String createCanonicalRequest(

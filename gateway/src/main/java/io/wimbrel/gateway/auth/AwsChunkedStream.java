@@ -102,8 +102,10 @@ final class AwsChunkedStream extends BulkInputStream {
         throw S3Error.MALFORMED_TRAILER.createException(
             "trailer must be at most " + MAX_TRAILER_LINES + " lines of NAME:VALUE");
       }
-      if (pair.length == 2) {
-        trailers.put(pair[0].strip().toLowerCase(Locale.ROOT), pair[1].strip());
+      if (pair.length == 2
+          && trailers.put(pair[0].strip().toLowerCase(Locale.ROOT), pair[1].strip()) != null) {
+        throw S3Error.MALFORMED_TRAILER.createException(
+            "trailer " + pair[0].strip() + " is repeated");
       }
     }
   }

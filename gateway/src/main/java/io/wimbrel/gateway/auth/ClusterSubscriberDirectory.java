@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.auth;
 
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -8,39 +9,58 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks subscribers up in the cluster view. An unknown key waits for the next refresh, so a new key
- * works at once, and all unknown keys of one interval share one metadata read.
+ * works at once, and all unknown keys of one interval share one metadata read. So does every key
+ * while the view is older than MAX_SNAPSHOT_AGE, which bounds how long a revoked key works.
  */
 public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(100);
 
-  private final ClusterView view;
+  /** Outlasts elections and restarts in the cluster group. */
+  static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(60);
+
+  private final Supplier<ClusterSnapshot> snapshot;
+  private final Supplier<Duration> snapshotAge;
+  private final Supplier<CompletableFuture<?>> refresher;
   private @Nullable CompletableFuture<?> scheduledRefresh;
   private long nextRefreshNanos = System.nanoTime();
 
   public ClusterSubscriberDirectory(ClusterView view) {
-    this.view = view;
+    this(view::getSnapshot, view::getSnapshotAge, view::refreshSnapshot);
+  }
+
+  ClusterSubscriberDirectory(
+      Supplier<ClusterSnapshot> snapshot,
+      Supplier<Duration> snapshotAge,
+      Supplier<CompletableFuture<?>> refresher) {
+    this.snapshot = snapshot;
+    this.snapshotAge = snapshotAge;
+    this.refresher = refresher;
   }
 
   @Override
   public Optional<Subscriber> findByAccessKey(String accessKeyId) {
-    return findInSnapshot(accessKeyId)
-        .or(() -> {
-          Rpcs.await(scheduleRefresh());
-          return findInSnapshot(accessKeyId);
-        });
+    if (snapshotAge.get().compareTo(MAX_SNAPSHOT_AGE) < 0) {
+      Optional<Subscriber> subscriber = findInSnapshot(accessKeyId);
+      if (subscriber.isPresent()) {
+        return subscriber;
+      }
+    }
+    Rpcs.await(scheduleRefresh());
+    return findInSnapshot(accessKeyId);
   }
 
   @Override
   public boolean containsBucket(String bucket) {
-    return view.getSnapshot().findSubscriber(bucket) != null;
+    return snapshot.get().findSubscriber(bucket) != null;
   }
 
   private Optional<Subscriber> findInSnapshot(String accessKeyId) {
-    return Optional.ofNullable(view.getSnapshot().findSubscriberByAccessKey(accessKeyId));
+    return Optional.ofNullable(snapshot.get().findSubscriberByAccessKey(accessKeyId));
   }
 
   private synchronized CompletableFuture<?> scheduleRefresh() {
@@ -50,7 +70,7 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
               nextRefreshNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
       scheduledRefresh =
           CompletableFuture.runAsync(this::markRefreshStarted, executor)
-              .thenCompose(_ -> view.refreshSnapshot());
+              .thenCompose(_ -> refresher.get());
     }
     return scheduledRefresh;
   }

@@ -111,11 +111,15 @@ public final class SignedBody implements Payload {
     verifyPayload(new ContentDigest(algorithm).finishDigest());
   }
 
-  /** Reads and verifies a body whose length the caller has bounded. */
-  public byte[] readFully(@Nullable ChecksumAlgorithm algorithm) throws IOException {
+  /**
+   * Reads and verifies a body whose length the caller has bounded; readCheck precedes each read.
+   */
+  public byte[] readFully(@Nullable ChecksumAlgorithm algorithm, Runnable readCheck)
+      throws IOException {
     byte[] bytes = new byte[Math.toIntExact(getLength())];
     int offset = 0;
     while (offset < bytes.length) {
+      readCheck.run();
       offset += readBytes(bytes, offset, bytes.length - offset);
     }
     var digest = new ContentDigest(algorithm);

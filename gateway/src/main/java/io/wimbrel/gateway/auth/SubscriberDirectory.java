@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** The current subscribers; deleted ones are absent. */
 public interface SubscriberDirectory {
-  /** May block to confirm that accessKeyId is unknown. */
+  /** May block to confirm the answer, and throws UNAVAILABLE if it cannot. */
   Optional<Subscriber> findByAccessKey(String accessKeyId);
 
   boolean containsBucket(String bucket);

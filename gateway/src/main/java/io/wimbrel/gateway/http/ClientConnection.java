@@ -4,17 +4,21 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.RetainableByteBuffer;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -34,20 +38,55 @@ public final class ClientConnection {
 
   private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** Every HTTP/1.1 client accepts it before a response. A closed socket answers with a reset. */
+  private static final byte[] INTERIM_RESPONSE =
+      "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+
+  /** A probe fails after the reset that an earlier one caused. Some clients accept only five. */
+  private static final int MAX_PROBES = 4;
+
+  /** Writes to the client while its request waits for the cluster. */
+  public interface KeepAlive {
+    void sendIfDue() throws IOException;
+  }
+
   private final Request request;
+  private final Response response;
   private final EndPoint endPoint;
   private final Duration stallTimeout;
   private @Nullable ResponseBody responseBody;
-  private boolean nextRequestReceived;
+  private KeepAlive keepAlive = () -> {};
+
+  /** The end of the input says nothing: the client has half-closed, or sent its next request. */
+  private boolean inputIgnored;
+
+  private int probeCount;
+  private long lastProbeNanos;
+  private long totalWaitedNanos;
   private boolean waiting;
   private long waitStartNanos;
   private long waitedNanos;
   private long transferredBytes;
 
-  public ClientConnection(Request request, Duration stallTimeout) {
+  public ClientConnection(Request request, Response response, Duration stallTimeout) {
+    this.response = response;
     this.request = request;
     this.stallTimeout = stallTimeout;
     endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+  }
+
+  /** Runs keepAlive about once per second of {@link #awaitResult}. */
+  public void setKeepAlive(KeepAlive keepAlive) {
+    this.keepAlive = keepAlive;
+  }
+
+  public Duration getStallTimeout() {
+    return stallTimeout;
+  }
+
+  /** Returns how long the finished reads and writes have waited for the client. */
+  public synchronized long getTotalWaitedNanos() {
+    return totalWaitedNanos;
   }
 
   public InputStream openRequestBody() {
@@ -67,18 +106,17 @@ public final class ClientConnection {
     };
   }
 
-  void writeBytes(Content.Sink response, ByteBuffer bytes, boolean last) throws IOException {
+  void writeBytes(ByteBuffer bytes, boolean last) throws IOException {
     do {
       int count = Math.min(bytes.remaining(), PROGRESS_BYTES);
       ByteBuffer slice = bytes.slice(bytes.position(), count);
       bytes.position(bytes.position() + count);
-      writeSlice(response, slice, last && !bytes.hasRemaining());
+      writeSlice(slice, last && !bytes.hasRemaining());
     } while (bytes.hasRemaining());
   }
 
   /** Copies body through a small buffer, so that no blocked write refers to its memory. */
-  void writeBody(Content.Sink response, ResponseBody body, LongConsumer byteCounter)
-      throws IOException {
+  void writeBody(ResponseBody body, LongConsumer byteCounter) throws IOException {
     synchronized (this) {
       responseBody = body;
     }
@@ -90,15 +128,14 @@ public final class ClientConnection {
         ByteBuffer bytes = buffer.getByteBuffer().clear();
         body.copyBytes(bytes, count);
         byteCounter.accept(count);
-        writeSlice(response, bytes.flip(), body.getRemainingBytes() == 0);
+        writeSlice(bytes.flip(), body.getRemainingBytes() == 0);
       } finally {
         buffer.release();
       }
     }
   }
 
-  private void writeSlice(Content.Sink response, ByteBuffer slice, boolean last)
-      throws IOException {
+  private void writeSlice(ByteBuffer slice, boolean last) throws IOException {
     int count = slice.remaining();
     beginWait();
     try {
@@ -113,32 +150,68 @@ public final class ClientConnection {
    * overloaded gateway would spend its bandwidth on requests whose clients have timed out.
    */
   public <T> T awaitResult(CompletableFuture<T> future) {
-    return awaitResult(future, () -> {});
-  }
-
-  /** Also runs periodicAction about once per second of waiting. */
-  public <T> T awaitResult(CompletableFuture<T> future, Runnable periodicAction) {
-    checkConnected();
+    checkConnected(false);
     while (!future.isDone()) {
-      periodicAction.run();
+      try {
+        keepAlive.sendIfDue();
+      } catch (IOException _) {
+        throw createDisconnectException();
+      }
       Rpcs.await(
           future
               .thenApply(_ -> true)
               .completeOnTimeout(false, DISCONNECT_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
-      checkConnected();
+      checkConnected(true);
     }
     return Rpcs.await(future);
   }
 
-  /** A request with a body detects a disconnection when it reads that body. */
-  private void checkConnected() {
-    if (System.nanoTime() - request.getHeadersNanoTime() >= stallTimeout.toNanos()
-        && request.getLength() <= 0
-        && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
-        && !nextRequestReceived
-        && isInputClosed()) {
-      throw S3Error.REQUEST_TIMEOUT.createException("client closed the connection");
+  /**
+   * The end of the input is either a disconnection or a half-close, and only a write tells which.
+   * Nothing can be inserted into a started response. There, a client has left if its input ends
+   * late and during a wait, since a half-close follows the request at once. A request with a body
+   * detects a disconnection when it reads that body.
+   */
+  private void checkConnected(boolean duringWait) {
+    long ageNanos = System.nanoTime() - request.getHeadersNanoTime();
+    if (ageNanos < Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
+        || request.getLength() > 0
+        || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
+        || inputIgnored
+        || !isInputClosed()) {
+      return;
     }
+    boolean late = ageNanos >= stallTimeout.toNanos();
+    if (response.isCommitted()) {
+      if (late && duringWait) {
+        throw createDisconnectException();
+      }
+      inputIgnored = true;
+    } else if (late) {
+      probeClient();
+    }
+  }
+
+  private void probeClient() {
+    long nowNanos = System.nanoTime();
+    if (probeCount > 0 && nowNanos - lastProbeNanos < DISCONNECT_CHECK_INTERVAL.toNanos()) {
+      return;
+    }
+    lastProbeNanos = nowNanos;
+    inputIgnored = ++probeCount == MAX_PROBES;
+    if (request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
+      return;
+    }
+    try (Blocker.Callback written = Blocker.callback()) {
+      endPoint.write(written, ByteBuffer.wrap(INTERIM_RESPONSE));
+      written.block();
+    } catch (IOException _) {
+      throw createDisconnectException();
+    }
+  }
+
+  private static GatewayException createDisconnectException() {
+    return S3Error.REQUEST_TIMEOUT.createException("client closed the connection");
   }
 
   /** Jetty does not read while it handles a request, so it cannot report the end of the input. */
@@ -148,7 +221,7 @@ public final class ClientConnection {
       int count = endPoint.fill(input);
       if (count > 0) {
         // Returns the first byte of a pipelined request to the HTTP parser's buffer.
-        nextRequestReceived = true;
+        inputIgnored = true;
         ((Connection.UpgradeTo) endPoint.getConnection()).onUpgradeTo(input);
       }
       return count < 0;
@@ -186,7 +259,9 @@ public final class ClientConnection {
 
   private synchronized void endWait(int byteCount) {
     waiting = false;
-    waitedNanos += System.nanoTime() - waitStartNanos;
+    long elapsedNanos = System.nanoTime() - waitStartNanos;
+    waitedNanos += elapsedNanos;
+    totalWaitedNanos += elapsedNanos;
     transferredBytes += byteCount;
     if (transferredBytes >= PROGRESS_BYTES) {
       transferredBytes = 0;

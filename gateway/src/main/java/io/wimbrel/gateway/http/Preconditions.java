@@ -13,12 +13,12 @@ public final class Preconditions {
   /** Throws PreconditionFailed unless If-Match, or else If-Unmodified-Since, holds. */
   public static void checkUnchanged(S3Request request, String headerPrefix, FileInfo file) {
     String etags = request.findHeader(headerPrefix + "if-match");
-    long sinceSeconds = parseSeconds(request, headerPrefix + "if-unmodified-since");
+    long sinceSeconds = parseSeconds(request, headerPrefix + "if-unmodified-since", Long.MAX_VALUE);
     if (etags != null && !matchesEtag(etags, file)) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "%sif-match was %s, but the ETag is %s".formatted(headerPrefix, etags, file.getEtag()));
     }
-    if (etags == null && sinceSeconds >= 0 && file.getModifiedAtMs() / 1000 > sinceSeconds) {
+    if (etags == null && file.getModifiedAtMs() / 1000 > sinceSeconds) {
       throw S3Error.PRECONDITION_FAILED.createException(
           "object was modified at %s, after %sif-unmodified-since"
               .formatted(Instant.ofEpochMilli(file.getModifiedAtMs()), headerPrefix));
@@ -32,7 +32,7 @@ public final class Preconditions {
       return !matchesEtag(etags.replace("W/", ""), file);
     }
     return file.getModifiedAtMs() / 1000
-        > parseSeconds(request, headerPrefix + "if-modified-since");
+        > parseSeconds(request, headerPrefix + "if-modified-since", Long.MIN_VALUE);
   }
 
   /** Returns the condition that the shard evaluates atomically with the write. */
@@ -62,9 +62,11 @@ public final class Preconditions {
             .anyMatch(file.getEtag()::equals);
   }
 
-  /** Returns -1 for an absent or malformed date. */
-  private static long parseSeconds(S3Request request, String headerName) {
+  /** Returns defaultSeconds for an absent or malformed date. */
+  private static long parseSeconds(S3Request request, String headerName, long defaultSeconds) {
     String date = request.findHeader(headerName);
-    return date == null ? -1 : Math.floorDiv(HttpDateTime.parseToEpoch(date), 1000);
+    // No date in whole seconds equals the parser's result for a malformed one.
+    long epochMillis = date == null ? -1 : HttpDateTime.parseToEpoch(date);
+    return epochMillis == -1 ? defaultSeconds : Math.floorDiv(epochMillis, 1000);
   }
 }

@@ -10,11 +10,13 @@ import java.util.regex.Pattern;
 public record RangeHeader(long first, long last) {
   private static final Pattern SYNTAX =
       Pattern.compile("bytes=(\\d*)-(\\d*)", Pattern.CASE_INSENSITIVE);
+  private static final Pattern LIST_SYNTAX =
+      Pattern.compile("bytes=[-\\d, \\t]+", Pattern.CASE_INSENSITIVE);
   private static final long MAX_BOUND = Long.MAX_VALUE - 1;
 
   /** Returns empty for an absent or malformed value, which HTTP lets a server ignore. */
   public static Optional<RangeHeader> parseHeader(String value) {
-    if (value.contains(",")) {
+    if (value.contains(",") && LIST_SYNTAX.matcher(value).matches()) {
       throw S3Error.NOT_IMPLEMENTED.createException("multiple ranges are not supported: " + value);
     }
     Matcher matcher = SYNTAX.matcher(value);

@@ -42,7 +42,7 @@ public final class S3Response {
 
   /** Sends body, and passes the length of each write to byteCounter. */
   public void sendBody(ResponseBody body, LongConsumer byteCounter) throws IOException {
-    connection.writeBody(response, body, byteCounter);
+    connection.writeBody(body, byteCounter);
   }
 
   /** Sends document and ends the response. */
@@ -112,6 +112,6 @@ public final class S3Response {
         setHeader("Content-Length", Integer.toString(text.length));
       }
     }
-    connection.writeBytes(response, bytes, last);
+    connection.writeBytes(bytes, last);
   }
 }

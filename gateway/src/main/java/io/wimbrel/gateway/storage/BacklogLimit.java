@@ -6,8 +6,8 @@ import java.time.Duration;
 
 /**
  * Limits the transfers in flight to what the hosts finished in about the last 15 s, plus a minimum.
- * By Little's law that bounds their duration, so an overload waits in the gateway's queue, and no
- * write outlasts the 60 s grace period of a collection. Not thread-safe.
+ * By Little's law that bounds their duration, so an overload waits in the gateway's queue. Not
+ * thread-safe.
  */
 final class BacklogLimit {
   private static final Duration TIME_CONSTANT = Duration.ofSeconds(15);

@@ -32,13 +32,17 @@ import io.wimbrel.protocol.v1.WriteCondition;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
   private final ShardCaller shards;
   private final Subscriber subscriber;
+  private final Consumer<Subscriber> keyCheck;
 
-  public Bucket(ShardCaller shards, Subscriber subscriber) {
+  /** keyCheck precedes every write, because a client can delay its body beyond a revocation. */
+  public Bucket(ShardCaller shards, Subscriber subscriber, Consumer<Subscriber> keyCheck) {
+    this.keyCheck = keyCheck;
     this.shards = shards;
     this.subscriber = subscriber;
   }
@@ -192,6 +196,7 @@ public final class Bucket {
   }
 
   private RequestHeader.Builder createWriteHeader() {
+    keyCheck.accept(subscriber);
     return createReadHeader().setRequestId(Rpcs.newRequestId());
   }
 

@@ -1,18 +1,19 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.base.Verify;
+import com.google.common.collect.Lists;
 import io.wimbrel.gateway.http.ByteRange;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
 /**
  * Fetches the chunk records of a range of one object version. A read survives an overwrite as far
- * as it has records, so it fetches them all before its first byte, while the budget has spare
- * memory.
+ * as it has records, so it fetches them all before its first byte, and keeps all but the first in a
+ * spool. Only records beyond a full spool are fetched when they are needed.
  */
 final class ChunkLocator implements AutoCloseable {
   /** Needs no reservation, because it is smaller than a connection's input buffer. */
@@ -20,28 +21,29 @@ final class ChunkLocator implements AutoCloseable {
 
   private static final int LARGE_PAGE_CHUNKS = 1024;
 
-  /** The records of one read then take about as much memory as one default chunk. */
-  private static final int MAX_RESERVED_PAGES = 16;
-
-  /** A parsed record takes 360 bytes of heap with 30 pieces, and 560 with 64. */
-  private static final long RECORD_BYTES = 512;
+  /** A parsed record takes 360 bytes of heap with 30 pieces, and 560 with 64, and is serialized. */
+  private static final long RECORD_BYTES = 1024;
 
   private final MemoryBudget budget;
+  private final ChunkSpool spool;
+
   private final int chunkBytes;
   private final Requester requester;
   private final FileInfo file;
   private final long endOffset;
   private final Deque<FileChunk> chunks = new ArrayDeque<>();
-  private final List<MemoryBudget.Reservation> pageReservations = new ArrayList<>();
+
   private boolean initialized;
 
   ChunkLocator(
       MemoryBudget budget,
+      MemoryBudget diskBudget,
       int chunkBytes,
       Requester requester,
       GetFileResponse firstPage,
       ByteRange range) {
     this.budget = budget;
+    spool = new ChunkSpool(diskBudget, requester);
     this.chunkBytes = chunkBytes;
     this.requester = requester;
     file = firstPage.getInfo();
@@ -65,10 +67,21 @@ final class ChunkLocator implements AutoCloseable {
     while (!chunks.isEmpty() && !containsOffset(chunks.getFirst(), offset)) {
       chunks.removeFirst();
     }
-    if (chunks.isEmpty() || !initialized) {
-      initialized = true;
-      fetchPages(chunks.isEmpty() ? offset : getChunkEnd(chunks.getLast()));
+    if (chunks.isEmpty()) {
+      chunks.addAll(spool.takePage());
     }
+    if (chunks.isEmpty()) {
+      chunks.addAll(fetchChunks(offset, estimateFirstPageChunks(endOffset - offset, chunkBytes)));
+    }
+    if (!initialized) {
+      initialized = true;
+      fetchRemainingChunks();
+    }
+
+    Verify.verify(
+        containsOffset(chunks.getFirst(), offset),
+        "the next chunk record does not contain offset %s",
+        offset);
     return chunks.getFirst();
   }
 
@@ -90,22 +103,21 @@ final class ChunkLocator implements AutoCloseable {
     return (int) Math.min(LARGE_PAGE_CHUNKS, 2 * (length / chunkBytes) + 3);
   }
 
-  private void fetchPages(long startOffset) {
-    close();
-    long offset = startOffset;
-    while (offset < endOffset && pageReservations.size() < MAX_RESERVED_PAGES) {
-      int chunkCount = estimatePageChunks(endOffset - offset, chunkBytes);
-      MemoryBudget.Reservation memory =
-          budget.tryReserveSpareBytes(requester, chunkCount * RECORD_BYTES);
-      if (memory == null) {
-        break;
-      }
-      pageReservations.add(memory);
-      chunks.addAll(fetchChunks(offset, chunkCount));
+  private void fetchRemainingChunks() {
+    long offset = getChunkEnd(chunks.getLast());
+    if (offset < endOffset && chunks.size() < SMALL_PAGE_CHUNKS) {
+      chunks.addAll(fetchChunks(offset, estimateFirstPageChunks(endOffset - offset, chunkBytes)));
       offset = getChunkEnd(chunks.getLast());
     }
-    if (chunks.isEmpty()) {
-      chunks.addAll(fetchChunks(offset, estimateFirstPageChunks(endOffset - offset, chunkBytes)));
+    while (offset < endOffset) {
+      int chunkCount = estimatePageChunks(endOffset - offset, chunkBytes);
+      try (var _ = budget.reserveBytes(requester, chunkCount * RECORD_BYTES, false)) {
+        List<FileChunk> page = fetchChunks(offset, chunkCount);
+        if (!spool.tryAddPages(Lists.partition(page, SMALL_PAGE_CHUNKS))) {
+          return;
+        }
+        offset = getChunkEnd(page.getLast());
+      }
     }
   }
 
@@ -128,7 +140,6 @@ final class ChunkLocator implements AutoCloseable {
 
   @Override
   public void close() {
-    pageReservations.forEach(MemoryBudget.Reservation::close);
-    pageReservations.clear();
+    spool.close();
   }
 }

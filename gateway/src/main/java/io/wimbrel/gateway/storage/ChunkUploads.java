@@ -6,6 +6,7 @@ import io.wimbrel.transfer.ChunkWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Starts chunk writes once their working memory is reserved. That memory is released when the hosts
@@ -17,11 +18,17 @@ final class ChunkUploads {
   private final ChunkWriter writer;
   private final MemoryBudget workingMemory;
   private final PlaintextBuffers buffers;
+  private final EpochHolds epochHolds;
   private final int chunkBytes;
   private final Map<Integer, CachedEpoch> epochsByShard = new ConcurrentHashMap<>();
 
   ChunkUploads(
-      ChunkWriter writer, MemoryBudget workingMemory, PlaintextBuffers buffers, int chunkBytes) {
+      ChunkWriter writer,
+      MemoryBudget workingMemory,
+      PlaintextBuffers buffers,
+      EpochHolds epochHolds,
+      int chunkBytes) {
+    this.epochHolds = epochHolds;
     this.buffers = buffers;
     this.writer = writer;
     this.workingMemory = workingMemory;
@@ -41,16 +48,17 @@ final class ChunkUploads {
     return Math.clamp((32 << 20) / chunkBytes, 2, 32);
   }
 
-  /** Runs periodicAction while it waits for working memory. */
+  /** Passes holdOwner the hold on the write's epoch, to close once the chunk is committed. */
   CompletableFuture<NewChunk> startWrite(
-      Requester requester, byte[] plaintext, int length, Runnable periodicAction) {
+      Requester requester, byte[] plaintext, int length, Consumer<EpochHolds.Hold> holdOwner) {
     Bucket bucket = requester.bucket();
     MemoryBudget.Reservation reservation =
-        workingMemory.reserveBytes(
-            requester, writer.estimateWriteMemoryBytes(length), false, periodicAction);
+        workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
     try {
+      long epoch = getEpoch(bucket);
+      holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
       CompletableFuture<NewChunk> transfer =
-          writer.writeChunk(bucket.getShardId(), getEpoch(bucket), plaintext, length);
+          writer.writeChunk(bucket.getShardId(), epoch, plaintext, length);
       var _ = transfer.whenComplete((_, _) -> reservation.close());
       return transfer;
     } catch (RuntimeException e) {

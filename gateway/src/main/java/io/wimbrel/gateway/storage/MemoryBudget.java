@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.storage;
 
 import com.google.common.base.Ticker;
+import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.S3Error;
 import java.time.Duration;
 import java.util.Comparator;
@@ -29,6 +30,9 @@ public final class MemoryBudget {
   /** A subscriber's clients may hold this multiple of the memory that stays free. */
   private static final int SHARE_FACTOR = 3;
 
+  /** A subscriber that holds at most this fraction of the budget holds little. */
+  private static final int SMALL_HOLDER_DIVISOR = 64;
+
   /** Whose progress releases the memory. */
   enum Holder {
     /** Clients may stall, so each subscriber has a share, and waiters reclaim stalled memory. */
@@ -44,10 +48,31 @@ public final class MemoryBudget {
     private final boolean started;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
+    /** The client's total wait at the last check for a yield; negative before the first. */
+    private long checkedWaitNanos = -1;
+
     private Reservation(Requester requester, long bytes, boolean started) {
       this.started = started;
       this.requester = requester;
       this.bytes = Math.min(bytes, capacityBytes);
+    }
+
+    /**
+     * Returns whether a slow client should give this memory up, because its subscriber holds more
+     * than a waiting one then would. That is checked once per stall timeout of waiting for the
+     * client. Call it on the request's thread, before each transfer to or from the client.
+     */
+    public boolean shouldYield() {
+      ClientConnection connection = requester.connection();
+      long waitedNanos = connection.getTotalWaitedNanos();
+      if (checkedWaitNanos < 0) {
+        checkedWaitNanos = waitedNanos;
+      }
+      if (waitedNanos - checkedWaitNanos < connection.getStallTimeout().toNanos()) {
+        return false;
+      }
+      checkedWaitNanos = waitedNanos;
+      return hasWaiterBelow(this);
     }
 
     boolean coversBytes(long requiredBytes) {
@@ -94,15 +119,10 @@ public final class MemoryBudget {
    *     clients have held the memory for waitTimeout
    */
   Reservation reserveBytes(Requester requester, long bytes, boolean started) {
-    return reserveBytes(requester, bytes, started, () -> {});
-  }
 
-  /** Also runs periodicAction while it waits. */
-  Reservation reserveBytes(
-      Requester requester, long bytes, boolean started, Runnable periodicAction) {
     Reservation reservation = requestMemory(new Reservation(requester, bytes, started));
     try {
-      requester.connection().awaitResult(reservation.granted, periodicAction);
+      requester.connection().awaitResult(reservation.granted);
       return reservation;
     } catch (RuntimeException e) {
       reservation.close();
@@ -120,10 +140,11 @@ public final class MemoryBudget {
 
   /**
    * Never waits. Without memory, it reclaims that of a stalled holder, if any, and throws SlowDown.
+   * Such memory is never yielded, so the last quarter is only for subscribers that hold little.
    */
   Reservation reserveBytesOrFail(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes, false);
-    if (tryGrantMemory(reservation, capacityBytes)) {
+    if (tryGrantOutsideReserve(reservation)) {
       return reservation;
     }
     reclaimStalledMemory(reservation);
@@ -135,6 +156,12 @@ public final class MemoryBudget {
   synchronized @Nullable Reservation tryReserveSpareBytes(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes, false);
     return waiters.isEmpty() && tryGrantMemory(reservation, capacityBytes / 2) ? reservation : null;
+  }
+
+  /** Reserves bytes if they are free and within the subscriber's share. */
+  @Nullable Reservation tryReserveBytes(Requester requester, long bytes) {
+    var reservation = new Reservation(requester, bytes, false);
+    return tryGrantMemory(reservation, capacityBytes) ? reservation : null;
   }
 
   synchronized long getReservedBytes() {
@@ -164,6 +191,14 @@ public final class MemoryBudget {
     return reservation;
   }
 
+  private synchronized boolean tryGrantOutsideReserve(Reservation reservation) {
+    boolean mayUseReserve =
+        reservedBytes == 0
+            || getSubscriberBytes(reservation) + reservation.bytes
+                <= capacityBytes / SMALL_HOLDER_DIVISOR;
+    return tryGrantMemory(reservation, mayUseReserve ? capacityBytes : capacityBytes / 4 * 3);
+  }
+
   private boolean tryGrantWithinBacklog(Reservation reservation) {
     return tryGrantMemory(
         reservation, Math.clamp(backlogLimit.getLimitBytes(), reservation.bytes, capacityBytes));
@@ -178,6 +213,12 @@ public final class MemoryBudget {
     reservations.add(reservation);
     addReservedBytes(reservation, reservation.bytes);
     return true;
+  }
+
+  private synchronized boolean hasWaiterBelow(Reservation reservation) {
+    long heldBytes = getSubscriberBytes(reservation);
+    return waiters.stream()
+        .anyMatch(waiter -> getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
   }
 
   private void reclaimStalledMemory(Reservation waiter) {

@@ -14,8 +14,8 @@ import java.time.Duration;
 /**
  * Streams payloads to and from chunks. Half of the memory budget holds plaintext on its way from or
  * to clients; the other half is the working memory of chunk transfers. Listings that are being sent
- * and the chunk records of reads may hold a further 12th, pages that are being fetched a 20th, and
- * cached chunks a 32nd.
+ * may hold a further 12th, pages of metadata that are being fetched a 20th, and cached chunks a
+ * 32nd. The chunk records of reads take as much temporary disk space as the budget at most.
  */
 public final class ObjectStore {
   /** The limit of one PUT, part or copy, as in S3. */
@@ -34,6 +34,7 @@ public final class ObjectStore {
   private final MemoryBudget workingMemory;
   private final MemoryBudget metadataMemory;
   private final MemoryBudget pageMemory;
+  private final MemoryBudget spoolSpace;
   private final ChunkUploads uploads;
   private final ReadPipeline.Context readContext;
   private final int chunkBytes;
@@ -41,6 +42,7 @@ public final class ObjectStore {
   public ObjectStore(
       ChunkReader reader,
       ChunkWriter writer,
+      EpochHolds epochHolds,
       int chunkBytes,
       long memoryBytes,
       Duration memoryTimeout,
@@ -59,7 +61,8 @@ public final class ObjectStore {
                 Ticker.systemTicker()));
     metadataMemory = new MemoryBudget(memoryBytes / 12, MemoryBudget.Holder.CLIENT, memoryTimeout);
     pageMemory = new MemoryBudget(memoryBytes / 20, MemoryBudget.Holder.CLUSTER, memoryTimeout);
-    uploads = new ChunkUploads(writer, workingMemory, buffers, chunkBytes);
+    spoolSpace = new MemoryBudget(memoryBytes, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    uploads = new ChunkUploads(writer, workingMemory, buffers, epochHolds, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());
     readContext =
         new ReadPipeline.Context(
@@ -136,7 +139,7 @@ public final class ObjectStore {
 
   private ReadPipeline openPipeline(
       Requester requester, GetFileResponse file, ByteRange range, MemoryBudget budget) {
-    var locator = new ChunkLocator(metadataMemory, chunkBytes, requester, file, range);
+    var locator = new ChunkLocator(pageMemory, spoolSpace, chunkBytes, requester, file, range);
     return new ReadPipeline(readContext, budget, requester, locator, range);
   }
 
@@ -153,10 +156,9 @@ public final class ObjectStore {
           "one request may store at most %d bytes, but had %d; use a multipart upload"
               .formatted(MAX_PAYLOAD_BYTES, length));
     }
-    try {
-      WritePipeline.Result result =
-          new WritePipeline(uploads, budget, requester, payload, target::appendChunks)
-              .storePayload();
+    try (var pipeline =
+        new WritePipeline(uploads, budget, requester, payload, target::appendChunks)) {
+      WritePipeline.Result result = pipeline.storePayload();
       var stored =
           new StoredPayload(
               length,

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Returns a range of one version of an object, in order. It waits once for the memory of one chunk,
- * and keeps that until its end. The following chunks are prefetched into spare memory.
+ * and keeps that until its end, unless a slow client has to yield it. The following chunks are
+ * prefetched into spare memory.
  */
 public final class ReadPipeline implements ResponseBody, AutoCloseable {
   private static final int MAX_IMMEDIATE_ATTEMPTS = 3;
@@ -90,6 +91,9 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
 
   @Override
   public int awaitBytes() {
+    if (headMemory != null && headMemory.shouldYield()) {
+      releaseMemory();
+    }
     if (!block.hasRemaining() && getRemainingBytes() > 0) {
       block = awaitBlock();
     }
@@ -185,8 +189,8 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
   }
 
   /**
-   * A started download waits here only after its client stalled, or for a chunk that was written
-   * with a larger piece_bytes than its predecessors.
+   * A started download waits here only after its client stalled or yielded, or for a chunk that was
+   * written with a larger piece_bytes than its predecessors.
    */
   private void reserveHeadMemory(long bytes) {
     if (headMemory == null || !headMemory.coversBytes(bytes)) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Follows the cluster group by long polling. Versions only increase. */
@@ -25,6 +26,7 @@ public final class ClusterView implements AutoCloseable {
   private final List<Consumer<ClusterSnapshot>> listeners = new CopyOnWriteArrayList<>();
   private final CompletableFuture<ClusterSnapshot> firstSnapshot = new CompletableFuture<>();
   private volatile ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
+  private final AtomicLong confirmedAtNanos = new AtomicLong(System.nanoTime());
   private final PeriodicTask pollTask;
 
   private ClusterView(MetadataClient metadata, Scope scope) {
@@ -50,6 +52,14 @@ public final class ClusterView implements AutoCloseable {
     return snapshot;
   }
 
+  /**
+   * Returns an age such that the snapshot includes every change acknowledged that long ago.
+   * Requires {@link #awaitSnapshot}.
+   */
+  public Duration getSnapshotAge() {
+    return Duration.ofNanos(System.nanoTime() - confirmedAtNanos.get());
+  }
+
   /** Blocks until the cluster group has answered once. */
   public ClusterSnapshot awaitSnapshot() {
     Rpcs.await(firstSnapshot);
@@ -73,7 +83,16 @@ public final class ClusterView implements AutoCloseable {
             .setReturnImmediately(returnImmediately)
             .setOmitHosts(scope == Scope.SETTINGS)
             .setOmitSubscribers(scope != Scope.ALL);
-    return metadata.pollCluster(request.build()).thenApply(this::applyUpdate);
+    // An answer may have been delayed, so it confirms only the time of its request.
+    long requestedAtNanos = System.nanoTime();
+    return metadata
+        .pollCluster(request.build())
+        .thenApply(update -> {
+          ClusterSnapshot current = applyUpdate(update);
+          confirmedAtNanos.updateAndGet(
+              previous -> requestedAtNanos - previous > 0 ? requestedAtNanos : previous);
+          return current;
+        });
   }
 
   private synchronized ClusterSnapshot applyUpdate(ClusterUpdate update) {

@@ -1,0 +1,184 @@
+package io.wimbrel.gateway;
+
+import static io.wimbrel.gateway.GatewayFixture.BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.OTHER_BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.gateway.api.GatewayLimits;
+import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.v1.EpochLease;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Requests that wait long for their client or for the cluster. */
+@Execution(ExecutionMode.CONCURRENT)
+class SlowRequestTest {
+  private static final int CHUNK_BYTES = 8 << 20;
+  private static final int STEP_BYTES = 256 << 10;
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose private final ResourceStack resources = new ResourceStack();
+
+  /** Has plaintext memory for one chunk, so that one request excludes the other subscriber. */
+  private final GatewayFixture gateway =
+      resources.addResource(
+          new GatewayFixture(
+              CHUNK_BYTES,
+              2L * CHUNK_BYTES,
+              null,
+              new GatewayLimits(100, 100, Duration.ofHours(1), STALL_TIMEOUT)));
+
+  @Test
+  void slowUploadYieldsItsMemoryToAnotherSubscriber() throws Exception {
+    byte[] content = createContent(CHUNK_BYTES);
+    RawRequest upload = sendPut(BUCKET, CHUNK_BYTES);
+    await().atMost(TIMEOUT).until(() -> gateway.store.getReservedBytes() == CHUNK_BYTES);
+    RawRequest other = sendPut(OTHER_BUCKET, 1);
+    other.sendBody(new byte[1]);
+
+    int offset = 0;
+    while (!isOtherObjectSaved() && offset < CHUNK_BYTES - STEP_BYTES) {
+      upload.sendBody(Arrays.copyOfRange(content, offset, offset + STEP_BYTES));
+      offset += STEP_BYTES;
+      Thread.sleep(STALL_TIMEOUT.dividedBy(5));
+    }
+
+    assertThat(other.readResponse()).startsWith("HTTP/1.1 200");
+    upload.sendBody(Arrays.copyOfRange(content, offset, CHUNK_BYTES));
+    assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
+    assertThat(gateway.getContent("key")).isEqualTo(content);
+  }
+
+  @Test
+  void commitsStoredChunksWhileClientPauses() throws IOException {
+    var small = resources.addResource(new GatewayFixture(640));
+    try (var upload =
+        new RawRequest(small.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "1280"))) {
+      upload.sendBody(new byte[640]);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> small.namespace.getCalledMethods().contains("AppendChunks"));
+      upload.sendBody(new byte[640]);
+      assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
+    }
+    assertThat(small.getContent("key")).hasSize(1280);
+  }
+
+  @Test
+  void leasesEpochUntilSlowWriteIsCommitted() throws IOException {
+    gateway.chunks.writeBarrier = new CompletableFuture<>();
+    RawRequest upload = sendPut(BUCKET, 1);
+    upload.sendBody(new byte[1]);
+    await().atMost(TIMEOUT).until(() -> renewLeases().equals(List.of(1L)));
+    List<List<Long>> leasesAtCommit = new CopyOnWriteArrayList<>();
+    gateway.namespace.requestInterceptor = _ -> leasesAtCommit.add(renewLeases());
+
+    gateway.chunks.writeBarrier.complete(null);
+
+    assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
+    assertThat(leasesAtCommit).startsWith(List.of(1L));
+    assertThat(renewLeases()).containsExactly(0L);
+    assertThat(renewLeases()).isEmpty();
+  }
+
+  @Test
+  void keepsWaitingCopyAlive() throws IOException {
+    gateway.putObject("source", createContent(100));
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+    try (var copy =
+        new RawRequest(
+            gateway.endpoint,
+            "PUT",
+            BUCKET,
+            "key",
+            Map.of("x-amz-copy-source", BUCKET + "/source"))) {
+      try {
+        assertThat(copy.readHeaders()).startsWith("HTTP/1.1 200");
+      } finally {
+        gateway.chunks.readBarrier.complete(null);
+      }
+      await().atMost(TIMEOUT).until(() -> gateway.listKeys().contains("key"));
+    }
+  }
+
+  @Test
+  void answersHalfClosedClientAfterLongWait() throws IOException {
+    gateway.putObject("key", "content".getBytes(UTF_8));
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+    RawRequest download = sendGet();
+    download.closeOutput();
+
+    for (int index = 0; index < 3; index++) {
+      assertThat(download.readHeaders()).startsWith("HTTP/1.1 100");
+    }
+    gateway.chunks.readBarrier.complete(null);
+
+    String response = download.readResponse();
+    assertThat(response.startsWith("HTTP/1.1 100") ? download.readResponse() : response)
+        .endsWith("\r\ncontent");
+  }
+
+  @Test
+  void finishesLongDownloadOfHalfClosedClient() throws Exception {
+    byte[] content = createContent(3 * CHUNK_BYTES);
+    gateway.putObject("key", content);
+    RawRequest download = sendGet();
+    String headers = download.readHeaders();
+    download.closeOutput();
+
+    Thread.sleep(STALL_TIMEOUT.multipliedBy(3));
+
+    assertThat(headers).startsWith("HTTP/1.1 200");
+    assertThat(download.readBytes(content.length)).isEqualTo(content);
+  }
+
+  @Test
+  void rejectsWriteWhoseKeyWasRevokedBeforeItsBodyArrived() throws IOException {
+    RawRequest upload = sendPut(BUCKET, 1);
+    await().atMost(TIMEOUT).until(() -> gateway.store.getReservedBytes() > 0);
+    var subscriber = gateway.subscribers.remove(BUCKET);
+
+    upload.sendBody(new byte[1]);
+
+    assertThat(upload.readResponse()).contains("InvalidAccessKeyId");
+    gateway.subscribers.put(BUCKET, subscriber);
+    assertThat(gateway.listKeys()).isEmpty();
+  }
+
+  private boolean isOtherObjectSaved() {
+    return gateway.namespace.getCalledMethods().contains("PutFiles");
+  }
+
+  private List<Long> renewLeases() {
+    gateway.leases.clear();
+    gateway.epochHolds.renewLeases();
+    return gateway.leases.stream().map(EpochLease::getEpoch).toList();
+  }
+
+  private RawRequest sendGet() throws IOException {
+    return resources.addResource(new RawRequest(gateway.endpoint, "GET", BUCKET, "key", Map.of()));
+  }
+
+  private RawRequest sendPut(String bucket, int length) throws IOException {
+    return resources.addResource(
+        new RawRequest(
+            gateway.endpoint,
+            "PUT",
+            bucket,
+            "key",
+            Map.of("Content-Length", Integer.toString(length))));
+  }
+}
