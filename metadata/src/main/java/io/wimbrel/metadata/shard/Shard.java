@@ -103,8 +103,8 @@ public interface Shard {
 
   /**
    * Commits that pieces of epochs below minimumEpoch are rejected, and returns the resulting
-   * minimum, which never exceeds the write epoch. A scan that starts afterwards sees every
-   * reference to such a piece.
+   * minimum, which exceeds neither the write epoch nor an epoch that a gateway leases for running
+   * writes. A scan that starts afterwards sees every reference to such a piece.
    */
   CompletableFuture<Long> fenceEpochs(long minimumEpoch);
 }

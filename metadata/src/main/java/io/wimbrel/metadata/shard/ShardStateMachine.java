@@ -81,10 +81,17 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     try {
       requireIntactHealth();
       List<ShardResult> results = new ArrayList<>(entries.size());
+      long costBytes = 0;
       for (int index = 0; index < entries.size(); index++) {
-        results.add(applyEntry(parsedEntries.get(index), entries.get(index).logIndex()));
+        ShardLogEntry entry = parsedEntries.get(index);
+        long logIndex = entries.get(index).logIndex();
+        results.add(applyEntry(entry, logIndex));
+        costBytes += entry.getCommandsList().stream().mapToLong(CommandCosts::estimateBytes).sum();
+        if (index == entries.size() - 1 || costBytes >= CommandCosts.TARGET_BYTES) {
+          runLocked(() -> commitBatch(logIndex));
+          costBytes = 0;
+        }
       }
-      runLocked(() -> commitBatch(entries.getLast().logIndex()));
       return results;
     } catch (RuntimeException | Error e) {
       stopAfterFailure(e);

@@ -406,4 +406,38 @@ class FileCommandsTest extends ShardFixture {
     assertThat(shard.queryRows(rows -> NamespaceQueries.listFiles(rows, request)).getFilesList())
         .containsExactly(shard.getFile("key").getInfo().toBuilder().clearAttributes().build());
   }
+
+  @Test
+  void deletesDeepKeysInBoundedStepsThatRetryDoesNotRepeat(@TempDir Path followerDirectory) {
+    List<String> keys =
+        IntStream.range(0, 10).mapToObj(index -> index + "/".repeat(1022) + "f").toList();
+    keys.forEach(key -> shard.putFile(key));
+    var request =
+        DeleteFilesRequest.newBuilder()
+            .setHeader(TestShard.createHeader())
+            .addAllKeys(keys)
+            .build();
+    int entryCount = shard.entries.size();
+
+    Rpcs.await(shard.replica.deleteFiles(request));
+
+    assertThat(shard.entries).hasSize(entryCount + 3);
+    assertThat(shard.assertConsistent().getDirectoryCount()).isZero();
+    shard.putFile(keys.getLast());
+    Rpcs.await(shard.replica.deleteFiles(request));
+    assertThat(shard.getFile(keys.getLast()).hasInfo()).isTrue();
+    try (var follower = new TestShard(followerDirectory)) {
+      List<Long> batchEnds = new ArrayList<>();
+      follower.replica.addListener(
+          new ShardListener() {
+            @Override
+            public void handleBatchApplied(long logIndex) {
+              batchEnds.add(logIndex);
+            }
+          });
+      follower.replayLog(shard);
+      assertThat(batchEnds).hasSizeGreaterThan(5);
+      assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
+    }
+  }
 }
