@@ -28,9 +28,10 @@ final class HealthCommand extends ClientCommand implements Runnable {
   }
 
   private String formatResult(HealthQuery.Result result) {
-    return "%s: health %s%n"
+    return "%s%s: health %s%n"
             .formatted(
                 result.path().isEmpty() ? "cluster" : TextFormat.escapeText(result.path()),
+                result.openUpload() ? " (open upload)" : "",
                 TextFormat.formatHealth(result.health(), result.certainty()))
         + TextFormat.formatWarning(result.certainty())
         + TextFormat.formatEntries(result.children())

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairCommits those, their earlier stages, and adoptions
  * @param estimatedTimeToSafetyS null when health is unknown, no repair is progressing, or only
  *     unavailable chunks remain
+ * @param metadataReadsByPurpose reads of the shards' leaders, up to each shard's last write
  */
 public record ClusterStatus(
     Safety safety,

@@ -59,7 +59,9 @@ public final class ExplainQuery {
         file.health(),
         file.certainty(),
         diagnosis.state(),
-        diagnosis.reason() + describeSpread(config, status.spread(), file),
+        (file.openUpload() ? "This is an open upload, not a saved file. " : "")
+            + diagnosis.reason()
+            + describeSpread(config, status.spread(), file),
         chunksAhead,
         file.misplacedChunks());
   }
@@ -83,13 +85,14 @@ public final class ExplainQuery {
   /** Returns null when no scheduler answers. */
   private static @Nullable ChunkState fetchChunkState(
       ClusterAccess access, HealthQuery.Result file) {
-    if (file.chunks().isEmpty()) {
+    Integer chunkIndex = file.waitingChunkIndex();
+    if (chunkIndex == null) {
       return ChunkState.CHUNK_STATE_UNSELECTED;
     }
     var request =
         ChunkIndexes.newBuilder()
             .setShardId(access.fetchSubscriber(file.path().split("/", 2)[0]).getShardId())
-            .addChunkIndexes(file.chunks().getFirst().chunkIndex());
+            .addChunkIndexes(chunkIndex);
     try {
       return Rpcs.await(
               access.startSchedulerCall(
@@ -100,17 +103,6 @@ public final class ExplainQuery {
     } catch (StatusRuntimeException e) {
       return null;
     }
-  }
-
-  private static boolean hasDrainingHost(ClusterAccess access, HealthQuery.Result file) {
-    List<Integer> hostIds =
-        file.chunks().stream()
-            .flatMap(chunk -> chunk.pieceHosts().stream())
-            .filter(hostId -> hostId != 0)
-            .toList();
-    return access.fetchHosts(hostIds).stream()
-        .anyMatch(host ->
-            HostQuery.Row.fromRecord(host).conditions().contains(HostQuery.Condition.DRAINING));
   }
 
   private static Diagnosis diagnoseFile(
@@ -131,7 +123,7 @@ public final class ExplainQuery {
       return new Diagnosis("started", "A worker is repairing it now.");
     } else if (health > config.repairThreshold()
         && file.misplacedChunks() == 0
-        && !hasDrainingHost(access, file)) {
+        && file.waitingChunkIndex() == null) {
       return new Diagnosis(
           "healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
     } else if (status.repairPaused()) {

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Drills down, worst first, from subscribers to directories, files, chunks and hosts. */
 public final class HealthQuery {
@@ -53,6 +54,8 @@ public final class HealthQuery {
    * @param undecodable a chunk of this file is unavailable after repeated checksum mismatches
    * @param misplacedChunks this file's chunks with pieces to move to a less used provider
    * @param requiredProviderCap the lowest cap, from max_pieces_per_provider, that this file meets
+   * @param openUpload the entry is an open upload: less healthy than the saved file, or without one
+   * @param waitingChunkIndex the least healthy of this file's chunks that need repair
    */
   public record Result(
       String path,
@@ -62,6 +65,8 @@ public final class HealthQuery {
       boolean undecodable,
       int misplacedChunks,
       int requiredProviderCap,
+      boolean openUpload,
+      @Nullable Integer waitingChunkIndex,
       List<Entry> children,
       List<Chunk> chunks) {}
 
@@ -82,6 +87,8 @@ public final class HealthQuery {
           false,
           0,
           0,
+          false,
+          null,
           subscribers,
           List.of());
     }
@@ -114,6 +121,8 @@ public final class HealthQuery {
         response.getUndecodable(),
         response.getMisplacedChunks(),
         response.getRequiredProviderCap(),
+        response.getOpenUpload(),
+        response.hasWaitingChunkIndex() ? response.getWaitingChunkIndex() : null,
         response.getChildrenList().stream().map(child -> convertEntry(snapshot, child)).toList(),
         response.getChunksList().stream()
             .map(chunk -> convertChunk(chunk, access.getConfig().totalPieces()))

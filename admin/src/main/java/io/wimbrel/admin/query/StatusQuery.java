@@ -86,7 +86,7 @@ public final class StatusQuery {
     Map<String, Long> reads = new TreeMap<>();
     shards.forEach(shard ->
         shard
-            .getStoreReadsByPurposeMap()
+            .getCommittedReadsByPurposeMap()
             .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return new ClusterStatus(
         safety,

@@ -7,9 +7,11 @@ import io.wimbrel.health.NodeHealth;
 import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
+import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.Impact;
@@ -20,12 +22,16 @@ import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.WorstFiles;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers health queries. Each holds the shard's lock, so indexes and names agree. */
 final class HealthQueries {
@@ -59,21 +65,30 @@ final class HealthQueries {
           .setHostEventSequence(counters.getHostEventSequence())
           .setStoredBytes(counters.getStoredBytes())
           .putAllStoreReadsByPurpose(stateMachine.getStore().getReadCounts())
+          .putAllCommittedReadsByPurpose(counters.getReadsByPurposeMap())
           .setLeaderName(nodeName)
           .build();
     });
   }
 
-  /** A path names the file with that key if there is one, unless the path ends with "/". */
+  /**
+   * A path names the file or open upload with that key if there is one, unless the path ends with
+   * "/".
+   */
   PathHealth getPathHealth(PathHealthRequest request) {
     int subscriberId = request.getHeader().getSubscriberId();
     String path = request.getPath();
     boolean directoryPath = path.isEmpty() || path.endsWith("/");
     int maxEntries = limitEntries(request.getMaxEntries());
     return stateMachine.callLocked(health -> {
-      FileRow file = directoryPath ? null : rows.findFile(subscriberId, path);
-      if (file != null) {
-        return describeFile(health, file, maxEntries);
+      if (!directoryPath) {
+        FileRow file = rows.findFile(subscriberId, path);
+        Optional<FileRow> upload = findWorseUpload(health, subscriberId, path, file);
+        if (upload.isPresent()) {
+          return describeFile(health, upload.get(), maxEntries).setOpenUpload(true).build();
+        } else if (file != null) {
+          return describeFile(health, file, maxEntries).build();
+        }
       }
       var response = PathHealth.newBuilder();
       DirectoryRow directory = rows.findDirectory(subscriberId, directoryPath ? path : path + "/");
@@ -93,7 +108,30 @@ final class HealthQueries {
     });
   }
 
-  private PathHealth describeFile(ShardHealth health, FileRow file, int maxEntries) {
+  /** Returns key's least healthy open upload that has chunks, if it is less healthy than file. */
+  private Optional<FileRow> findWorseUpload(
+      ShardHealth health, int subscriberId, String key, @Nullable FileRow file) {
+    int savedHealth =
+        file == null ? ShardHealth.NO_HEALTH : health.getFileHealth(file.getFileIndex());
+    List<Integer> fileIndexes = new ArrayList<>();
+    rows.forEachRow(
+        ShardKeys.encodeUploadKey(subscriberId, key, ""),
+        UploadRow.parser(),
+        (_, upload) -> fileIndexes.add(upload.getFileIndex()));
+    return fileIndexes.stream()
+        .filter(fileIndex -> health.getFileHealth(fileIndex) < savedHealth)
+        .min(Comparator.comparingInt(health::getFileHealth))
+        .map(fileIndex -> {
+          var upload = FileRow.newBuilder().setFileIndex(fileIndex);
+          rows.forEachRow(
+              ShardKeys.encodeKey(ShardKeys.PART_EXTENTS, fileIndex),
+              Extent.parser(),
+              (_, extent) -> upload.addExtents(extent));
+          return upload.build();
+        });
+  }
+
+  private PathHealth.Builder describeFile(ShardHealth health, FileRow file, int maxEntries) {
     int index = file.getFileIndex();
     Set<Integer> worstChunks =
         health.listWorstChunks(index, maxEntries).stream()
@@ -104,7 +142,13 @@ final class HealthQueries {
             .map(Extents::listChunkIndexes)
             .flatMapToInt(IntStream::of)
             .toArray();
-    return PathHealth.newBuilder()
+    var response = PathHealth.newBuilder();
+    IntStream.of(chunkIndexes)
+        .filter(health::needsRepair)
+        .boxed()
+        .min(Comparator.comparingInt(health::getChunkHealth))
+        .ifPresent(response::setWaitingChunkIndex);
+    return response
         .setMisplacedChunks((int) IntStream.of(chunkIndexes).filter(health::isMisplaced).count())
         .setRequiredProviderCap(
             IntStream.of(chunkIndexes).map(health::getRequiredCap).max().orElse(0))
@@ -112,8 +156,7 @@ final class HealthQueries {
         .setUndecodable(streamUndecodableFiles(health).anyMatch(node -> node.index() == index))
         .addAllChunks(
             NamespaceQueries.readFileChunks(
-                rows, stateMachine.getHostTable(), file, 0, maxEntries, worstChunks::contains))
-        .build();
+                rows, stateMachine.getHostTable(), file, 0, maxEntries, worstChunks::contains));
   }
 
   WorstFiles listWorstFiles(WorstFilesRequest request) {

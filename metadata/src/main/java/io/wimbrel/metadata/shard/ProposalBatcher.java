@@ -9,12 +9,14 @@ import io.wimbrel.raft.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Combines concurrent commands into one log entry. It has no thread or timer: a command is proposed
@@ -38,6 +40,8 @@ final class ProposalBatcher {
 
   private final ReplicatedLog<ShardResult> log;
   private final IntSupplier featureLevel;
+  private final Supplier<Map<String, Long>> readCounts;
+  private final Map<String, Long> proposedReadCounts = new HashMap<>();
 
   /** The subscriber whose turn is next comes first. No queue is empty. */
   private final SequencedMap<Integer, Deque<Proposal>> queuesBySubscriber = new LinkedHashMap<>();
@@ -45,8 +49,15 @@ final class ProposalBatcher {
   private long queuedBytes;
   private int inFlightCount;
 
-  /** Each entry has the format version of featureLevel, and raises the shard to that level. */
-  ProposalBatcher(ReplicatedLog<ShardResult> log, IntSupplier featureLevel) {
+  /**
+   * Each entry has the format version of featureLevel, and raises the shard to that level. It also
+   * carries the increase of readCounts.
+   */
+  ProposalBatcher(
+      ReplicatedLog<ShardResult> log,
+      IntSupplier featureLevel,
+      Supplier<Map<String, Long>> readCounts) {
+    this.readCounts = readCounts;
     this.featureLevel = featureLevel;
     this.log = log;
   }
@@ -102,12 +113,23 @@ final class ProposalBatcher {
             });
   }
 
-  private ByteString encodeHeader() {
-    return ShardLogEntry.newBuilder()
-        .setFormatVersion(
-            FeatureLevels.toFormatVersion(featureLevel.getAsInt(), ShardStorage.FORMAT_VERSION))
-        .build()
-        .toByteString();
+  private synchronized ByteString encodeHeader() {
+    int level = featureLevel.getAsInt();
+    var header =
+        ShardLogEntry.newBuilder()
+            .setFormatVersion(FeatureLevels.toFormatVersion(level, ShardStorage.FORMAT_VERSION));
+    if (level >= FeatureLevels.LEVEL_3) {
+      readCounts
+          .get()
+          .forEach((purpose, count) -> {
+            long newCount = count - proposedReadCounts.getOrDefault(purpose, 0L);
+            if (newCount > 0) {
+              header.putNewReadsByPurpose(purpose, newCount);
+              proposedReadCounts.put(purpose, count);
+            }
+          });
+    }
+    return header.build().toByteString();
   }
 
   private synchronized List<Proposal> takeBatch() {

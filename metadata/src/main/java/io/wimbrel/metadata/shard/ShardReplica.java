@@ -100,7 +100,8 @@ public final class ShardReplica implements Shard {
     this.cluster = cluster;
     this.clock = clock;
     batcher =
-        new ProposalBatcher(log, () -> Math.max(getFeatureLevel(), clusterFeatureLevel.get()));
+        new ProposalBatcher(
+            log, () -> Math.max(getFeatureLevel(), clusterFeatureLevel.get()), this::getReadCounts);
   }
 
   @Override

@@ -117,6 +117,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     getStore()
         .raiseFeatureLevel(
             FeatureLevels.fromFormatVersion(entry.getFormatVersion(), ShardStorage.FORMAT_VERSION));
+    entry
+        .getNewReadsByPurposeMap()
+        .forEach((purpose, count) ->
+            context.counters.putReadsByPurpose(
+                purpose, context.counters.getReadsByPurposeOrDefault(purpose, 0) + count));
     ReadPurpose repairPurpose = leading ? ReadPurpose.REPAIR : ReadPurpose.REPAIR_REPLICATION;
     List<CommandResult> results = new ArrayList<>(entry.getCommandsCount());
     for (ShardCommand command : entry.getCommandsList()) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class ProposalBatcherTest implements ReplicatedLog<ShardResult> {
   private final List<ShardLogEntry> entries = new ArrayList<>();
   private final List<CompletableFuture<ShardResult>> entryResults = new ArrayList<>();
   private final ProposalBatcher batcher =
-      new ProposalBatcher(this, FeatureLevels::getSupportedLevel);
+      new ProposalBatcher(this, FeatureLevels::getSupportedLevel, Map::of);
 
   @Test
   void combinesCommandsQueuedBehindFullPipelineAndRoutesResults() {
