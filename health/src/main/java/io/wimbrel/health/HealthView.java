@@ -1,5 +1,6 @@
 package io.wimbrel.health;
 
+import java.util.Collection;
 import java.util.List;
 
 /** Read-only access to a {@link ShardHealth}, which defines the terms used here. */
@@ -56,4 +57,7 @@ public interface HealthView {
 
   /** Returns, for each chunk, how many of the hosts hold a piece of it that is not unreadable. */
   int[] countReadablePieces(int[] hostIds, int[] chunkIndexes);
+
+  /** Computes the effect of losing the hosts, and changes nothing. */
+  HostImpact computeImpact(Collection<Integer> hostIds, int maxFiles);
 }

@@ -3,9 +3,11 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.ClusterConfig;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -48,18 +50,22 @@ final class AdoptableChunks {
         IntStream.of(shard.callLocked(health -> health.listUnavailableIndexes()))
             .filter(chunkIndex -> !unavailableIndexes.get(chunkIndex))
             .toArray();
-    // The healthiest chunks come last, and are the likeliest to recover.
-    int skippedCount =
-        Math.max(0, chunkIndexes.length + unavailableIndexesById.size() - MAX_CHUNK_COUNT);
     ChunkRecords.visitChunks(
         shard,
         ReadPurpose.RECONCILIATION,
-        Arrays.copyOfRange(chunkIndexes, skippedCount, chunkIndexes.length),
+        selectChunks(chunkIndexes, MAX_CHUNK_COUNT - unavailableIndexesById.size()),
         (record, chunkIndex) -> {
           unavailableIndexes.set(chunkIndex);
           unavailableIndexesById.put(record.getChunkId(), chunkIndex);
         });
     refreshTimeNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
+  }
+
+  /** Selects at random, so that lost chunks cannot hide the others search after search. */
+  static int[] selectChunks(int[] chunkIndexes, int maxCount) {
+    return chunkIndexes.length <= maxCount
+        ? chunkIndexes
+        : Arrays.copyOf(IntArrays.shuffle(chunkIndexes, ThreadLocalRandom.current()), maxCount);
   }
 
   synchronized void refreshIfStale() {

@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.maintenance;
 
-import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -82,9 +81,16 @@ final class Auditor {
     return clearedHostIds;
   }
 
+  /**
+   * Returns whether the host is not suspect, and passed an audit since it returned. Thread-safe.
+   */
+  boolean isVerified(HostStatus status) {
+    return !unverifiedHosts.isUnverified(status);
+  }
+
   /** Returns the alert hosts_unverified if it applies to a shard's current hosts. Thread-safe. */
-  Optional<Alert> findUnverifiedAlert(HostStatusTable hosts) {
-    List<Integer> hostIds = unverifiedHosts.listAlertedHosts(hosts.getStatuses(), context.config());
+  Optional<Alert> findUnverifiedAlert(ShardInventory inventory) {
+    List<Integer> hostIds = unverifiedHosts.listAlertedHosts(inventory, context.config());
     return hostIds.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -189,7 +195,9 @@ final class Auditor {
     if (HostRegistry.isReachable(host)
         && audit.isDue(leading, nowNanos)
         && !openVisits.containsKey(hostId)) {
-      AuditVisit.Plan plan = audit.startVisit(host, sampler.drawSamples(host), leading, nowNanos);
+      AuditVisit.Plan plan =
+          audit.startVisit(
+              host, sampler.drawSamples(host, audit.awaitsReturnAudit()), leading, nowNanos);
       openVisits.put(
           hostId,
           CompletableFuture.supplyAsync(

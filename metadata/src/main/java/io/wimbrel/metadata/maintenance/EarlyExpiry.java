@@ -1,30 +1,29 @@
 package io.wimbrel.metadata.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.transfer.host.HostClient;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
 /**
  * Deletes trash before trash_retention_s, during one pass over hosts that are low on space. Trash
- * that no retained backup needs goes first. The rest goes only to keep space for repair.
+ * that a retained backup or a running download needs goes only to repair chunks at risk.
  */
 final class EarlyExpiry {
   /** Each request of the search for the oldest trash asks for this fraction of the previous age. */
@@ -34,38 +33,51 @@ final class EarlyExpiry {
   private final Shard shard;
   private final Set<Integer> escalatedHostIds;
   private final EarlyExpiryAlert alert;
-  private final LongArrayList chunkIds = new LongArrayList();
+  private final Predicate<HostStatus> hostCheck;
+  private ScannedChunks chunks;
 
   /** The age of the oldest backup at scanEndNanos, or empty if there is no backup. */
   private Optional<Duration> oldestBackupAge = Optional.empty();
 
   private long scanEndNanos;
+  private volatile boolean fenceRequested;
 
-  /** Only the hosts in escalatedHostIds may lose trash that a backup needs. */
+  /** Only the hosts in escalatedHostIds may lose trash that a backup or download needs. */
   EarlyExpiry(
       MaintenanceContext context,
       Shard shard,
       Set<Integer> escalatedHostIds,
+      Predicate<HostStatus> hostCheck,
       EarlyExpiryAlert alert) {
+    this.hostCheck = hostCheck;
     this.alert = alert;
     this.context = context;
     this.shard = shard;
     this.escalatedHostIds = escalatedHostIds;
+    chunks = new ScannedChunks(HostStatusTable.EMPTY, hostCheck, 0);
+  }
+
+  /** Notes that a host has a piece that only a higher fence lets a pass delete. Thread-safe. */
+  void requestFence() {
+    fenceRequested = true;
+  }
+
+  boolean isFenceRequested() {
+    return fenceRequested;
   }
 
   /** No host may be in progress from this call until {@link #finishScan}. */
   void startScan() {
-    chunkIds.clear();
-    chunkIds.ensureCapacity(Math.toIntExact(shard.countChunks()));
+    chunks = new ScannedChunks(shard.getHostTable(), hostCheck, context.config().minUploadPieces());
   }
 
-  void addChunk(long chunkId) {
-    chunkIds.add(chunkId);
+  void addChunk(ChunkRecord record) {
+    chunks.addChunk(record);
   }
 
   /** A backup that starts after this call has no chunk that was deleted before the scan. */
   void finishScan() {
-    chunkIds.unstableSort(null);
+    chunks.finishScan();
     scanEndNanos = System.nanoTime();
     oldestBackupAge = context.cluster().fetchOldestBackupAge();
   }
@@ -81,15 +93,8 @@ final class EarlyExpiry {
       InventoryReport.Builder report) {
     var requests = new HostRequests(host, deadline, report);
     // After a restore, a chunk that exists now adopts its present pieces.
-    Map<Boolean, List<InventoryEntry>> trashByChunkExistence =
-        trash.stream()
-            .collect(
-                Collectors.partitioningBy(entry ->
-                    Arrays.binarySearch(chunkIds.elements(), 0, chunkIds.size(), entry.chunkId())
-                        >= 0));
-    requests.expirePieces(requireNonNull(trashByChunkExistence.get(true)), Duration.ZERO, false);
-
-    Set<InventoryEntry> remaining = new HashSet<>(requireNonNull(trashByChunkExistence.get(false)));
+    requests.expirePieces(Iterables.filter(trash, chunks::isRedundant), Duration.ZERO, false);
+    Set<InventoryEntry> remaining = Sets.newHashSet(Iterables.filter(trash, chunks::isChunkAbsent));
     // The host measures the age later, but within its deadline.
     Duration unneededAge =
         oldestBackupAge
@@ -97,19 +102,26 @@ final class EarlyExpiry {
                 age.plusNanos(System.nanoTime() - scanEndNanos)
                     .plus(HostReconciliation.HOST_TIMEOUT))
             .orElse(Duration.ZERO);
+    Duration downloadAge = shard.getOldestDownloadAge();
+    if (downloadAge.isPositive()) {
+      unneededAge =
+          Comparators.max(unneededAge, downloadAge.plus(HostReconciliation.REQUEST_TIMEOUT));
+    }
     Duration age =
         Comparators.min(unneededAge, Duration.ofSeconds(context.config().trashRetentionS()));
     requests.expirePieces(remaining, age, false).forEach(remaining::remove);
 
     if (!remaining.isEmpty() && escalatedHostIds.contains(host.getStatus().getHostId())) {
-      expireOldestTrash(requests, remaining, age);
+      expireNeededTrash(requests, remaining, age);
     }
   }
 
   /**
    * Deletes this shard's share of the bytes that a nearly full host lacks of its repair reserve.
+   * The highest piece indexes go first on every host, which leaves most chunks enough pieces for a
+   * restore. The oldest trash follows.
    */
-  private void expireOldestTrash(
+  private void expireNeededTrash(
       HostRequests requests, Set<InventoryEntry> trash, Duration maxAge) {
     HostClient.ProbeResult probe =
         requests.deadline.awaitResponse(
@@ -122,12 +134,15 @@ final class EarlyExpiry {
     double share =
         trash.stream().mapToDouble(InventoryEntry::length).sum() / Math.max(1, space.trashBytes());
     double lackingBytes = share * Math.max(1, space.getReserveBytes() - space.freeBytes());
+    List<InventoryEntry> candidates =
+        trash.stream()
+            .filter(entry -> entry.pieceIndex() >= context.config().minUploadPieces())
+            .sorted(Comparator.comparingInt(InventoryEntry::pieceIndex).reversed())
+            .toList();
     long ageSeconds = maxAge.toSeconds();
-    while (lackingBytes > 0 && ageSeconds > 0) {
-      ageSeconds = (long) (ageSeconds * AGE_STEP);
+    while (true) {
       List<InventoryEntry> selected = new ArrayList<>();
-      for (InventoryEntry entry :
-          requests.expirePieces(trash, Duration.ofSeconds(ageSeconds), true)) {
+      for (InventoryEntry entry : candidates) {
         if (lackingBytes > 0 && trash.remove(entry)) {
           selected.add(entry);
           lackingBytes -= entry.length();
@@ -137,6 +152,11 @@ final class EarlyExpiry {
         alert.raiseAlert(requests.host.getStatus().getHostId());
         requests.expirePieces(selected, Duration.ZERO, false);
       }
+      if (lackingBytes <= 0 || ageSeconds == 0) {
+        return;
+      }
+      ageSeconds = (long) (ageSeconds * AGE_STEP);
+      candidates = requests.expirePieces(trash, Duration.ofSeconds(ageSeconds), true);
     }
   }
 

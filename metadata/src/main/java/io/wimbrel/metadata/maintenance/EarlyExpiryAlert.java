@@ -27,7 +27,7 @@ final class EarlyExpiryAlert {
         .raiseAlert(
             NAME,
             subject,
-            "To keep space for repair, %s deleted trash that a metadata backup may need, most recently on host %d"
+            "To repair chunks at risk, %s deleted trash that a metadata backup may need, most recently on host %d"
                 .formatted(subject, hostId));
   }
 

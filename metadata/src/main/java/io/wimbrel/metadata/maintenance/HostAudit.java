@@ -61,6 +61,7 @@ final class HostAudit {
     return later.getEventSequence() > earlier.getEventSequence()
         && earlier.getBootId() != 0
         && (later.getBootId() != earlier.getBootId()
+            || (later.getOnline() && !earlier.getOnline())
             || earlier.equals(
                 later.toBuilder().setEventSequence(earlier.getEventSequence()).build()));
   }
@@ -182,9 +183,16 @@ final class HostAudit {
     return unauditedNanos;
   }
 
-  /** Returns whether the host is suspect, or has passed no audit since it returned. */
+  /**
+   * Returns whether the host is suspect, has passed no audit since it returned, or has ignored a
+   * read at client priority.
+   */
   boolean isUnverified() {
-    return returned || incident != null;
+    return returned || incident != null || unansweredCount > 1;
+  }
+
+  boolean awaitsReturnAudit() {
+    return returned;
   }
 
   boolean hasBeenSampled() {

@@ -57,6 +57,7 @@ final class HostReconciliation {
   private final List<InventoryEntry> adoptable = new ArrayList<>();
   private final List<InventoryEntry> garbage = new ArrayList<>();
   private final List<InventoryEntry> trash = new ArrayList<>();
+  private int adoptableCount;
   private int trashCount;
   private int recordReadCount;
 
@@ -82,13 +83,20 @@ final class HostReconciliation {
     pass.adoptableChunks.refreshIfStale();
     listInventory();
     List<PieceReport> missing = findMissingPieces();
-    report.setReferencedPieces(references.getCount()).setMissingPieces(missing.size());
+    report
+        .setReferencedPieces(references.getCount())
+        .setMissingPieces(references.getCount() - listedReferences.cardinality());
     Mode mode = pass.options.mode();
     if (mode == Mode.DRY_RUN) {
       report.setRestoredPieces(restorable.size());
     } else {
       PieceChecker.commitReports(shard, missing);
       restoreReferencedPieces();
+    }
+    if (pass.earlyExpiry != null) {
+      garbage.addAll(
+          new SurplusRelease(pass, host, references, deadline)
+              .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry::requestFence));
     }
     // Adoption comes last, because the host ignores this pass's trash requests after it.
     if (mode != Mode.RECONCILE
@@ -139,12 +147,16 @@ final class HostReconciliation {
       }
       listedReferences.set(index);
     } else if (isAdoptable(entry)) {
-      addCandidate(adoptable, entry);
+      // A random sample, so that useless pieces cannot hide needed ones pass after pass.
+      if (adoptable.size() == MAX_CANDIDATE_COUNT) {
+        report.setDeferredPieces(report.getDeferredPieces() + 1);
+      }
+      Sampling.addToReservoir(adoptable, MAX_CANDIDATE_COUNT, adoptableCount++, entry);
     } else if (entry.trashed()) {
       // A random sample, so that recent trash cannot hide expired trash pass after pass.
       Sampling.addToReservoir(trash, MAX_CANDIDATE_COUNT, trashCount++, entry);
     } else {
-      addCandidate(garbage, entry);
+      addGarbage(entry);
     }
   }
 
@@ -170,9 +182,9 @@ final class HostReconciliation {
     return chunks.containsAllUnavailableChunks();
   }
 
-  private void addCandidate(List<InventoryEntry> candidates, InventoryEntry entry) {
-    if (candidates.size() < MAX_CANDIDATE_COUNT) {
-      candidates.add(entry);
+  private void addGarbage(InventoryEntry entry) {
+    if (garbage.size() < MAX_CANDIDATE_COUNT) {
+      garbage.add(entry);
     } else {
       report.setDeferredPieces(report.getDeferredPieces() + 1);
     }
@@ -232,13 +244,16 @@ final class HostReconciliation {
 
   private void collectGarbage() {
     boolean dryRun = pass.options.mode() == Mode.DRY_RUN;
+    List<InventoryEntry> trashed = new ArrayList<>();
     changeEntries(
         garbage,
         pass.trashBudget,
-        entry ->
-            report
-                .setTrashedPieces(report.getTrashedPieces() + 1)
-                .setTrashedBytes(report.getTrashedBytes() + entry.length()),
+        entry -> {
+          trashed.add(entry);
+          report
+              .setTrashedPieces(report.getTrashedPieces() + 1)
+              .setTrashedBytes(report.getTrashedBytes() + entry.length());
+        },
         entries ->
             client.trashPieces(
                 host,
@@ -248,6 +263,10 @@ final class HostReconciliation {
                 dryRun,
                 REQUEST_TIMEOUT));
     if (pass.earlyExpiry != null) {
+      if (trashed.size() < garbage.size()) {
+        pass.earlyExpiry.requestFence();
+      }
+      trash.addAll(trashed);
       pass.earlyExpiry.expireTrash(host, trash, deadline, report);
       return;
     }

@@ -80,6 +80,11 @@ final class HostReferences {
     return (int) (words.getLong(2 * index + 1) & 0xFF);
   }
 
+  /** Returns an entry for a request, which names the piece and nothing else. */
+  InventoryEntry toEntry(int index) {
+    return new InventoryEntry(getChunkId(index), getPieceIndex(index), 0, false);
+  }
+
   boolean isUnreadable(int index) {
     return (words.getLong(2 * index + 1) & UNREADABLE) != 0;
   }

@@ -20,8 +20,13 @@ interface HostRegistry {
   /** Asks the shard's leader for the suspect hosts whose check is clean. */
   CompletableFuture<Set<Integer>> listClearedHosts(int shardId);
 
-  /** Asks the shard's leader for its chunk count. */
-  CompletableFuture<Long> countChunks(int shardId);
+  /** Asks the shard's leader for its chunk count by health. */
+  CompletableFuture<List<Long>> fetchHealthHistogram(int shardId);
+
+  default CompletableFuture<Long> countChunks(int shardId) {
+    return fetchHealthHistogram(shardId)
+        .thenApply(histogram -> histogram.stream().mapToLong(Long::longValue).sum());
+  }
 
   /**
    * Returns an upper bound of the age of the oldest retained metadata backup, or empty if there is

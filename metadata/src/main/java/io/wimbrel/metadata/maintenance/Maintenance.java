@@ -69,7 +69,8 @@ public final class Maintenance implements AutoCloseable {
             node.dataDirectory(),
             executor,
             new InventorySlots(System::nanoTime),
-            new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND));
+            new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND),
+            new DuplicatePieces());
     var maintenance = new Maintenance(context, executor);
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();
@@ -79,9 +80,10 @@ public final class Maintenance implements AutoCloseable {
 
   /** Includes shard in the jobs, until {@link #removeShard}. */
   public void addShard(Shard shard) {
-    var inventory = new ShardInventory(context, shard, System::nanoTime);
+    var inventory = new ShardInventory(context, shard, auditor::isVerified, System::nanoTime);
     if (context.config().maintenanceEnabled()) {
       shard.addListener(inventory);
+      shard.setHostVerifier(inventory::isHostChecked);
     }
     inventories.add(inventory);
     sweeps.put(shard.getShardId(), new UnavailableSweep(context, shard, System.nanoTime()));
@@ -98,7 +100,7 @@ public final class Maintenance implements AutoCloseable {
   public List<Alert> listShardAlerts(Shard shard) {
     List<Alert> alerts = new ArrayList<>(context.alerts().listAlerts());
     if (context.config().maintenanceEnabled()) {
-      auditor.findUnverifiedAlert(shard.getHostTable()).ifPresent(alerts::add);
+      auditor.findUnverifiedAlert(getInventory(shard.getShardId())).ifPresent(alerts::add);
     }
     return alerts;
   }

@@ -27,7 +27,8 @@ record MaintenanceContext(
     Path spillDirectory,
     Executor executor,
     InventorySlots inventorySlots,
-    RecheckLimiter recheckLimiter) {
+    RecheckLimiter recheckLimiter,
+    DuplicatePieces duplicatePieces) {
 
   /** Returns how many whole pieces a job may read from one host at once: about 1 MiB. */
   int getReadBatchSize() {

@@ -1,13 +1,13 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.collect.Lists;
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,17 +42,41 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
     return pass.adoptableChunks.isUnavailable(entry.chunkId()) || findLocation(entry) != null;
   }
 
-  /** Commits the entries that verify, and passes each committed count to listener. */
+  /**
+   * Commits the entries that verify, and passes each committed count to listener. Throws
+   * HostException afterwards if a read gave no evidence, so that the host stays due.
+   */
   void adoptPieces(List<InventoryEntry> candidates, HostDeadline deadline, IntConsumer listener) {
+    boolean readFailed = false;
     for (List<InventoryEntry> page : Lists.partition(candidates, REQUEST_ENTRY_COUNT)) {
       for (List<InventoryEntry> entries :
           Lists.partition(excludeUnfencedWrites(page, deadline), pass.context.getReadBatchSize())) {
-        List<PieceLocation> pieces = verifyEntries(entries, deadline);
-        if (!pieces.isEmpty()) {
-          listener.accept(commitPieces(pieces, deadline));
+        List<PieceLocation> pieces = restoreNeededPieces(entries, deadline);
+        // The piece may erase the location of an intact one, so every byte is checked.
+        List<Verdict> verdicts =
+            PieceChecker.awaitVerdicts(
+                pieces, piece -> pass.context.checker().checkWholePiece(piece, deadline));
+        List<PieceLocation> validPieces =
+            IntStream.range(0, pieces.size())
+                .filter(i -> verdicts.get(i) == Verdict.VALID)
+                .mapToObj(pieces::get)
+                .toList();
+        if (!validPieces.isEmpty()) {
+          listener.accept(commitPieces(validPieces, deadline));
+        }
+        readFailed |= verdicts.contains(Verdict.UNKNOWN);
+        if (readFailed && deadline.hasExpired()) {
+          throw createReadFailure();
         }
       }
     }
+    if (readFailed) {
+      throw createReadFailure();
+    }
+  }
+
+  private static HostException createReadFailure() {
+    return new HostException(HostException.Code.TIMEOUT, "the read of a listed piece failed");
   }
 
   /** A worker may be about to commit a piece above the fence, and a recoverable chunk can wait. */
@@ -86,27 +109,55 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
   /** Returns the location that the entry would have, or null if its chunk does not need it. */
   private @Nullable PieceLocation findLocation(InventoryEntry entry) {
     int chunkIndex = pass.adoptableChunks.findChunkIndex(entry.chunkId());
+    boolean unavailable = pass.adoptableChunks.isUnavailable(entry.chunkId());
     ClusterConfig config = pass.context.config();
+    HostStatus status = host.getStatus();
     if (chunkIndex < 0
         || entry.pieceIndex() >= config.toErasureScheme().getMaxPieces()
-        || !HostStatuses.isLive(host.getStatus())
-        || (host.getStatus().getDraining()
-            && !pass.adoptableChunks.isUnavailable(entry.chunkId()))) {
+        || (status.getDraining() && !unavailable)
+        || (status.getQuarantined() && !(unavailable && hasAdoptionRule()))) {
       return null;
     }
     ChunkRecord record =
         pass.shard.readChunks(ReadPurpose.RECONCILIATION, new int[] {chunkIndex}).getFirst();
-    if (record == null
-        || record.getChunkId() != entry.chunkId()
-        || record.getHostIdsList().contains(host.getStatus().getHostId())
-        || pass.shard.getHostTable().computeHealth(record) >= config.totalPieces()) {
+    if (record == null || record.getChunkId() != entry.chunkId()) {
       return null;
     }
-    var piece = new PieceLocation(pass.shard, chunkIndex, record, entry.pieceIndex(), host);
-    return piece.isLive() ? null : piece;
+    long liveMask = pass.shard.getHostTable().computeLiveMask(record);
+    if (Long.bitCount(liveMask) >= config.totalPieces() || !isHostUsable(record, liveMask)) {
+      return null;
+    }
+    if (!PieceMasks.containsIndex(liveMask, entry.pieceIndex())) {
+      return new PieceLocation(pass.shard, chunkIndex, record, entry.pieceIndex(), host);
+    }
+    if (unavailable && record.getHostIds(entry.pieceIndex()) != status.getHostId()) {
+      pass.context.duplicatePieces().addPiece(entry.chunkId(), entry.pieceIndex());
+    }
+    return null;
   }
 
-  private List<PieceLocation> verifyEntries(List<InventoryEntry> entries, HostDeadline deadline) {
+  /** Returns whether the record does not name the host, or can do without its piece there. */
+  private boolean isHostUsable(ChunkRecord record, long liveMask) {
+    int heldIndex = new ChunkLocations(record).findPieceIndex(host.getStatus().getHostId());
+    return heldIndex < 0
+        || (hasAdoptionRule()
+            && (!PieceMasks.containsIndex(liveMask, heldIndex)
+                || (Long.bitCount(liveMask) < pass.context.config().dataPieces()
+                    && pass.context
+                        .duplicatePieces()
+                        .containsPiece(record.getChunkId(), heldIndex))));
+  }
+
+  /** Returns whether the shard adopts on quarantined hosts, and on hosts that a record names. */
+  private boolean hasAdoptionRule() {
+    return pass.shard.getFeatureLevel() >= FeatureLevels.LEVEL_3;
+  }
+
+  /**
+   * Returns the locations of the entries that their chunks need, and takes them out of the trash.
+   */
+  private List<PieceLocation> restoreNeededPieces(
+      List<InventoryEntry> entries, HostDeadline deadline) {
     List<PieceLocation> pieces = new ArrayList<>();
     List<InventoryEntry> trashed = new ArrayList<>();
     for (InventoryEntry entry : entries) {
@@ -125,23 +176,7 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
               .restorePieces(
                   host, pass.shard.getShardId(), trashed, HostReconciliation.REQUEST_TIMEOUT));
     }
-    List<Verdict> verdicts =
-        PieceChecker.awaitVerdicts(pieces, piece -> checkPiece(piece, deadline));
-    if (verdicts.contains(Verdict.UNKNOWN)) {
-      throw new HostException(HostException.Code.TIMEOUT, "the read of a listed piece failed");
-    }
-    return IntStream.range(0, pieces.size())
-        .filter(i -> verdicts.get(i) == Verdict.VALID)
-        .mapToObj(pieces::get)
-        .toList();
-  }
-
-  /** An unavailable chunk cannot rebuild the location that it loses, so every byte is checked. */
-  private CompletableFuture<Verdict> checkPiece(PieceLocation piece, HostDeadline deadline) {
-    PieceChecker checker = pass.context.checker();
-    return pass.adoptableChunks.isUnavailable(piece.record().getChunkId())
-        ? checker.checkWholePiece(piece, deadline)
-        : checker.checkRandomFrame(piece, Priority.MAINTENANCE, deadline);
+    return pieces;
   }
 
   /**
@@ -174,7 +209,7 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
         proposed.stream().map(piece -> proposePiece(piece, epoch, retained.bootId())).toList();
     int adoptedCount =
         Rpcs.await(shard.commitRepairs(commits)).stream()
-            .mapToInt(Shard.RepairResult::replacedPieceCount)
+            .mapToInt(result -> Math.min(1, result.replacedPieceCount()))
             .sum();
     HostStatus status = shard.getHostTable().getStatus(host.getStatus().getHostId());
     if (adoptedCount == 0

@@ -3,13 +3,12 @@ package io.wimbrel.metadata.maintenance;
 import com.google.common.collect.Maps;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +49,14 @@ final class ReconciliationSchedule {
 
   private static final class Entry {
     HostVersion version = new HostVersion(HostRecord.getDefaultInstance());
+    HostStatus status = HostStatus.getDefaultInstance();
     @Nullable Outcome lastOutcome;
 
     /** The host is due until a pass that started at this sequence number or later completes it. */
     long requiredSequence;
+
+    /** The sequence number at which the host's last return or restart was observed. */
+    long returnSequence;
 
     long completedSequence;
     long dueNanos;
@@ -74,7 +77,6 @@ final class ReconciliationSchedule {
   }
 
   private final Map<Integer, Entry> entries = new HashMap<>();
-  private final Set<Integer> unlistedOfflineHostIds = new HashSet<>();
   private final LongSupplier clockNanos;
   private long sequence;
   private long observationNanos;
@@ -84,26 +86,22 @@ final class ReconciliationSchedule {
     observationNanos = clockNanos.getAsLong();
   }
 
-  /** Follows the host records. Returns whether a host went offline before its first listing. */
-  synchronized boolean observeHosts(ClusterSnapshot snapshot) {
+  synchronized void observeHosts(ClusterSnapshot snapshot) {
     long elapsedNanos = clockNanos.getAsLong() - observationNanos;
     observationNanos += elapsedNanos;
     entries.keySet().removeIf(hostId -> snapshot.findHost(hostId) == null);
-    unlistedOfflineHostIds.retainAll(entries.keySet());
-    boolean unlistedHostLost = false;
     for (HostRecord host : snapshot.getHosts()) {
       Entry entry = getEntry(host);
       entry.dueNanos += entry.isDue() ? elapsedNanos : 0;
       var version = new HostVersion(host);
-      if (entry.version.reachable && !version.reachable && entry.completedSequence == 0) {
-        unlistedHostLost |= unlistedOfflineHostIds.add(host.getStatus().getHostId());
-      }
-      if (!version.equals(entry.version)) {
+      boolean returned = HostAudit.hasReturnedBetween(entry.status, host.getStatus());
+      if (returned || !version.equals(entry.version)) {
         entry.version = version;
         entry.requiredSequence = ++sequence;
       }
+      entry.returnSequence = returned ? sequence : entry.returnSequence;
+      entry.status = host.getStatus();
     }
-    return unlistedHostLost;
   }
 
   synchronized void requestHost(int hostId) {
@@ -172,11 +170,15 @@ final class ReconciliationSchedule {
         && entry.completedSequence >= entry.requiredSequence;
   }
 
-  /** Returns whether each of the hosts was reconciled in this term, or is overdue. */
-  synchronized boolean hasReconciledOnce(List<HostRecord> hosts) {
-    return hosts.stream()
-        .map(this::getEntry)
-        .allMatch(entry -> entry.completedSequence > 0 || entry.isOverdue());
+  /** Returns whether the host returned in this term, as of status, and was not listed since. */
+  synchronized boolean hasUnlistedReturn(HostStatus status) {
+    Entry entry = getEntry(status.getHostId());
+    return entry.completedSequence < entry.returnSequence
+        || HostAudit.hasReturnedBetween(entry.status, status);
+  }
+
+  synchronized boolean hasCompletedListing(int hostId) {
+    return getEntry(hostId).completedSequence > 0;
   }
 
   synchronized boolean isStarted(HostRecord host) {

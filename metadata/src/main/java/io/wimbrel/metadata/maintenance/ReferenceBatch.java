@@ -57,7 +57,7 @@ final class ReferenceBatch implements AutoCloseable {
             pass.adoptableChunks.offerChunk(
                 chunkIndex, record.getChunkId(), statuses.computeHealth(record));
             if (earlyExpiry != null) {
-              earlyExpiry.addChunk(record.getChunkId());
+              earlyExpiry.addChunk(record);
             }
             return true;
           });

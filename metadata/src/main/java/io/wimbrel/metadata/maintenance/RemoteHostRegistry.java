@@ -14,6 +14,7 @@ import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.time.Instant;
@@ -75,14 +76,13 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTranspor
   }
 
   @Override
-  public CompletableFuture<Long> countChunks(int shardId) {
+  public CompletableFuture<List<Long>> fetchHealthHistogram(int shardId) {
     return metadata
         .callShard(
             shardId,
             ShardHealthServiceGrpc.getGetShardStatusMethod(),
             ShardRequest.newBuilder().setShardId(shardId).build(),
             QUERY_TIMEOUT)
-        .thenApply(
-            status -> status.getHealthHistogramList().stream().mapToLong(Long::longValue).sum());
+        .thenApply(ShardStatus::getHealthHistogramList);
   }
 }

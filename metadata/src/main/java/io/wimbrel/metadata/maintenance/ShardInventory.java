@@ -1,15 +1,13 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.base.Throwables;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
-import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.WriteEpochs;
-import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.InventoryReport;
@@ -21,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +35,6 @@ final class ShardInventory implements ShardListener {
   /** Shorter than gc_interval_s, so that frequent leader changes cannot prevent collection. */
   private static final Duration FIRST_COLLECTION_DELAY = Duration.ofMinutes(10);
 
-  private static final Duration MIN_SEARCH_INTERVAL = Duration.ofSeconds(10);
-
   /** A scan or search is followed by a pause of this multiple of its duration. */
   static final int PAUSE_FACTOR = 4;
 
@@ -48,17 +44,18 @@ final class ShardInventory implements ShardListener {
   /** What a leader forgets when its term ends. Only schedule is shared between threads. */
   private final class TermState {
     final ReconciliationSchedule schedule = new ReconciliationSchedule(clockNanos);
+    final PieceSearch search = new PieceSearch(context, shard, schedule, clockNanos);
     final SpaceReclamation reclamation =
-        new SpaceReclamation(context, shard, schedule, earlyExpiryAlert, clockNanos);
+        new SpaceReclamation(
+            context,
+            shard,
+            schedule,
+            ShardInventory.this::isHostChecked,
+            earlyExpiryAlert,
+            clockNanos);
     long scanTimeNanos = clockNanos.getAsLong();
-    long searchTimeNanos = scanTimeNanos;
     long collectTimeNanos =
         scanTimeNanos + Math.min(FIRST_COLLECTION_DELAY.toNanos(), getIntervalNanos());
-
-    /** The hash of the unavailable chunks for which all inventories were last requested. */
-    long searchedHash;
-
-    boolean searchRequired;
 
     /** The epoch to fence at collectTimeNanos, or 0 if it has yet to be started. */
     long pendingEpoch;
@@ -66,6 +63,7 @@ final class ShardInventory implements ShardListener {
 
   private final MaintenanceContext context;
   private final Shard shard;
+  private final Predicate<HostStatus> auditCheck;
   private final LongSupplier clockNanos;
   private final EarlyExpiryAlert earlyExpiryAlert;
 
@@ -74,7 +72,13 @@ final class ShardInventory implements ShardListener {
 
   private volatile TermState term;
 
-  ShardInventory(MaintenanceContext context, Shard shard, LongSupplier clockNanos) {
+  /** The thread-safe auditCheck tests whether the auditor trusts a host. */
+  ShardInventory(
+      MaintenanceContext context,
+      Shard shard,
+      Predicate<HostStatus> auditCheck,
+      LongSupplier clockNanos) {
+    this.auditCheck = auditCheck;
     this.context = context;
     this.shard = shard;
     this.clockNanos = clockNanos;
@@ -100,15 +104,23 @@ final class ShardInventory implements ShardListener {
     return term.schedule;
   }
 
+  /**
+   * Returns whether the host's pieces can justify giving up another piece: it is not suspect, and
+   * was listed in this term and audited, both since its last return. Thread-safe.
+   */
+  boolean isHostChecked(HostStatus status) {
+    ReconciliationSchedule schedule = getSchedule();
+    return auditCheck.test(status)
+        && schedule.hasCompletedListing(status.getHostId())
+        && !schedule.hasUnlistedReturn(status);
+  }
+
   /** Starts to reconcile the hosts that need it, and waits for none. Call it from one thread. */
   void reconcileDueHosts() {
     TermState state = term;
     boolean leader = shard.isLeader();
     if (leader) {
-      ClusterSnapshot snapshot = context.cluster().getSnapshot();
-      // Restored metadata shows hosts as online whose pieces have since been moved.
-      state.searchRequired |=
-          state.schedule.observeHosts(snapshot) && snapshot.getRestoreVersion() > 0;
+      state.schedule.observeHosts(context.cluster().getSnapshot());
     }
     context.updateHostAlert(
         "reconciliation_overdue",
@@ -116,55 +128,11 @@ final class ShardInventory implements ShardListener {
         leader ? state.schedule.listOverdueHostIds() : List.of(),
         "are online but have not been reconciled with " + getAlertSubject());
     if (leader) {
-      requestSearchIfDue(state);
+      if (clockNanos.getAsLong() - state.scanTimeNanos >= 0) {
+        state.search.requestSearchIfDue();
+      }
       startReconciliation(state);
     }
-  }
-
-  /** Searches all inventories when an unavailable chunk or its live pieces have changed. */
-  private void requestSearchIfDue(TermState state) {
-    long startNanos = clockNanos.getAsLong();
-    if (startNanos - state.searchTimeNanos < 0 || startNanos - state.scanTimeNanos < 0) {
-      return;
-    }
-    // Until the shard has applied an outage, its chunks appear to need no piece.
-    if (state.searchRequired && !hasAppliedHostStatuses()) {
-      return;
-    }
-    long hash = hashUnavailableChunks();
-    long pauseNanos = (PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
-    if (state.searchRequired || (hash != 0 && hash != state.searchedHash)) {
-      state.schedule.requestAllHosts();
-      pauseNanos = Math.max(pauseNanos, MIN_SEARCH_INTERVAL.toNanos());
-    }
-    state.searchRequired = false;
-    state.searchedHash = hash;
-    state.searchTimeNanos = startNanos + pauseNanos;
-  }
-
-  private boolean hasAppliedHostStatuses() {
-    long eventSequence = shard.getHostTable().getEventSequence();
-    return context.cluster().getSnapshot().getHosts().stream()
-        .allMatch(host -> host.getStatus().getEventSequence() <= eventSequence);
-  }
-
-  /** Returns 0 if there are none. The hash does not depend on the order of the chunks. */
-  private long hashUnavailableChunks() {
-    var sum = new AtomicLong();
-    var statuses = shard.getHostTable();
-    ChunkRecords.visitChunks(
-        shard,
-        ReadPurpose.RECONCILIATION,
-        shard.callLocked(health -> health.listUnavailableIndexes()),
-        (record, _) ->
-            sum.addAndGet(
-                Hashing.murmur3_128()
-                    .newHasher()
-                    .putBytes(record.toByteArray())
-                    .putLong(statuses.computeLiveMask(record))
-                    .hash()
-                    .asLong()));
-    return sum.get();
   }
 
   private void startReconciliation(TermState state) {

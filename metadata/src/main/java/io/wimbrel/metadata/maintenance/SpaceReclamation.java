@@ -3,10 +3,12 @@ package io.wimbrel.metadata.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.metadata.shard.SurplusPieces;
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +38,12 @@ final class SpaceReclamation {
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(2);
 
+  /** Freeing can become possible while a host's space stays the same, so passes never stop. */
+  private static final Duration MIN_IDLE_RETRY_DELAY = Duration.ofSeconds(8);
+
+  /** Passes that free nothing are at least this multiple of a scan's duration apart. */
+  private static final int IDLE_PAUSE_FACTOR = 100;
+
   private static final class LowHost {
     final long sinceNanos;
     HostSpace attemptedSpace;
@@ -43,15 +55,24 @@ final class SpaceReclamation {
       sinceNanos = nowNanos;
       retryTimeNanos = nowNanos;
     }
+
+    void resetBackoff() {
+      retryTimeNanos -= Math.max(0, retryDelayNanos - MIN_RETRY_DELAY.toNanos());
+      retryDelayNanos = 0;
+    }
   }
 
   private final MaintenanceContext context;
   private final Shard shard;
   private final ReconciliationSchedule schedule;
+  private final Predicate<HostStatus> hostCheck;
   private final EarlyExpiryAlert alert;
   private final LongSupplier clockNanos;
   private final Map<Integer, LowHost> lowHosts = new HashMap<>();
+  private final AtomicBoolean fenceRequested = new AtomicBoolean();
   private long scanTimeNanos;
+  private long scanDurationNanos;
+  private boolean repairStarved;
 
   /** The epoch to fence at fenceTimeNanos, or 0. */
   private long pendingEpoch;
@@ -62,57 +83,53 @@ final class SpaceReclamation {
       MaintenanceContext context,
       Shard shard,
       ReconciliationSchedule schedule,
+      Predicate<HostStatus> hostCheck,
       EarlyExpiryAlert alert,
       LongSupplier clockNanos) {
+    this.hostCheck = hostCheck;
     this.alert = alert;
     this.context = context;
     this.shard = shard;
     this.schedule = schedule;
     this.clockNanos = clockNanos;
     scanTimeNanos = clockNanos.getAsLong();
-    fenceTimeNanos = scanTimeNanos;
   }
 
   /** Scans the chunk table if a host is due, and returns while the hosts are being collected. */
   void runStep() {
+    advanceFence();
+    boolean previouslyStarved = repairStarved;
+    repairStarved = !lowHosts.isEmpty() && isUrgentRepairStarved();
+    if (repairStarved && !previouslyStarved) {
+      lowHosts.values().forEach(LowHost::resetBackoff);
+    }
     long startNanos = clockNanos.getAsLong();
-    // Restored metadata overstates health until the hosts are reconciled. Trash that looks
-    // redundant on one host may be all that remains of its chunk.
-    if (startNanos - scanTimeNanos < 0
-        || (context.cluster().getSnapshot().getRestoreVersion() > 0
-            && !schedule.hasReconciledOnce(context.cluster().listReachableHosts()))) {
+    if (startNanos - scanTimeNanos < 0) {
       return;
     }
     List<HostRecord> hosts = selectDueHosts(startNanos);
     if (hosts.isEmpty()) {
       return;
     }
-    var surplus = new SurplusPieces(shard, context.config().totalPieces());
-    Set<Integer> escalatedHostIds = new HashSet<>();
-    for (HostRecord host : hosts) {
-      int hostId = host.getStatus().getHostId();
-      Rpcs.await(
-          surplus.releasePieces(
-              hostId,
-              shard.callLocked(health -> health.listHostChunks(hostId, 0, Integer.MAX_VALUE))));
-      if (startNanos - requireNonNull(lowHosts.get(hostId)).sinceNanos
-          >= ESCALATION_DELAY.toNanos()) {
-        escalatedHostIds.add(hostId);
-      }
-    }
+    Set<Integer> escalatedHostIds =
+        hosts.stream()
+            .map(host -> host.getStatus().getHostId())
+            .filter(hostId ->
+                repairStarved
+                    && startNanos - requireNonNull(lowHosts.get(hostId)).sinceNanos
+                        >= ESCALATION_DELAY.toNanos())
+            .collect(Collectors.toSet());
     var options =
         InventoryPass.Options.createFullPass(
-            shard, InventoryPassRequest.Mode.COLLECT, advanceFence(), 0);
+            shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
+    var expiry = new EarlyExpiry(context, shard, escalatedHostIds, hostCheck, alert);
     var _ =
-        new InventoryPass(
-                context,
-                shard,
-                schedule,
-                options,
-                hosts,
-                new EarlyExpiry(context, shard, escalatedHostIds, alert))
+        new InventoryPass(context, shard, schedule, options, hosts, expiry)
             .startScanningPass()
             .whenComplete((report, error) -> {
+              if (expiry.isFenceRequested()) {
+                fenceRequested.set(true);
+              }
               if (error == null) {
                 LOG.info(
                     "Shard {} freed {} bytes on {} hosts that are low on space",
@@ -123,12 +140,44 @@ final class SpaceReclamation {
                 LOG.warn("Shard {} failed to free space: {}", shard.getShardId(), error.toString());
               }
             });
-    scanTimeNanos =
-        startNanos + (ShardInventory.PAUSE_FACTOR + 1) * (clockNanos.getAsLong() - startNanos);
+    scanDurationNanos = clockNanos.getAsLong() - startNanos;
+    scanTimeNanos = startNanos + (ShardInventory.PAUSE_FACTOR + 1) * scanDurationNanos;
+  }
+
+  /**
+   * Returns whether some shard has a chunk at risk, while too few hosts have space to make every
+   * chunk safe. A host's claim about its own space therefore costs no backup a piece.
+   */
+  private boolean isUrgentRepairStarved() {
+    ClusterConfig config = context.config();
+    long targetCount =
+        context.cluster().listReachableHosts().stream()
+            .filter(host ->
+                HostStatuses.acceptsPieces(host.getStatus()) && !HostSpace.of(host).isCritical())
+            .count();
+    if (targetCount >= config.minUploadPieces()) {
+      return false;
+    }
+    return IntStream.range(0, config.shardCount())
+        .mapToObj(shardId ->
+            context.cluster().fetchHealthHistogram(shardId).exceptionally(_ -> List.of()))
+        .toList()
+        .stream()
+        .flatMap(histogram ->
+            Rpcs.await(histogram).stream()
+                .limit(config.minUploadPieces())
+                .skip(config.dataPieces()))
+        .anyMatch(chunkCount -> chunkCount > 0);
   }
 
   /** The delay between a host's passes doubles for as long as its space stays the same. */
   private List<HostRecord> selectDueHosts(long nowNanos) {
+    long maxDelayNanos =
+        Math.max(
+            MIN_IDLE_RETRY_DELAY.toNanos(),
+            Math.min(
+                IDLE_PAUSE_FACTOR * scanDurationNanos,
+                TimeUnit.SECONDS.toNanos(context.config().gcIntervalS())));
     List<HostRecord> dueHosts = new ArrayList<>();
     Set<Integer> lowHostIds = new HashSet<>();
     for (HostRecord host : context.cluster().listReachableHosts()) {
@@ -142,16 +191,11 @@ final class SpaceReclamation {
       LowHost state = lowHosts.computeIfAbsent(hostId, _ -> new LowHost(space, nowNanos));
       if (space.differsFrom(state.attemptedSpace, space.getReserveBytes() / 5)) {
         state.attemptedSpace = space;
-        state.retryTimeNanos -= Math.max(0, state.retryDelayNanos - MIN_RETRY_DELAY.toNanos());
-        state.retryDelayNanos = 0;
+        state.resetBackoff();
       }
       if (nowNanos - state.retryTimeNanos >= 0 && !schedule.isStarted(host)) {
         state.retryDelayNanos =
-            Math.max(
-                MIN_RETRY_DELAY.toNanos(),
-                Math.min(
-                    2 * state.retryDelayNanos,
-                    TimeUnit.SECONDS.toNanos(context.config().gcIntervalS())));
+            Math.clamp(2 * state.retryDelayNanos, MIN_RETRY_DELAY.toNanos(), maxDelayNanos);
         state.retryTimeNanos = nowNanos + state.retryDelayNanos;
         dueHosts.add(host);
       }
@@ -161,15 +205,16 @@ final class SpaceReclamation {
   }
 
   /**
-   * Returns the committed fence. A pass does not wait for writes; a later one fences their epoch.
+   * Starts an epoch if a pass needs a higher fence, and fences it once writes have had their time.
    */
-  private long advanceFence() {
-    if (clockNanos.getAsLong() - fenceTimeNanos < 0) {
-      return Rpcs.await(shard.fenceEpochs(0));
+  private void advanceFence() {
+    if (pendingEpoch == 0 && fenceRequested.getAndSet(false)) {
+      pendingEpoch = Rpcs.await(shard.advanceWriteEpoch());
+      fenceTimeNanos = clockNanos.getAsLong() + ShardInventory.FENCE_GRACE.toNanos();
+    } else if (pendingEpoch != 0 && clockNanos.getAsLong() - fenceTimeNanos >= 0) {
+      Rpcs.await(shard.fenceEpochs(pendingEpoch));
+      pendingEpoch = 0;
+      lowHosts.values().forEach(LowHost::resetBackoff);
     }
-    long fenceEpoch = Rpcs.await(shard.fenceEpochs(pendingEpoch));
-    pendingEpoch = Rpcs.await(shard.advanceWriteEpoch());
-    fenceTimeNanos = clockNanos.getAsLong() + ShardInventory.FENCE_GRACE.toNanos();
-    return fenceEpoch;
   }
 }

@@ -1,13 +1,17 @@
 package io.wimbrel.metadata.maintenance;
 
+import io.wimbrel.health.HealthView;
+import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The hosts whose pieces the auditor did not trust at its last step. It also judges later host
@@ -20,24 +24,66 @@ record UnverifiedHosts(ClusterSnapshot snapshot, Set<Integer> hostIds) {
   static final UnverifiedHosts ALL = new UnverifiedHosts(ClusterSnapshot.EMPTY, Set.of());
   static final String ALERT_NAME = "hosts_unverified";
   static final String PROBLEM =
-      "count as live but are suspect, or have passed no audit since they returned";
+      "count as live but are suspect, or were not checked since they returned";
 
   /** Ordinary churn leaves a far smaller fraction of the hosts unverified. */
   private static final int HOST_DIVISOR = 20;
 
-  /** Returns the unverified live hosts of statuses if they make health unknown, otherwise none. */
+  /** Returns the unverified live hosts of statuses if they are many, otherwise none. */
   List<Integer> listAlertedHosts(Collection<HostStatus> statuses, ClusterConfig config) {
-    List<HostStatus> live = statuses.stream().filter(HostStatuses::isLive).toList();
-    List<Integer> unverifiedIds =
-        live.stream().filter(this::isUnverified).map(HostStatus::getHostId).toList();
-    // The loss of at most marginCount hosts puts no repaired chunk at risk.
-    int marginCount = config.repairThreshold() + 1 - config.minUploadPieces();
-    return unverifiedIds.size() > Math.max(marginCount, live.size() / HOST_DIVISOR)
-        ? unverifiedIds
-        : List.of();
+    List<Integer> unverifiedIds = selectLiveHosts(statuses, this::isUnverified);
+    return exceedsLimit(unverifiedIds, statuses, config) ? unverifiedIds : List.of();
   }
 
-  private boolean isUnverified(HostStatus status) {
+  /**
+   * Returns the shard's live hosts that are unverified or await a listing after a return, if they
+   * are many or the shard is safe only with them. Otherwise returns none.
+   */
+  List<Integer> listAlertedHosts(ShardInventory inventory, ClusterConfig config) {
+    Shard shard = inventory.getShard();
+    return shard.callLocked(health -> {
+      Collection<HostStatus> statuses = shard.getHostTable().getStatuses();
+      List<Integer> unverifiedIds =
+          selectLiveHosts(
+              statuses,
+              status -> isUnverified(status) || inventory.getSchedule().hasUnlistedReturn(status));
+      return exceedsLimit(unverifiedIds, statuses, config)
+              || isSafeOnlyWith(unverifiedIds, health, config.minUploadPieces())
+          ? unverifiedIds
+          : List.of();
+    });
+  }
+
+  private static List<Integer> selectLiveHosts(
+      Collection<HostStatus> statuses, Predicate<HostStatus> filter) {
+    return statuses.stream()
+        .filter(HostStatuses::isLive)
+        .filter(filter)
+        .map(HostStatus::getHostId)
+        .toList();
+  }
+
+  private static boolean exceedsLimit(
+      List<Integer> unverifiedIds, Collection<HostStatus> statuses, ClusterConfig config) {
+    // The loss of at most marginCount hosts puts no repaired chunk at risk.
+    int marginCount = config.repairThreshold() + 1 - config.minUploadPieces();
+    long liveCount = statuses.stream().filter(HostStatuses::isLive).count();
+    return unverifiedIds.size() > Math.max(marginCount, liveCount / HOST_DIVISOR);
+  }
+
+  /** Reads the hosts' lists in the host index only if the least healthy chunk may need them. */
+  private static boolean isSafeOnlyWith(List<Integer> hostIds, HealthView health, int safeHealth) {
+    long[] histogram = health.getHistogram();
+    return !hasChunkBelow(histogram, safeHealth)
+        && hasChunkBelow(histogram, safeHealth + hostIds.size())
+        && hasChunkBelow(health.computeImpact(hostIds, 0).histogram(), safeHealth);
+  }
+
+  private static boolean hasChunkBelow(long[] histogram, int health) {
+    return Arrays.stream(histogram).limit(health).anyMatch(count -> count > 0);
+  }
+
+  boolean isUnverified(HostStatus status) {
     HostRecord observed = snapshot.findHost(status.getHostId());
     if (observed == null) {
       // A host that was registered after the step has no earlier pieces.

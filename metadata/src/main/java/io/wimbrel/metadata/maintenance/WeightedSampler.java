@@ -15,7 +15,8 @@ import java.util.concurrent.ThreadLocalRandom;
 final class WeightedSampler {
   static final int SAMPLES_PER_VISIT = 9;
 
-  private record ShardSamples(AuditSampler sampler, double samplesPerVisit) {}
+  private record ShardSamples(
+      AuditSampler sampler, double samplesPerVisit, double samplesPerReturn) {}
 
   private final MaintenanceContext context;
   private List<Shard> sampledShards = List.of();
@@ -50,10 +51,13 @@ final class WeightedSampler {
       double sampleCount =
           SAMPLES_PER_VISIT
               * Math.min(1, shard.countChunks() / (double) Math.max(1, totalChunkCount));
+      double returnSampleCount =
+          SAMPLES_PER_VISIT
+              * Math.min(1, shard.countChunks() / (double) Math.max(1, ledChunkCount));
       var sampler =
           new AuditSampler(
-              shard, hostCount, (int) Math.ceil(sampleCount), context.config().totalPieces());
-      drawn.add(new ShardSamples(sampler, sampleCount));
+              shard, hostCount, (int) Math.ceil(returnSampleCount), context.config().totalPieces());
+      drawn.add(new ShardSamples(sampler, sampleCount, returnSampleCount));
     }
     samples = drawn;
     sampledShards = ledShards;
@@ -61,11 +65,12 @@ final class WeightedSampler {
     sampleTimeNanos = nowNanos;
   }
 
-  List<PieceLocation> drawSamples(HostRecord host) {
+  /** Each node judges a return by its own samples alone, so it then draws a whole visit's. */
+  List<PieceLocation> drawSamples(HostRecord host, boolean returned) {
     List<PieceLocation> pieces = new ArrayList<>();
     double remainder = ThreadLocalRandom.current().nextDouble();
     for (ShardSamples shard : samples) {
-      remainder += shard.samplesPerVisit;
+      remainder += returned ? shard.samplesPerReturn : shard.samplesPerVisit;
       int count = (int) remainder;
       remainder -= count;
       if (count > 0) {

@@ -62,6 +62,11 @@ final class PieceCommands {
     List<RepairCommit> commits = command.getCommitsList();
     var records = readRecords(purpose, commits.stream().mapToInt(RepairCommit::getChunkIndex));
     List<Shard.RepairResult> results = new ArrayList<>(commits.size());
+    var parameters =
+        new ChunkRules.Parameters(
+            context.counters.getDataPieces(),
+            context.counters.getTotalPieces(),
+            context.getFeatureLevel());
     for (RepairCommit commit : commits) {
       int chunkIndex = commit.getChunkIndex();
       ChunkRecord record = records.get(chunkIndex);
@@ -76,13 +81,7 @@ final class PieceCommands {
       ChunkRecord.Builder builder = record.toBuilder();
       long pieceMask =
           context.acceptsEpoch(commit.getEpoch())
-              ? ChunkRules.replacePieces(
-                  context.hosts,
-                  builder,
-                  commit.getReplacementsList(),
-                  context.counters.getTotalPieces(),
-                  ChunkRules.computeMaxPieces(
-                      context.counters.getTotalPieces(), context.getFeatureLevel()))
+              ? ChunkRules.replacePieces(context.hosts, builder, commit, parameters)
               : 0;
       if (pieceMask != 0) {
         ChunkRecord repaired = builder.build();
@@ -91,7 +90,10 @@ final class PieceCommands {
         if (new ChunkLocations(repaired).hasAnyHost(pieceMask)) {
           countCommit(commit, repaired, command.getCompletedHealth());
         }
-        record = repaired;
+        record =
+            parameters.usesAdoptionRule(commit)
+                ? markVerified(chunkIndex, repaired, pieceMask)
+                : repaired;
       }
       records.put(chunkIndex, record);
       context.deferHealthUpdate(health ->
@@ -101,6 +103,16 @@ final class PieceCommands {
     }
     traceReplacements();
     return results;
+  }
+
+  /** An adopted piece was read whole, so it is live on a quarantined host too. */
+  private ChunkRecord markVerified(int chunkIndex, ChunkRecord record, long pieceMask) {
+    long quarantinedMask =
+        new ChunkLocations(record)
+            .selectPieces(hostId -> context.hosts.getStatus(hostId).getQuarantined());
+    long verifiedMask = record.getVerifiedMask() | (pieceMask & quarantinedMask);
+    return updateMarks(
+        chunkIndex, record, record.toBuilder().setVerifiedMask(verifiedMask).build());
   }
 
   private void countCommit(RepairCommit commit, ChunkRecord repaired, int completedHealth) {

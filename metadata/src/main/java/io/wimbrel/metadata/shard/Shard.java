@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.RepairCommit;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,11 @@ public interface Shard {
   CompletableFuture<List<RepairResult>> commitRepairs(List<RepairCommit> commits);
 
   CompletableFuture<Void> reportPieces(List<PieceReport> reports);
+
+  /** Returns an upper bound of the time since any running download fetched its first records. */
+  default Duration getOldestDownloadAge() {
+    return Duration.ZERO;
+  }
 
   /** Returns the applied epoch that piece writes must carry. Needs no lock. */
   long getWriteEpoch();

@@ -16,22 +16,19 @@ import org.jspecify.annotations.Nullable;
 /** Removes pieces from the records of chunks that have more than totalPieces live pieces. */
 public record SurplusPieces(Shard shard, int totalPieces) {
   /**
-   * Releases the host's pieces of those chunks that keep totalPieces live pieces and their spread
-   * over providers without them, and returns their count. Collection can then delete them. Reads
-   * only records that have a surplus.
+   * Releases the host's pieces of those chunks that keep totalPieces live, checked pieces and their
+   * spread over providers without them, and returns their count. Collection can then delete them.
+   * Reads only records that have a surplus.
    */
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
-    int[] candidates =
-        shard.callLocked(health ->
-            Arrays.stream(chunkIndexes)
-                .filter(index -> hasSurplus(health, index, totalPieces))
-                .toArray());
+    int[] candidates = selectChunks(chunkIndexes);
     if (candidates.length == 0) {
       return CompletableFuture.completedFuture(0);
     }
     List<@Nullable ChunkRecord> records =
         shard.readChunks(ReadPurpose.GARBAGE_COLLECTION, candidates);
-    var providers = new ProviderRules(shard.getHostTable(), totalPieces);
+    HostStatusTable hosts = shard.getHostTable();
+    var providers = new ProviderRules(hosts, totalPieces);
     int cap = shard.callLocked(health -> health.getProviderSpread().configuredCap());
     var commits = new ArrayList<RepairCommit>();
     for (int i = 0; i < candidates.length; i++) {
@@ -40,14 +37,18 @@ public record SurplusPieces(Shard shard, int totalPieces) {
         continue;
       }
       long pieceMask = new ChunkLocations(record).selectPieces(holderId -> holderId == hostId);
-      if (providers.keepsSpreadWithout(record, pieceMask, cap)) {
+      long keptMask =
+          hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record) & ~pieceMask;
+      long uncheckedMask = shard.computeUncheckedMask(record);
+      if (Long.bitCount(keptMask & ~uncheckedMask) >= totalPieces
+          && providers.keepsSpreadWithout(record, pieceMask, cap)) {
         commits.add(
             RepairCommit.newBuilder()
                 .setAdoption(true)
                 .setChunkIndex(candidates[i])
                 .setChunkId(record.getChunkId())
                 .setEpoch(shard.getWriteEpoch())
-                .addAllReplacements(RepairTargets.createReleases(record, pieceMask))
+                .addAllReplacements(RepairTargets.createReleases(record, pieceMask, uncheckedMask))
                 .build());
       }
     }
@@ -55,6 +56,14 @@ public record SurplusPieces(Shard shard, int totalPieces) {
         .commitRepairs(commits)
         .thenApply(
             results -> results.stream().mapToInt(Shard.RepairResult::replacedPieceCount).sum());
+  }
+
+  /** Returns those of the chunks that have a surplus. Reads no record. */
+  public int[] selectChunks(int[] chunkIndexes) {
+    return shard.callLocked(health ->
+        Arrays.stream(chunkIndexes)
+            .filter(index -> hasSurplus(health, index, totalPieces))
+            .toArray());
   }
 
   static boolean hasSurplus(HealthView health, int chunkIndex, int totalPieces) {

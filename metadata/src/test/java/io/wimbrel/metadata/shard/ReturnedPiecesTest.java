@@ -122,9 +122,9 @@ class ReturnedPiecesTest extends ShardFixture {
     var record = shard.getFile("a").getChunks(0).getRecord();
 
     shard.commitRepair(
-        createCommit().addAllReplacements(RepairTargets.createReleases(record, 0b0011)));
+        createCommit().addAllReplacements(RepairTargets.createReleases(record, 0b0011, 0)));
     shard.commitRepair(
-        createCommit().addAllReplacements(RepairTargets.createReleases(record, 0b1100)));
+        createCommit().addAllReplacements(RepairTargets.createReleases(record, 0b1100, 0)));
 
     assertThat(shard.getHostIds("a")).containsExactly(0, 2, 3, 4, 5, 6, 7, 8);
   }
@@ -138,6 +138,17 @@ class ReturnedPiecesTest extends ShardFixture {
     assertThat(surplus.releasePieces(3, new int[] {0}).join()).isOne();
     assertThat(surplus.releasePieces(4, new int[] {0}).join()).isZero();
     assertThat(shard.getStatus().getRepairedChunks()).isOne();
+  }
+
+  @Test
+  void releaseDoesNotRelyOnUncheckedPieces() {
+    createSurplus();
+    var record = shard.getFile("a").getChunks(0).getRecord();
+
+    shard.commitRepair(
+        createCommit().addAllReplacements(RepairTargets.createReleases(record, 0b1100, 0b0001)));
+
+    assertThat(shard.getHostIds("a")).containsExactly(1, 2, 0, 4, 5, 6, 7, 8);
   }
 
   @Test
@@ -164,6 +175,29 @@ class ReturnedPiecesTest extends ShardFixture {
       follower.replayLog(shard);
       assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
     }
+  }
+
+  @Test
+  void adoptsOnARecordedHostOnlyFromLevel3AndKeepsItsLivePiece() {
+    shard.close();
+    shard = TestShard.createLeader(directory.resolve("level-2"), FeatureLevels.LEVEL_2);
+    storeChunk();
+    shard.reportPiece(shard.getFile("a").getChunks(0), 0, false);
+    adoptPiece(6, 1);
+    assertThat(shard.getHostIds("a")).containsExactly(1, 2, 3, 4, 5, 6);
+
+    shard.clusterFeatureLevel = FeatureLevels.LEVEL_3;
+    shard.setOnline(false, 12);
+    adoptPiece(6, 1);
+    adoptPiece(7, 2);
+    assertThat(shard.getHostIds("a")).containsExactly(0, 2, 3, 4, 5, 6, 1);
+    assertThat(shard.getHealth("a")).isEqualTo(TOTAL_PIECES);
+  }
+
+  private void adoptPiece(int pieceIndex, int hostId) {
+    RepairCommit.Builder commit = createCommit().setAdoption(true);
+    commit.addReplacementsBuilder().setPiece(shard.createPiece(pieceIndex, hostId));
+    shard.commitRepair(commit);
   }
 
   private void createSurplus() {
@@ -198,8 +232,7 @@ class ReturnedPiecesTest extends ShardFixture {
           .setPiece(shard.createPiece(indexes[i], targetHostIds[i]))
           .setReplacedHostId(new ChunkLocations(repair.getRecord()).getHostId(indexes[i]));
     }
-    commit.addAllReplacements(
-        RepairTargets.createReleases(repair.getRecord(), repair.getDrainingMask() & ~targetMask));
+    commit.addAllReplacements(RepairTargets.createReleases(repair, targetMask));
     var attempt = RepairAttempt.newBuilder().setCommit(commit);
     return coordinator
         .commitRepairs(CommitRepairsRequest.newBuilder().addAttempts(attempt).build())

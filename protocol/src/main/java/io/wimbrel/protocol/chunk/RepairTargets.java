@@ -30,20 +30,40 @@ public final class RepairTargets {
     for (int position = 0; position < repair.getPreferredIndexesCount(); position++) {
       mask = addLowestIndexes(mask, 1L << repair.getPreferredIndexes(position), targetHealth);
     }
-    return addLowestIndexes(mask, ~0L, targetHealth) & ~keptMask;
+    mask = addLowestIndexes(mask, ~0L, targetHealth);
+    // A draining piece is built again if only unchecked pieces would justify its release.
+    long checkedMask = mask & ~(keptMask & repair.getUncheckedMask());
+    return addLowestIndexes(checkedMask, repair.getDrainingMask(), targetHealth) & ~keptMask;
+  }
+
+  /**
+   * Returns the releases that complete a repair: those of the draining pieces that it did not
+   * build. They rely only on the pieces of builtMask, and on those that were live and checked at
+   * admission.
+   */
+  public static List<PieceReplacement> createReleases(BegunRepairOrBuilder repair, long builtMask) {
+    long checkedMask = builtMask | (repair.getLiveMask() & ~repair.getUncheckedMask());
+    return createReleases(repair.getRecord(), repair.getDrainingMask() & ~builtMask, ~checkedMask);
   }
 
   /**
    * Returns the replacements that remove the pieces of pieceMask from the record. The shard applies
-   * each only if the chunk has total_pieces other live pieces on hosts that are not draining.
+   * each only if the chunk has total_pieces other live pieces on hosts that are not draining, apart
+   * from those of uncheckedMask.
    */
-  public static List<PieceReplacement> createReleases(ChunkRecord record, long pieceMask) {
+  public static List<PieceReplacement> createReleases(
+      ChunkRecord record, long pieceMask, long uncheckedMask) {
     return Arrays.stream(PieceMasks.toIndexes(pieceMask))
         .mapToObj(pieceIndex ->
             PieceReplacement.newBuilder()
                 .setPiece(StoredPiece.newBuilder().setPieceIndex(pieceIndex))
                 .setReplacedHostId(record.getHostIds(pieceIndex))
+                .setUncheckedMask(uncheckedMask)
                 .build())
         .toList();
+  }
+
+  public static List<PieceReplacement> createReleases(ChunkRecord record, long pieceMask) {
+    return createReleases(record, pieceMask, 0);
   }
 }

@@ -4,6 +4,7 @@ import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
 
 /** Checks safe_replacement. It must see each event before the model applies it. */
 final class ReplacementCheck implements EventHandler {
@@ -44,15 +45,30 @@ final class ReplacementCheck implements EventHandler {
   public void handleChange(ShardModel shard, ShardChange change, long time) {
     for (Replacement replacement :
         Replacement.listReplacements(shard, change.getPiecesReplaced())) {
-      if (replacement.releasedMask() != 0) {
+      if (replacement.releasedMask() != 0 && !isDisplacement(replacement)) {
         checkRelease(replacement);
       }
       for (int piece = 0; piece < replacement.newHostIds().size(); piece++) {
         if (replacement.newHostIds().getInt(piece) != 0) {
-          checkPiece(replacement.chunk(), replacement.newHostIds(), piece);
+          checkPiece(replacement, piece);
         }
       }
     }
+  }
+
+  /**
+   * Returns whether the only released piece gives way to a new piece on its own host, and is not a
+   * live piece of a recoverable chunk.
+   */
+  private boolean isDisplacement(Replacement replacement) {
+    ChunkModel chunk = replacement.chunk();
+    int piece = Long.numberOfTrailingZeros(replacement.releasedMask());
+    long liveCount =
+        IntStream.range(0, chunk.locations.length).filter(chunk::isRecordedLive).count();
+    return Long.bitCount(replacement.releasedMask()) == 1
+        && chunk.locations[piece] != null
+        && replacement.newHostIds().contains(chunk.getHostId(piece))
+        && (!chunk.isRecordedLive(piece) || liveCount < model.parameters.getDataPieces());
   }
 
   private void checkRelease(Replacement replacement) {
@@ -109,7 +125,9 @@ final class ReplacementCheck implements EventHandler {
     return host == null ? 0 : host.status.getProviderId();
   }
 
-  private void checkPiece(ChunkModel chunk, IntList newHostIds, int piece) {
+  private void checkPiece(Replacement replacement, int piece) {
+    ChunkModel chunk = replacement.chunk();
+    IntList newHostIds = replacement.newHostIds();
     findings.countChecks(Rule.SAFE_REPLACEMENT, 1);
     int hostId = newHostIds.getInt(piece);
     if (!chunk.copies.isConfirmed(hostId, piece)) {
@@ -135,7 +153,9 @@ final class ReplacementCheck implements EventHandler {
     for (int other = 0; other < newHostIds.size(); other++) {
       int otherHostId =
           newHostIds.getInt(other) == 0 ? chunk.getHostId(other) : newHostIds.getInt(other);
-      if (other != piece && otherHostId == hostId) {
+      if (other != piece
+          && otherHostId == hostId
+          && !ChunkModel.hasBit(replacement.releasedMask(), other)) {
         findings.addViolation(
             Rule.SAFE_REPLACEMENT,
             "pieces %d and %d of %s are both on host %d",

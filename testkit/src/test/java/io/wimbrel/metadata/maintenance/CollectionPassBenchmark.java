@@ -89,7 +89,8 @@ class CollectionPassBenchmark {
             .isEmpty();
       }
       var inventory =
-          new ShardInventory(createContext(directory, executor), shard, System::nanoTime);
+          new ShardInventory(
+              createContext(directory, executor), shard, _ -> true, System::nanoTime);
 
       long startNanos = System.nanoTime();
       Duration startCpuTime = getCpuTime();
@@ -140,7 +141,8 @@ class CollectionPassBenchmark {
         directory,
         executor,
         new InventorySlots(System::nanoTime),
-        new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND));
+        new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND),
+        new DuplicatePieces());
   }
 
   /** The cursor is an index of offsets. */

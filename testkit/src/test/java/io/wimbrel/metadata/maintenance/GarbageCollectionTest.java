@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.NewChunk;
+import io.wimbrel.testkit.hosts.v1.HostFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -97,6 +98,13 @@ class GarbageCollectionTest {
     fixture.runPass(Mode.COLLECT, 0);
     assertThat(fixture.countStoredPieces()).isEqualTo(36);
     assertThat(fixture.countValidPieces()).isEqualTo(36);
+  }
+
+  @Test
+  void countsMissingPiecesThatAreAlreadyMarked() {
+    fixture.injectFault(1, HostFault.Action.DROP_PIECES, 1);
+    assertThat(fixture.runPass(Mode.RECONCILE, 0).getMissingPieces()).isEqualTo(10);
+    assertThat(fixture.runPass(Mode.DRY_RUN, 0).getMissingPieces()).isEqualTo(10);
   }
 
   @Test

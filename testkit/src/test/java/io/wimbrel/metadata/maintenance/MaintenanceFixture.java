@@ -1,7 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -14,6 +16,7 @@ import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
@@ -48,7 +51,6 @@ import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import io.wimbrel.testkit.hosts.v1.HostState;
 import io.wimbrel.transfer.host.HostClient;
-import io.wimbrel.transfer.host.HostException;
 import io.wimbrel.transfer.host.InventoryClient;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.lang.reflect.Proxy;
@@ -62,14 +64,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -90,17 +88,6 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         String method, int hostId, List<Object> arguments);
   }
 
-  /** A response that times out on the simulated clock. A task that waits for it counts as idle. */
-  private final class StalledResponse extends CompletableFuture<Object> {
-    final long timeoutNanos = timeNanos.get() + TimeUnit.SECONDS.toNanos(25);
-
-    @Override
-    public boolean cancel(boolean mayInterrupt) {
-      stalledResponses.remove(this);
-      return super.cancel(mayInterrupt);
-    }
-  }
-
   final ClusterConfig config = createConfig();
   final AtomicLong timeNanos = new AtomicLong();
   final HostControlClient control;
@@ -112,29 +99,24 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   /** Runs with a host's id before a job contacts that host. */
   IntConsumer hostLookupListener = _ -> {};
 
-  /** The answer of the leader of shard 1, which is empty. */
+  /** The answer of the leader of shard 1. */
   Set<Integer> clearedByOtherLeader = Set.of(1, 2, 3, 4);
 
   volatile RequestInterceptor interceptor = (_, _, _) -> null;
 
   Optional<Duration> oldestBackupAge = Optional.empty();
+  Duration oldestDownloadAge = Duration.ZERO;
+  List<Long> otherShardHistogram = List.of(0L, 0L, 0L, 0L, 0L);
+
+  /** While set, the shard applies no host event until {@link #applyHostEvents}. */
+  boolean delaysHostEvents;
+
   Priority writePriority = Priority.CLIENT;
   Shard shard;
   ShardInventory inventory;
   Auditor auditor;
 
-  private final AtomicInteger taskCount = new AtomicInteger();
-  private final Queue<StalledResponse> stalledResponses = new ConcurrentLinkedQueue<>();
-
-  /** A task's reads run in its own thread, and share one timeout as concurrent reads do. */
-  @SuppressWarnings("ThreadLocalUsage")
-  private final ThreadLocal<StalledResponse> taskResponse =
-      ThreadLocal.withInitial(() -> {
-        var response = new StalledResponse();
-        stalledResponses.add(response);
-        return response;
-      });
-
+  private final SimulatedTasks tasks = new SimulatedTasks(timeNanos);
   private List<LongConsumer> jobs = List.of();
   private long restoreVersion;
 
@@ -177,9 +159,10 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             new AlertRegistry(),
             EventSink.DISABLED,
             directory,
-            this::startTask,
+            tasks,
             new InventorySlots(timeNanos::get),
-            new RecheckLimiter(Integer.MAX_VALUE));
+            new RecheckLimiter(Integer.MAX_VALUE),
+            new DuplicatePieces());
     restoreBackup(0);
     // The node runs before the hosts register, so none of them counts as returned.
     snapshot =
@@ -207,15 +190,19 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     }
   }
 
+  void publishSpace(int hostId) {
+    HostSpace space = client.probeHost(getHost(hostId), TIMEOUT).join().space();
+    publishHost(
+        getHost(hostId).toBuilder()
+            .setStoredBytes(space.storedBytes())
+            .setTrashBytes(space.trashBytes())
+            .setFreeBytes(space.freeBytes()));
+  }
+
   /** Publishes the space of the host and reclaims it, once per simulated second. */
   void reclaimSpace(int hostId, int stepCount) {
     for (int step = 0; step < stepCount; step++) {
-      HostSpace space = client.probeHost(getHost(hostId), TIMEOUT).join().space();
-      publishHost(
-          getHost(hostId).toBuilder()
-              .setStoredBytes(space.storedBytes())
-              .setTrashBytes(space.trashBytes())
-              .setFreeBytes(space.freeBytes()));
+      publishSpace(hostId);
       timeNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
       inventory.reclaimSpace();
       awaitIdleTasks();
@@ -265,9 +252,13 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                   if (method.getName().equals("scanChunks")) {
                     scanListener.run();
                   }
-                  return method.invoke(replica, arguments);
+                  return method.getName().equals("getOldestDownloadAge")
+                      ? oldestDownloadAge
+                      : method.invoke(replica, arguments);
                 });
-    inventory = new ShardInventory(context, shard, timeNanos::get);
+    inventory =
+        new ShardInventory(context, shard, status -> auditor.isVerified(status), timeNanos::get);
+    shard.setHostVerifier(inventory::isHostChecked);
     shard.addListener(inventory);
     auditor = new Auditor(context, List.of(inventory), timeNanos.get());
     jobs =
@@ -290,12 +281,15 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     }
   }
 
-  /** Stores piece i of the chunk on hostIds[i], without committing it. */
+  /** Stores piece i of the chunk on hostIds[i] unless that is 0, without committing it. */
   NewChunk storeChunk(long chunkId, int length, int... hostIds) {
     byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
     ChunkCodec codec = codecs.createCodec(chunkId, salt, length);
-    byte[][] pieces = codec.encodePieces(new byte[length]);
-    codec.sealPieces(pieces, 0b1111);
+    byte[][] pieces =
+        Arrays.copyOf(
+            codec.encodePieces(new byte[length]), config.toErasureScheme().getMaxPieces());
+    assertThatNoException().isThrownBy(() -> codec.rebuildPieces(pieces, 0b0011, 0b10000));
+    codec.sealPieces(pieces, 0b11111);
     var chunk =
         NewChunk.newBuilder()
             .setChunkId(chunkId)
@@ -303,6 +297,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             .setLength(length)
             .setEpoch(shard.getWriteEpoch());
     IntStream.range(0, hostIds.length)
+        .filter(index -> hostIds[index] != 0)
         .mapToObj(index ->
             client
                 .writePiece(
@@ -364,7 +359,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     commit
                         .addReplacementsBuilder()
                         .setPiece(piece)
-                        .setReplacedHostId(record.getHostIds(piece.getPieceIndex())));
+                        .setReplacedHostId(
+                            new ChunkLocations(record).getHostId(piece.getPieceIndex())));
           }
           return true;
         });
@@ -431,9 +427,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   void runJobs(Duration duration, Duration interval) {
     for (long step = 0; step < duration.dividedBy(interval); step++) {
       long nowNanos = timeNanos.addAndGet(interval.toNanos());
-      while (!stalledResponses.isEmpty() && stalledResponses.element().timeoutNanos <= nowNanos) {
-        stalledResponses.remove().completeExceptionally(createTimeout());
-      }
+      tasks.expireResponses(nowNanos);
       for (LongConsumer job : jobs) {
         job.accept(nowNanos);
         awaitIdleTasks();
@@ -450,16 +444,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
           }
           return method.equals("readPiece")
               ? createStalledResponse()
-              : CompletableFuture.failedFuture(createTimeout());
+              : CompletableFuture.failedFuture(SimulatedTasks.createTimeout());
         };
   }
 
   CompletableFuture<?> createStalledResponse() {
-    return taskResponse.get();
-  }
-
-  private static HostException createTimeout() {
-    return new HostException(HostException.Code.TIMEOUT, "injected");
+    return tasks.createStalledResponse();
   }
 
   InventoryReport runPass(InventoryPassRequest.Mode mode, long maxPieces) {
@@ -475,23 +465,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     return context.alerts().listAlerts().stream().map(Alert::getName).toList();
   }
 
-  private void startTask(Runnable task) {
-    taskCount.incrementAndGet();
-    Thread.startVirtualThread(() -> {
-      try {
-        task.run();
-      } finally {
-        taskCount.decrementAndGet();
-      }
-    });
-  }
-
   void awaitIdleTasks() {
-    long startNanos = System.nanoTime();
-    while (taskCount.get() > stalledResponses.size()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
-      LockSupport.parkNanos(100_000);
-    }
+    tasks.awaitIdleTasks();
   }
 
   @Override
@@ -520,6 +495,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     var status = host.getStatusBuilder();
     status.setOnline(change.hasOnline() ? change.getOnline() : status.getOnline());
     status.setBootId(change.hasBootId() ? change.getBootId() : status.getBootId());
+    status.setFull(change.hasFull() ? change.getFull() : status.getFull());
     status.setQuarantined(
         change.hasQuarantined() ? change.getQuarantined() : status.getQuarantined());
     publishHost(
@@ -530,8 +506,9 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> countChunks(int shardId) {
-    return CompletableFuture.completedFuture(0L);
+  public CompletableFuture<List<Long>> fetchHealthHistogram(int shardId) {
+    return CompletableFuture.completedFuture(
+        shardId == 0 ? Longs.asList(getHistogram()) : otherShardHistogram);
   }
 
   private CompletableFuture<ShardResult> commitCommand(
@@ -544,10 +521,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   @Override
   public void close() {
-    interceptor = (_, _, _) -> CompletableFuture.failedFuture(createTimeout());
-    while (!stalledResponses.isEmpty()) {
-      stalledResponses.remove().completeExceptionally(createTimeout());
-    }
+    interceptor = (_, _, _) -> CompletableFuture.failedFuture(SimulatedTasks.createTimeout());
+    tasks.expireResponses(Long.MAX_VALUE);
     awaitIdleTasks();
     stateMachine.close();
     client.close();
@@ -575,6 +550,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                 .addAllHosts(snapshot.getHosts())
                 .addHosts(host)
                 .build());
+    if (!delaysHostEvents) {
+      applyHostEvents();
+    }
+  }
+
+  void applyHostEvents() {
     replica.synchronizeHosts(snapshot).join();
   }
 

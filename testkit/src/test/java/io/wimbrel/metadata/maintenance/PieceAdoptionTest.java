@@ -3,16 +3,25 @@ package io.wimbrel.metadata.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
+import io.wimbrel.transfer.host.HostException;
+import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceAdoptionTest {
   @AutoClose private final MaintenanceFixture fixture;
@@ -99,6 +108,140 @@ class PieceAdoptionTest {
     earlierBoot.getStatusBuilder().setBootId(2);
     assertThat(trashFirstPiece(earlierBoot.build(), fence + 1)).isEmpty();
     assertThat(trashFirstPiece(fixture.getHost(5), fence + 1)).hasSize(1);
+  }
+
+  @Test
+  void adoptsAnotherPieceOfAHostWhoseRecordedPieceIsLost() {
+    fixture.injectFault(1, Action.DROP_PIECES, 1);
+    fixture.storeChunk(1, 100, 0, 0, 1);
+    fixture.setOnline(false, 3, 4);
+    fixture.runPass(Mode.RECONCILE, 0);
+    fixture.reconcileHosts();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 1, 0, 0);
+  }
+
+  @Test
+  void adoptsPiecesOfAQuarantinedHostForAnUnavailableChunk() {
+    fixture.storeChunk(1, 100, 5);
+    fixture.updateHost(HostChange.newBuilder().setHostId(5).setQuarantined(true).build());
+    fixture.setOnline(false, 1, 2, 3);
+    fixture.reconcileHosts();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 1, 0, 0);
+  }
+
+  @Test
+  void exchangesALivePieceThatAnotherHostCanSupply() {
+    fixture.storeChunk(1, 100, 5, 1);
+    fixture.setOnline(false, 2, 3, 4);
+    fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 1, 0, 0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "A record names each host once", withExceptions = AssertionError.class)
+  void recoversAChunkFromTwoPiecesOnOneHost() {
+    fixture.storeChunk(1, 100, 0, 1);
+    fixture.setOnline(false, 2, 3, 4);
+    fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
+    assertThat(fixture.shard.countUnavailableChunks()).isZero();
+  }
+
+  @Test
+  void keepsTheLocationOfAnIntactPieceIfOneFrameOfItsCopyIsDamaged() {
+    assertThat(fixture.commitFile("large", fixture.storeChunk(2, 400_000, 1, 2, 3, 4))).isEmpty();
+    fixture.storeChunk(1, 100, 5);
+    fixture.storeChunk(2, 400_000, 6);
+    fixture.setOnline(false, 1);
+    fixture.shard.fenceEpochs(fixture.shard.advanceWriteEpoch().join()).join();
+    // Only a read of the whole piece sees the damage.
+    fixture.interceptor =
+        (method, hostId, arguments) ->
+            method.equals("readPiece") && hostId == 6 && (int) arguments.get(3) > 200_000
+                ? CompletableFuture.completedFuture(new byte[(int) arguments.get(3)])
+                : null;
+    assertThat(fixture.runPass(Mode.RECONCILE, 0).getAdoptedPieces()).isOne();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 1, 1);
+  }
+
+  @Test
+  void adoptsTheOtherPiecesOfAHostThatFailsOneRead() {
+    fixture.saveFiles(2, 2);
+    fixture.storeChunk(1, 100, 5);
+    fixture.storeChunk(2, 100, 5);
+    fixture.interceptor =
+        (method, hostId, arguments) ->
+            method.equals("readPiece") && arguments.contains(new PieceKey(0, 1, 0))
+                ? CompletableFuture.failedFuture(
+                    new HostException(HostException.Code.TIMEOUT, "injected"))
+                : null;
+    fixture.setOnline(false, 1, 2, 3);
+    fixture.reconcileHosts();
+    assertThat(fixture.getHistogram()).containsExactly(0, 1, 1, 0, 0);
+  }
+
+  @Test
+  void searchesAgainWhileAChunkStaysUnavailable() {
+    fixture.storeChunk(1, 100, 0, 5);
+    fixture.setOnline(false, 1, 2, 3);
+    fixture.interceptor =
+        (method, hostId, _) ->
+            method.equals("retainPieces")
+                ? CompletableFuture.completedFuture(
+                    new InventoryClient.InventoryPage(0, List.of(), 0))
+                : null;
+    fixture.reconcileHosts();
+    assertThat(fixture.shard.countUnavailableChunks()).isOne();
+    fixture.interceptor = (_, _, _) -> null;
+    fixture.reconcileHosts();
+    assertThat(fixture.shard.countUnavailableChunks()).isZero();
+  }
+
+  @Test
+  void selectsEveryUnavailableChunkInSomeSearch() {
+    assertThat(
+            IntStream.range(0, 200)
+                .flatMap(_ -> IntStream.of(AdoptableChunks.selectChunks(new int[] {0, 1, 2}, 1)))
+                .distinct())
+        .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void searchesAfterARestoreOnceTheShardHasAppliedTheOutage(boolean leaderChanges) {
+    restoreBeforeOutageIsApplied();
+    if (leaderChanges) {
+      fixture.setLeading(false);
+      fixture.setLeading(true);
+    }
+    fixture.reconcileHosts();
+    fixture.applyHostEvents();
+    fixture.reconcileHosts();
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 1);
+  }
+
+  @Test
+  void searchesAfterARestoreWhileTheShardLagsBehindChurn() {
+    restoreBeforeOutageIsApplied();
+    fixture.setOnline(false, 3);
+    for (int step = 0; step < 4; step++) {
+      fixture.applyHostEvents();
+      fixture.setOnline(step % 2 != 0, 8);
+      fixture.reconcileHosts();
+    }
+    assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 1, 0);
+  }
+
+  /** The restored record names hosts 1 to 4. Hosts 1 and 2 are dead; 5 and 6 have their pieces. */
+  private void restoreBeforeOutageIsApplied() {
+    int backup = fixture.createBackup();
+    fixture.setOnline(false, 1, 2);
+    assertThat(fixture.commitRepair(fixture.storeChunk(1, 100, 5, 6))).isEqualTo(2);
+    fixture.setOnline(true, 1, 2);
+    fixture.restoreBackup(backup);
+    fixture.stallRequests("listPieces", 1, 2);
+    fixture.reconcileHosts();
+    fixture.delaysHostEvents = true;
+    fixture.setOnline(false, 1, 2);
   }
 
   private List<InventoryEntry> trashFirstPiece(HostRecord host, long fenceEpoch) {

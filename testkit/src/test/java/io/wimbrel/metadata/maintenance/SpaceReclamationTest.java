@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.NewChunk;
-import io.wimbrel.protocol.v1.PieceReplacement;
-import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.nio.file.Path;
@@ -22,6 +20,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The small host has room for 20 pieces, so its repair reserve is one piece. */
 class SpaceReclamationTest {
@@ -38,6 +38,7 @@ class SpaceReclamationTest {
     long pieceBytes = fixture.control.listHosts().getFirst().getPieceBytes();
     fixture.addHosts(1, HostSpec.newBuilder().setCapacityBytes(20 * pieceBytes).build());
     fixture.oldestBackupAge = Optional.of(Duration.ofHours(1));
+    checkHosts();
   }
 
   @Test
@@ -78,12 +79,65 @@ class SpaceReclamationTest {
   }
 
   @Test
+  void keepsNeededTrashOnAFullHostWhileRepairHasOtherTargets() {
+    saveFiles(20);
+    deleteFiles(3, 4);
+    fixture.setOnline(false, 2, 3);
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+
+    assertThat(listChunkIds(true)).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void keepsNeededTrashOnFullHostsWhileNoChunkIsAtRisk() {
+    saveFiles(20);
+    deleteFiles(3, 4);
+    fillOtherHosts();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+
+    assertThat(listChunkIds(true)).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void deletesTheHighestPieceIndexFirstForAChunkAtRiskInAnotherShard() {
+    saveFiles(19);
+    assertThat(fixture.commitFile("file-20", fixture.storeChunk(20, 100, 1, 2, 3, SMALL_HOST_ID)))
+        .isEmpty();
+    deleteFiles(IntStream.rangeClosed(1, 20).toArray());
+    fillOtherHosts();
+    fixture.otherShardHistogram = List.of(0L, 0L, 1L, 0L, 0L);
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+
+    assertThat(listChunkIds(true)).hasSize(19).doesNotContain(20L);
+  }
+
+  @Test
+  void keepsTheTrashOfARunningDownload() {
+    saveFiles(19);
+    deleteFiles(3, 4);
+    fixture.oldestBackupAge = Optional.empty();
+    fixture.oldestDownloadAge = Duration.ofHours(1);
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 300);
+    assertThat(listChunkIds(true)).containsExactly(3L, 4L);
+
+    fixture.oldestDownloadAge = Duration.ZERO;
+    fixture.reclaimSpace(SMALL_HOST_ID, 10);
+    assertThat(listChunkIds(true)).isEmpty();
+  }
+
+  @Test
   void deletesOnlyTheOldestNeededTrashForRepairAndRaisesAnAlert() {
     saveFiles(20);
     deleteFiles(5);
     // Hosts record trash times in whole seconds.
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
     deleteFiles(1, 2, 3, 4, 6, 7);
+    fillOtherHosts();
+    fixture.setOnline(false, 2, 3);
     fixture.reclaimSpace(SMALL_HOST_ID, 1);
     assertThat(listChunkIds(true)).hasSize(7);
     fixture.timeNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
@@ -109,37 +163,40 @@ class SpaceReclamationTest {
   }
 
   @Test
-  void releasesAndDeletesASurplusPiece() {
-    saveFiles(20);
-    fixture.setOnline(false, SMALL_HOST_ID);
-    var piece =
-        StoredPiece.newBuilder()
-            .setPieceIndex(4)
-            .setHostId(5)
-            .setBootId(fixture.getHost(5).getStatus().getBootId());
-    var repair =
-        RepairCommit.newBuilder()
-            .setChunkIndex(1)
-            .setChunkId(1)
-            .setEpoch(fixture.shard.getWriteEpoch())
-            .addReplacements(PieceReplacement.newBuilder().setPiece(piece));
-    assertThat(
-            fixture
-                .shard
-                .commitRepairs(List.of(repair.build()))
-                .join()
-                .getFirst()
-                .replacedPieceCount())
-        .isOne();
-    fixture.setOnline(true, SMALL_HOST_ID);
-    fixture.reclaimSpace(SMALL_HOST_ID, 100);
+  void releasesASurplusPieceOnlyWhenItCanBeDeleted() {
+    createSurplus(SMALL_HOST_ID);
+    checkHosts();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 50);
+    assertThat(countSurplusPieces()).isOne();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 15);
+    assertThat(countSurplusPieces()).isZero();
     assertThat(listChunkIds(false)).hasSize(19).doesNotContain(1L);
     assertThat(listChunkIds(true)).isEmpty();
     assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
   }
 
-  @Test
-  void deletesNothingAfterARestoreUntilAllHostsAreReconciled() {
+  @ParameterizedTest
+  @ValueSource(strings = {"readPiece", "listPieces"})
+  void releasesNoPieceUntilAReturnedHostIsAuditedAndListed(String stalledMethod) {
+    fixture.stallRequests(stalledMethod, 2);
+    createSurplus(2);
+    fixture.shard.fenceEpochs(fixture.shard.advanceWriteEpoch().join()).join();
+    checkHosts();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 5);
+    assertThat(countSurplusPieces()).isOne();
+
+    fixture.stallRequests(stalledMethod);
+    fixture.runJobs(Duration.ofSeconds(40));
+    fixture.reclaimSpace(SMALL_HOST_ID, 1);
+    assertThat(listChunkIds(false)).hasSize(19).doesNotContain(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOnlyPiecesOfAChunkAfterARestore(boolean hostsOverdue) {
     saveFiles(19);
     int backup = fixture.createBackup();
     fixture.setOnline(false, 1);
@@ -150,12 +207,42 @@ class SpaceReclamationTest {
 
     // The restored record names host 1, so the piece on the small host looks redundant.
     fixture.restoreBackup(backup);
+    if (hostsOverdue) {
+      fixture.stallRequests("listPieces", 1, 2, 3);
+      fixture.reconcileHosts();
+      IntStream.range(0, 4).forEach(_ -> fixture.reconcileHosts());
+      assertThat(fixture.listAlertNames()).contains("reconciliation_overdue");
+    }
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
-    assertThat(listChunkIds(true)).containsExactly(1L, 100L);
+    assertThat(listChunkIds(true)).containsExactly(100L);
+
+    fixture.stallRequests("listPieces");
     fixture.reconcileHosts();
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
     assertThat(listChunkIds(false)).hasSize(20);
     assertThat(fixture.countValidPieces()).isEqualTo(80);
+  }
+
+  /** Fills the small host, and gives chunk 1 a fifth piece while absentHostId is offline. */
+  private void createSurplus(int absentHostId) {
+    saveFiles(20);
+    fixture.setOnline(false, absentHostId);
+    assertThat(fixture.commitRepair(fixture.storeChunk(1, 100, 0, 0, 0, 0, 5))).isOne();
+    fixture.setOnline(true, absentHostId);
+  }
+
+  private long countSurplusPieces() {
+    return fixture.shard.callLocked(health -> health.getSurplusPieceCount());
+  }
+
+  private void checkHosts() {
+    fixture.runJobs(Duration.ofSeconds(6));
+  }
+
+  private void fillOtherHosts() {
+    IntStream.range(1, SMALL_HOST_ID)
+        .forEach(hostId ->
+            fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setFull(true).build()));
   }
 
   private void saveFile(int chunkId, int firstHostId) {

@@ -114,13 +114,54 @@ class UntrustedHostTest {
     assertHostsBecomeVerified();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"readPiece", "listPieces"})
+  void reportsOneReturnedHostOnlyIfSafetyDependsOnIt(String stalledMethod) {
+    assertHostsBecomeVerified();
+    fixture.setOnline(false, 1);
+    fixture.stallRequests(stalledMethod, 1);
+    fixture.setOnline(true, 1);
+    fixture.runJobs(Duration.ofSeconds(6));
+    assertThat(hasUnverifiedAlert()).isFalse();
+
+    fixture.setOnline(false, 2);
+    assertThat(hasUnverifiedAlert()).isTrue();
+
+    fixture.stallRequests(stalledMethod);
+    fixture.runJobs(Duration.ofSeconds(30));
+    assertThat(hasUnverifiedAlert()).isFalse();
+  }
+
+  @Test
+  void distrustsAHostThatIgnoresReadsBeforeItIsSuspect() {
+    assertHostsBecomeVerified();
+    fixture.setOnline(false, 2);
+    fixture.stallRequests("readPiece", 1);
+    for (int step = 0; step < 120 && !hasUnverifiedAlert(); step++) {
+      fixture.runJobs(Duration.ofSeconds(1));
+    }
+    assertThat(hasUnverifiedAlert()).isTrue();
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isZero();
+  }
+
+  @Test
+  void auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks() {
+    fixture.otherShardHistogram = List.of(0L, 0L, 0L, 0L, 1_000_000L);
+    fixture.setOnline(false, 1);
+    fixture.injectFault(1, Action.CORRUPT, 1);
+    fixture.runJobs(HostAudit.ROUND_DURATION.plusSeconds(1));
+    fixture.setOnline(true, 1);
+    fixture.runJobs(Duration.ofSeconds(3));
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+  }
+
   private void assertHostsBecomeVerified() {
     fixture.runJobs(Duration.ofSeconds(6));
     assertThat(hasUnverifiedAlert()).isFalse();
   }
 
   private boolean hasUnverifiedAlert() {
-    return fixture.auditor.findUnverifiedAlert(fixture.shard.getHostTable()).isPresent();
+    return fixture.auditor.findUnverifiedAlert(fixture.inventory).isPresent();
   }
 
   @Test

@@ -125,6 +125,26 @@ final class AdoptionTest {
     history.assertViolations(Rule.CONSISTENT_HISTORY);
   }
 
+  @Test
+  void acceptsAdoptionThatDisplacesPieceOfUnavailableChunk() {
+    addChunk(9);
+    displaceFirstPiece();
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsAdoptionThatDisplacesLivePieceOfRecoverableChunk() {
+    addRecoveredChunk();
+    displaceFirstPiece();
+    history.assertViolations(Rule.SAFE_REPLACEMENT);
+  }
+
+  private void displaceFirstPiece() {
+    storePiece(1);
+    proposePiece(1);
+    history.commitReplacement(1, 1 | 1L << 29, List.of(0, 1));
+  }
+
   private void addChunk(int health) {
     history.addChunk(1, 25);
     history.commitOnline(health + 1, 25, false);
