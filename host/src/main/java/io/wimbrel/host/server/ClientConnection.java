@@ -5,8 +5,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.host.server.RequestMemory.Reservation;
+import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
+import io.wimbrel.protocol.piece.PayloadReceiver;
 import io.wimbrel.protocol.piece.PayloadSource;
 import io.wimbrel.protocol.piece.Session;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -25,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One accepted connection. It gives a sliced payload no credit until the process has memory for it.
- * It stops reading while there is no memory for an inline payload, too many requests are open, or
- * the client does not read its responses.
+ * One accepted connection. Until the process has memory for a sliced payload, it gives only
+ * keepalive credit. It stops reading while there is no memory for an inline payload, too many
+ * requests are open, or the client does not read its responses.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter implements Session.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
@@ -40,29 +43,51 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private static final int EXCHANGE_OVERHEAD_BYTES = 256;
   private static final int RETRY_MILLIS = 2;
 
+  /** A payload that waits for memory gets one byte of credit this often. */
+  private static final int PAYLOAD_CHECK_MILLIS = 1000;
+
+  /** Enough for longer than any client waits, and too few to complete a sliced payload. */
+  private static final int MAX_KEEPALIVE_BYTES = 1024;
+
+  /** A running client has given up its writes after this many checks without a byte. */
+  private static final long MAX_SILENT_CHECK_COUNT =
+      LinkScheduler.PROGRESS_TIMEOUT.toMillis() / PAYLOAD_CHECK_MILLIS;
+
+  /** A request whose sliced payload is incomplete. */
+  private static final class PendingPayload {
+    final Reservation reservation;
+    boolean admitted;
+    int keepaliveBytes;
+
+    PendingPayload(Reservation reservation) {
+      this.reservation = reservation;
+    }
+  }
+
   private final Channel channel;
   private final ServedHost host;
   private final ServerLimits limits;
+  private final Runnable authenticationListener;
   private final Session session;
   private final Long2ObjectMap<Exchange> exchanges = new Long2ObjectOpenHashMap<>();
 
-  /**
-   * The requests whose sliced payload is incomplete, with their memory; 0 while they wait for it.
-   */
-  private final Map<Long, Integer> reservationsBySequence = new HashMap<>();
-
+  private final Map<Long, PendingPayload> pendingPayloads = new HashMap<>();
   private final Queue<ByteBuf> input = new ArrayDeque<>(2);
 
   /** Memory reserved for the inline payload that is being received. */
-  private int frameReservation;
+  private @Nullable Reservation frameReservation;
 
   private long lastSequence;
   private boolean authenticated;
   private boolean receivedBytes;
   private boolean decoding;
+  private boolean payloadCheckScheduled;
+  private int silentCheckCount;
   private @Nullable Future<?> stallCheck;
 
-  ClientConnection(Channel channel, ServedHost host, ServerLimits limits) {
+  ClientConnection(
+      Channel channel, ServedHost host, ServerLimits limits, Runnable authenticationListener) {
+    this.authenticationListener = authenticationListener;
     this.channel = channel;
     this.host = host;
     this.limits = limits;
@@ -86,6 +111,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    silentCheckCount = 0;
     input.add((ByteBuf) message);
     if (input.size() == 1) {
       decodeInput();
@@ -99,9 +125,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
     input.forEach(ByteBuf::release);
     input.clear();
-    limits.inlineMemory().releaseBytes(frameReservation);
-    frameReservation = 0;
-    List.copyOf(reservationsBySequence.keySet()).forEach(this::cancelRequest);
+    if (frameReservation != null) {
+      frameReservation.releaseMemory();
+      frameReservation = null;
+    }
+    List.copyOf(pendingPayloads.keySet()).forEach(this::cancelRequest);
     exchanges.values().forEach(Exchange::cancelRequest);
     session.closeAllStreams();
   }
@@ -113,30 +141,37 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public FrameCodec.Admission admitFrame(Frame frame) {
-    if (frame.type() == Frame.Type.CANCEL || frameReservation > 0) {
-      return FrameCodec.Admission.ACCEPT;
+    if (frame.type() == Frame.Type.CANCEL || frameReservation != null) {
+      return getReservedAdmission();
     }
     if (!channel.isWritable()) {
       session.getWriter().flushFrames();
     }
     int openCount =
-        Math.max(
-            exchanges.size() + reservationsBySequence.size(), session.getSender().getStreamCount());
+        Math.max(exchanges.size() + pendingPayloads.size(), session.getSender().getStreamCount());
     if (openCount >= MAX_OPEN_EXCHANGES || !channel.isWritable()) {
       var _ = channel.eventLoop().schedule(this::decodeInput, RETRY_MILLIS, TimeUnit.MILLISECONDS);
       return FrameCodec.Admission.DEFER;
     }
-    int reservation = frame.isSliced() ? 0 : getReservation(frame);
-    if (reservation > 0 && !reserveMemory(frame, () -> resumeDecoding(reservation))) {
-      return FrameCodec.Admission.DEFER;
+    // Requests without a payload reserve nothing, so a slow disk does not delay probes.
+    if (frame.getInlineLength() > 0) {
+      frameReservation = reserveMemory(limits.inlineMemory(), frame, this::decodeInput);
     }
-    frameReservation = reservation;
-    return FrameCodec.Admission.ACCEPT;
+    return getReservedAdmission();
+  }
+
+  private FrameCodec.Admission getReservedAdmission() {
+    return frameReservation == null || frameReservation.isGranted()
+        ? FrameCodec.Admission.ACCEPT
+        : FrameCodec.Admission.DEFER;
   }
 
   @Override
   public void handleFrame(Frame frame, byte[] payload) {
-    authenticated = true;
+    if (!authenticated) {
+      authenticated = true;
+      authenticationListener.run();
+    }
     if (frame.type() == Frame.Type.CANCEL) {
       cancelRequest(frame.sequence());
       return;
@@ -146,49 +181,80 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
           "sequence must exceed " + lastSequence + ", but was " + frame.sequence());
     }
     lastSequence = frame.sequence();
-    frameReservation = 0;
-    if (!frame.isSliced()) {
-      openExchange(frame, payload);
-      return;
-    }
-    reservationsBySequence.put(frame.sequence(), 0);
-    if (reserveMemory(frame, () -> receivePayload(frame))) {
+    if (frame.isSliced()) {
       receivePayload(frame);
+    } else {
+      Reservation reservation = frameReservation;
+      frameReservation = null;
+      openExchange(frame, payload, reservation);
+    }
+  }
+
+  /** Unless the memory is granted at once, listener runs on the event loop when it is. */
+  private Reservation reserveMemory(RequestMemory memory, Frame request, Runnable listener) {
+    return memory.reserveBytes(
+        request.priority(),
+        request.payloadLength() + EXCHANGE_OVERHEAD_BYTES,
+        () -> executeTask(listener, () -> {}));
+  }
+
+  private void receivePayload(Frame request) {
+    Reservation reservation =
+        reserveMemory(limits.slicedMemory(), request, () -> admitPayload(request));
+    pendingPayloads.put(request.sequence(), new PendingPayload(reservation));
+    PayloadReceiver receiver = session.getReceiver();
+    receiver.openLimitedStream(request.sequence(), request.priority(), request.payloadLength());
+    receiver.receivePayload(
+        request,
+        null,
+        payload -> {
+          pendingPayloads.remove(request.sequence());
+          openExchange(request, payload, reservation);
+        });
+    admitPayload(request);
+    schedulePayloadCheck();
+  }
+
+  private void admitPayload(Frame request) {
+    PendingPayload pending = pendingPayloads.get(request.sequence());
+    if (pending != null && !pending.admitted && pending.reservation.isGranted()) {
+      pending.admitted = true;
+      session.getReceiver().raiseLimit(request.sequence(), request.payloadLength());
+    }
+  }
+
+  private void schedulePayloadCheck() {
+    if (!payloadCheckScheduled && !pendingPayloads.isEmpty()) {
+      payloadCheckScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::checkPayloads, PAYLOAD_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   /**
-   * Returns true if request has its memory now. Otherwise listener runs on the event loop once it
-   * has.
+   * Shows the client that its waiting writes are alive. While requests wait for memory, it also
+   * takes back that of a client that is paused or cut off.
    */
-  private boolean reserveMemory(Frame request, Runnable listener) {
-    return getMemory(request)
-        .reserveBytes(
-            request.priority(), getReservation(request), () -> executeTask(listener, () -> {}));
-  }
-
-  private void receivePayload(Frame request) {
-    if (reservationsBySequence.replace(request.sequence(), getReservation(request)) == null) {
-      limits.slicedMemory().releaseBytes(getReservation(request));
+  private void checkPayloads() {
+    payloadCheckScheduled = false;
+    silentCheckCount = input.isEmpty() && !pendingPayloads.isEmpty() ? silentCheckCount + 1 : 0;
+    if (silentCheckCount > MAX_SILENT_CHECK_COUNT && limits.slicedMemory().hasWaiters()) {
+      closeAfterError(new IOException("no progress while other requests wait for memory"));
       return;
     }
-    receivedBytes = true;
-    session
-        .getReceiver()
-        .openStream(request.sequence(), request.priority(), request.payloadLength());
-    session
-        .getReceiver()
-        .receivePayload(
-            request,
-            null,
-            payload -> {
-              reservationsBySequence.remove(request.sequence());
-              openExchange(request, payload);
-            });
+    pendingPayloads.forEach((sequence, pending) -> {
+      if (!pending.admitted && pending.keepaliveBytes < MAX_KEEPALIVE_BYTES) {
+        pending.keepaliveBytes++;
+        session.getReceiver().raiseLimit(sequence, 1);
+      }
+    });
+    schedulePayloadCheck();
   }
 
-  private void openExchange(Frame request, byte[] payload) {
-    var exchange = new Exchange(this, request, payload);
+  private void openExchange(Frame request, byte[] payload, @Nullable Reservation reservation) {
+    var exchange = new Exchange(this, request, payload, reservation);
     exchanges.put(request.sequence(), exchange);
     host.traffic().recordReceivedFrame(request);
     if (request.type() == Frame.Type.READ && Frame.isSliced(request.secondArgument())) {
@@ -207,9 +273,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     if (exchange != null) {
       exchange.cancelRequest();
     }
-    Integer reservation = reservationsBySequence.remove(sequence);
-    if (reservation != null) {
-      limits.slicedMemory().releaseBytes(reservation);
+    PendingPayload pending = pendingPayloads.remove(sequence);
+    if (pending != null) {
+      pending.reservation.releaseMemory();
     }
     session.closeStreams(sequence);
   }
@@ -225,9 +291,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
     Frame request = exchange.getRequest();
     boolean open = exchanges.remove(request.sequence()) != null;
-    if (open && request.payloadLength() > 0) {
-      getMemory(request).releaseBytes(getReservation(request));
-    }
+    exchange.releaseMemory();
     if (!open || exchange.isCancelled()) {
       session.closeStreams(request.sequence());
       discarder.run();
@@ -262,31 +326,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             endListener);
   }
 
-  private RequestMemory getMemory(Frame request) {
-    return request.isSliced() ? limits.slicedMemory() : limits.inlineMemory();
-  }
-
-  /** Requests without a payload reserve nothing, so a slow disk does not delay probes. */
-  private static int getReservation(Frame frame) {
-    return frame.payloadLength() == 0 ? 0 : frame.payloadLength() + EXCHANGE_OVERHEAD_BYTES;
-  }
-
   /** Runs task on the event loop or, if the server is closing, fallback on this thread. */
   private void executeTask(Runnable task, Runnable fallback) {
     try {
       channel.eventLoop().execute(task);
     } catch (RejectedExecutionException e) {
       fallback.run();
-    }
-  }
-
-  /** Continues with the deferred frame, whose memory is now reserved. */
-  private void resumeDecoding(int reservation) {
-    if (channel.isActive()) {
-      frameReservation = reservation;
-      decodeInput();
-    } else {
-      limits.inlineMemory().releaseBytes(reservation);
     }
   }
 
@@ -320,7 +365,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
    */
   private void closeIfStalled() {
     boolean awaitsBytes =
-        frameReservation > 0
+        (frameReservation != null && frameReservation.isGranted())
             || session.getReceiver().getStreamCount() > 0
             || session.getSender().hasPayloads();
     if (!authenticated || (awaitsBytes && !receivedBytes)) {

@@ -5,15 +5,22 @@ import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.PayloadSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An authenticated request that awaits its response. */
 public final class Exchange {
   private final ClientConnection connection;
   private final Frame request;
   private final byte[] payload;
+  private final RequestMemory.@Nullable Reservation reservation;
   private volatile boolean cancelled;
 
-  Exchange(ClientConnection connection, Frame request, byte[] payload) {
+  Exchange(
+      ClientConnection connection,
+      Frame request,
+      byte[] payload,
+      RequestMemory.@Nullable Reservation reservation) {
+    this.reservation = reservation;
     this.connection = connection;
     this.request = request;
     this.payload = payload;
@@ -80,6 +87,12 @@ public final class Exchange {
 
   ServedHost getHost() {
     return connection.getHost();
+  }
+
+  void releaseMemory() {
+    if (reservation != null) {
+      reservation.releaseMemory();
+    }
   }
 
   void cancelRequest() {

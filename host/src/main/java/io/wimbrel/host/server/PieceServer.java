@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.wimbrel.host.store.DiskReadQueue;
@@ -28,6 +29,10 @@ import java.util.concurrent.TimeUnit;
 /** The event loops, read threads and request memory that the hosts of one process share. */
 public final class PieceServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_HOST = 4096;
+
+  /** For all hosts of the process together, because they share its file descriptors. */
+  private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
+
   private static final int KEEPALIVE_SECONDS = 60;
   private static final int EVENT_LOOP_COUNT = 4;
 
@@ -47,6 +52,8 @@ public final class PieceServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ServerLimits limits;
+  private final UnauthenticatedConnections unauthenticated =
+      new UnauthenticatedConnections(MAX_UNAUTHENTICATED_CONNECTIONS);
   private final DiskReadQueue reads = new DiskReadQueue();
 
   /** Gives inline payloads and sliced payloads a sixth of the heap each, up to 256 MiB. */
@@ -82,6 +89,7 @@ public final class PieceServer implements AutoCloseable {
       InetSocketAddress address, int hostIndex, HostRecord host, RequestHandler handler) {
     EventLoop eventLoop = selectEventLoop(hostIndex);
     ChannelGroup channels = new DefaultChannelGroup(eventLoop, true);
+    ChannelGroup authenticated = new DefaultChannelGroup(eventLoop);
     var servedHost =
         new ServedHost(
             host,
@@ -102,13 +110,17 @@ public final class PieceServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (channels.size() > MAX_CONNECTIONS_PER_HOST) {
-                      var _ = channel.close();
-                      return;
-                    }
                     channels.add(channel);
+                    unauthenticated.addConnection(channel);
                     handler.configureConnection(channel.pipeline());
-                    channel.pipeline().addLast(new ClientConnection(channel, servedHost, limits));
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new ClientConnection(
+                                channel,
+                                servedHost,
+                                limits,
+                                () -> admitConnection(channel, authenticated)));
                   }
                 })
             .bind(address)
@@ -119,6 +131,16 @@ public final class PieceServer implements AutoCloseable {
     }
     channels.add(binding.channel());
     return new Listener(((InetSocketAddress) binding.channel().localAddress()).getPort(), channels);
+  }
+
+  /** Moves channel, whose peer holds the key, to the authenticated connections of its host. */
+  private void admitConnection(Channel channel, ChannelGroup authenticated) {
+    if (authenticated.size() >= MAX_CONNECTIONS_PER_HOST) {
+      throw new CorruptedFrameException(
+          "a host accepts at most " + MAX_CONNECTIONS_PER_HOST + " connections");
+    }
+    unauthenticated.removeConnection(channel);
+    authenticated.add(channel);
   }
 
   void executeRead(int rank, Runnable action) {

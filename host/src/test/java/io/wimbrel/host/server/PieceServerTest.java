@@ -15,6 +15,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -90,17 +94,73 @@ class PieceServerTest implements FrameCodec.Listener {
         sendFrame(socket, codec, Frame.Type.WRITE, 0, payloadBytes);
         int offset = 0;
         while (offset < payloadBytes) {
-          while (creditBytes == offset) {
-            codec.decodeBytes(
-                Unpooled.buffer(1)
-                    .writeByte(new DataInputStream(socket.getInputStream()).readByte()));
-          }
+          awaitCredit(socket, codec, offset);
           int length = Math.min(creditBytes - offset, 30_000);
           sendFrame(socket, codec, Frame.Type.SLICE, offset, length);
           offset += length;
           Thread.sleep(length / 300);
         }
         assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).hasSize(payloadBytes);
+      }
+    }
+  }
+
+  @Test
+  void keepsAWaitingWriteAliveAndGivesItTheMemoryOfAPausedClient() throws Exception {
+    byte[] payload = new byte[100_000];
+    new Random(1).nextBytes(payload);
+    try (var smallServer = new PieceServer(1, 150_000, Duration.ofMinutes(10));
+        Socket paused = openSocket(openListener(smallServer));
+        Socket socket = openSocket(paused.getPort())) {
+      FrameCodec pausedCodec = exchangeHellos(paused);
+      sendFrame(paused, pausedCodec, Frame.Type.WRITE, 0, payload.length);
+      awaitCredit(paused, pausedCodec, 0);
+      creditBytes = 0;
+      FrameCodec codec = exchangeHellos(socket);
+      sendFrame(socket, codec, Frame.Type.WRITE, 0, payload.length);
+
+      List<Integer> offsets = new ArrayList<>();
+      for (int offset = 0; offset < payload.length; offset = creditBytes) {
+        awaitCredit(socket, codec, offset);
+        offsets.add(creditBytes);
+        var slice =
+            new Frame(
+                Frame.Type.SLICE,
+                Priority.CLIENT,
+                1,
+                Frame.NO_KEY,
+                offset,
+                0,
+                creditBytes - offset);
+        ByteBuf bytes =
+            codec.encodeFrame(
+                Unpooled.buffer(), slice, Arrays.copyOfRange(payload, offset, creditBytes));
+        bytes.readBytes(socket.getOutputStream(), bytes.readableBytes()).release();
+      }
+
+      assertThat(offsets.getFirst()).as("keepalive credit").isLessThan(100);
+      assertThat(exchanges.poll(30, TimeUnit.SECONDS).getPayload()).isEqualTo(payload);
+    }
+  }
+
+  @Test
+  void servesAClientWhileIdlePeersWithoutAKeyFillTheConnectionLimit() throws Exception {
+    List<Socket> idleSockets = new ArrayList<>();
+    try (var idleServer = new PieceServer(1, 1500, Duration.ofMinutes(10))) {
+      int idlePort = openListener(idleServer);
+      while (idleSockets.size() < 4096) {
+        idleSockets.add(openSocket(idlePort));
+        idleSockets.getLast().getInputStream().skipNBytes(FrameCodec.HELLO_BYTES);
+      }
+
+      try (Socket socket = openSocket(idlePort)) {
+        sendWrite(socket, 0);
+        assertThat(exchanges.poll(30, TimeUnit.SECONDS)).isNotNull();
+      }
+      assertThat(idleSockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
       }
     }
   }
@@ -124,6 +184,13 @@ class PieceServerTest implements FrameCodec.Listener {
       bytes.readBytes(socket.getOutputStream(), bytes.readableBytes()).release();
 
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  private void awaitCredit(Socket socket, FrameCodec codec, int offset) throws IOException {
+    while (creditBytes == offset) {
+      codec.decodeBytes(
+          Unpooled.buffer(1).writeByte(new DataInputStream(socket.getInputStream()).readByte()));
     }
   }
 

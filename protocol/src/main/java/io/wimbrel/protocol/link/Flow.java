@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Flow {
 
+  final Object peer;
   final long arrivalNumber;
   final int totalBytes;
   final Runnable grantListener;
@@ -19,8 +20,11 @@ public final class Flow {
   int deliveredBytes;
   long grantTimeNanos;
 
-  /** The later of the last delivery and the grant that followed a time with nothing in flight. */
+  /** The later of the last progress and the grant that followed a time with nothing in flight. */
   long progressTimeNanos;
+
+  /** The delivered bytes as of the last progress. */
+  int progressOffset;
 
   /** The end of the grant whose latency is being measured, and its time. */
   int timedOffset;
@@ -31,11 +35,13 @@ public final class Flow {
 
   Flow(
       LinkScheduler scheduler,
+      Object peer,
       Priority priority,
       long arrivalNumber,
       int totalBytes,
       Runnable grantListener) {
     this.scheduler = scheduler;
+    this.peer = peer;
     this.priority = priority;
     this.arrivalNumber = arrivalNumber;
     this.totalBytes = totalBytes;

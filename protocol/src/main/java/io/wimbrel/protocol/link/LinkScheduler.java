@@ -18,6 +18,9 @@ public final class LinkScheduler {
    */
   public static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(3);
 
+  /** Covers the keepalive interval of a busy link, and three times as long for the round trip. */
+  public static final Duration PROGRESS_TIMEOUT = KEEPALIVE_INTERVAL.multipliedBy(4);
+
   private static final int KEEPALIVE_BYTES = 128;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -44,15 +47,17 @@ public final class LinkScheduler {
   /**
    * Adds a flow of totalBytes, which must be positive. It gets grants once it has a limit.
    *
+   * @param peer equal for all flows with the same host or client at their other end
    * @param grantListener runs after each grant, on any thread and under this scheduler's lock, so
    *     it must only schedule work
    */
-  public synchronized Flow openFlow(Priority priority, int totalBytes, Runnable grantListener) {
+  public synchronized Flow openFlow(
+      Object peer, Priority priority, int totalBytes, Runnable grantListener) {
     long nowNanos = timer.getTimeNanos();
     if (queue.getFlows().isEmpty()) {
       controller.markIdle(nowNanos);
     }
-    var flow = new Flow(this, priority, arrivalCount++, totalBytes, grantListener);
+    var flow = new Flow(this, peer, priority, arrivalCount++, totalBytes, grantListener);
     flow.grantTimeNanos = nowNanos;
     queue.addFlow(flow, nowNanos);
     scheduleTick();
@@ -95,8 +100,6 @@ public final class LinkScheduler {
       return;
     }
     long nowNanos = timer.getTimeNanos();
-
-    flow.progressTimeNanos = nowNanos;
     if (flow.deliveredBytes < flow.timedOffset && offset >= flow.timedOffset) {
       controller.recordLatency(nowNanos - flow.timedGrantNanos);
     }
@@ -106,8 +109,13 @@ public final class LinkScheduler {
     changeFlow(
         flow,
         () -> {
-          flow.stalled = false;
           flow.deliveredBytes += byteCount;
+          if (controller.isProgress(
+              flow.deliveredBytes - flow.progressOffset, flow.getInFlightBytes())) {
+            flow.stalled = false;
+            flow.progressTimeNanos = nowNanos;
+            flow.progressOffset = flow.deliveredBytes;
+          }
         });
     if (flow.deliveredBytes == flow.totalBytes) {
       closeFlow(flow);
@@ -220,6 +228,7 @@ public final class LinkScheduler {
       if (flow.getWindowBytes() > 0
           && nowNanos - flow.progressTimeNanos > controller.getStallTimeoutNanos()) {
         changeFlow(flow, () -> flow.stalled = true);
+        controller.markStalled();
       }
       grantDueKeepalive(flow, nowNanos);
     }

@@ -9,11 +9,11 @@ import java.util.Set;
  */
 final class QueueMeter {
 
-  /** A queue that too few flows have met for this long no longer stands. */
+  /** A queue that too few peers have met for this long no longer stands. */
   private static final double EXPIRY_NANOS = 1e9;
 
   private final RateController.Settings settings;
-  private final Set<Flow> intervalFlows = new HashSet<>();
+  private final Set<Object> intervalPeers = new HashSet<>();
   private long intervalStartNanos;
   private long intervalDelayNanos = Long.MAX_VALUE;
   private long standingDelayNanos;
@@ -29,9 +29,9 @@ final class QueueMeter {
     return computeOwnDelay(standingDelayNanos);
   }
 
-  /** Returns the whole standing delay, if several flows show a queue on this link; otherwise 0. */
+  /** Returns the whole standing delay, if several peers show a queue on this link; otherwise 0. */
   long getSharedDelayNanos() {
-    return settings.minFlowCount() > 1 && getQueueNanos() > 0 ? standingDelayNanos : 0;
+    return settings.minPeerCount() > 1 && getQueueNanos() > 0 ? standingDelayNanos : 0;
   }
 
   /** Records the first slice on an idle link, which meets no queue of this link's own making. */
@@ -49,11 +49,11 @@ final class QueueMeter {
     externalNanos = Math.min(externalNanos, delayNanos);
     intervalDelayNanos = Math.min(intervalDelayNanos, delayNanos);
     standingDelayNanos = Math.min(standingDelayNanos, delayNanos);
-    if (intervalFlows.size() < settings.minFlowCount() && byteCount >= settings.minSampleBytes()) {
-      intervalFlows.add(flow);
+    if (intervalPeers.size() < settings.minPeerCount() && byteCount >= settings.minSampleBytes()) {
+      intervalPeers.add(flow.peer);
     }
     if (nowNanos - intervalStartNanos >= intervalNanos
-        && intervalFlows.size() == settings.minFlowCount()) {
+        && intervalPeers.size() == settings.minPeerCount()) {
       standingDelayNanos = intervalDelayNanos;
       startInterval(nowNanos);
     } else if (nowNanos - intervalStartNanos >= Math.max(intervalNanos, EXPIRY_NANOS)) {
@@ -69,6 +69,6 @@ final class QueueMeter {
   private void startInterval(long nowNanos) {
     intervalStartNanos = nowNanos;
     intervalDelayNanos = Long.MAX_VALUE;
-    intervalFlows.clear();
+    intervalPeers.clear();
   }
 }

@@ -15,21 +15,24 @@ final class RateController {
    * What distinguishes the links of hosts and clients.
    *
    * @param peerDelayNanos delay up to this is attributed to the peers' links
-   * @param minFlowCount a queue stands only if this many flows meet it
+   * @param minPeerCount a queue stands only if the flows of this many peers meet it
    * @param minSampleBytes a flow counts only with a slice of this size
    * @param minIdleWindowBytes the bytes that enter a new link before one has arrived
    * @param maxIdleWindowBytes the same for an idle link that has delivered without stalls
    * @param windowGain the bytes in flight, as a multiple of those delivered in one latency
    * @param idleGrowth the factor by which the capacity rises in each idle second
+   * @param minProgressFraction a flow makes progress by delivering this fraction of what it then
+   *     has in flight
    */
   record Settings(
       long peerDelayNanos,
-      int minFlowCount,
+      int minPeerCount,
       int minSampleBytes,
       int minIdleWindowBytes,
       int maxIdleWindowBytes,
       double windowGain,
-      double idleGrowth) {}
+      double idleGrowth,
+      double minProgressFraction) {}
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
@@ -135,6 +138,11 @@ final class RateController {
     return 2 * (latencyNanos + queue.getQueueNanos());
   }
 
+  /** Returns whether deliveries show that a flow's remaining bytes in flight wait on this link. */
+  boolean isProgress(int deliveredByteCount, int inFlightBytes) {
+    return deliveredByteCount >= settings.minProgressFraction() * inFlightBytes;
+  }
+
   /** A link that was not busy has no queue of its own, whatever the flows of one burst share. */
   long getSharedDelayNanos() {
     double rate = deliveredBytes.getLastSum() / ADAPTATION_NANOS;
@@ -233,7 +241,10 @@ final class RateController {
       capacity = Math.max(Math.min(rate, previousRate), average);
     }
     detectExternalDelay(Math.max(rate, previousRate));
-    capacity = Math.clamp(capacity, MIN_CAPACITY, MAX_CAPACITY);
+    // Below the rate of the smallest slices that count, no delay can show that a limit is needed.
+    double minCapacity =
+        Math.max(MIN_CAPACITY, (double) settings.minSampleBytes() / TARGET_DELAY_NANOS);
+    capacity = Math.clamp(capacity, minCapacity, MAX_CAPACITY);
     previousRate = rate;
     roundNanos = 0;
     roundQueuedNanos = 0;

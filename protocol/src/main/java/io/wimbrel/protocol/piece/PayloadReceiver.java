@@ -23,6 +23,7 @@ public final class PayloadReceiver {
   private final class Stream {
     final long sequence;
     final Flow flow;
+    int limitBytes;
     int creditBytes;
     int receivedBytes;
     @Nullable Payload payload;
@@ -31,6 +32,7 @@ public final class PayloadReceiver {
       this.sequence = sequence;
       flow =
           scheduler.openFlow(
+              session.getPeer(),
               priority,
               maxBytes,
               () -> {
@@ -59,10 +61,24 @@ public final class PayloadReceiver {
   /** Starts to give credit for at most maxBytes of sequence, unless that has already begun. */
   public void openStream(long sequence, Priority priority, int maxBytes) {
     if (!streams.containsKey(sequence)) {
-      var stream = new Stream(sequence, priority, maxBytes);
-      streams.put(sequence, stream);
-      stream.flow.setLimit(maxBytes);
+      openLimitedStream(sequence, priority, maxBytes);
+      raiseLimit(sequence, maxBytes);
     }
+  }
+
+  /** Opens a stream that gets credit and memory only as {@link #raiseLimit} allows. */
+  public void openLimitedStream(long sequence, Priority priority, int maxBytes) {
+    streams.put(sequence, new Stream(sequence, priority, maxBytes));
+  }
+
+  /** Allows credit and memory for byteCount more bytes of the open stream of sequence. */
+  public void raiseLimit(long sequence, int byteCount) {
+    Stream stream = requireNonNull(streams.get(sequence));
+    stream.limitBytes += byteCount;
+    if (stream.payload != null) {
+      stream.payload.target().setLimit(stream.limitBytes);
+    }
+    stream.flow.setLimit(stream.limitBytes);
   }
 
   /**
@@ -77,6 +93,7 @@ public final class PayloadReceiver {
     }
     stream.payload =
         new Payload(head.getSliceType(), new PayloadTarget(head.payloadLength(), opener), listener);
+    stream.payload.target().setLimit(stream.limitBytes);
   }
 
   /** Discards the payload of sequence, if there is one. */

@@ -67,6 +67,7 @@ public final class PayloadSender {
         streams.computeIfAbsent(head.sequence(), (long sequence) -> new Stream(sequence));
     Flow flow =
         scheduler.openFlow(
+            session.getPeer(),
             head.priority(),
             head.payloadLength(),
             () -> {

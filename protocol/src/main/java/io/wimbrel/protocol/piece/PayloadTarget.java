@@ -11,9 +11,11 @@ public final class PayloadTarget {
   private final int length;
   private final @Nullable PieceOpener opener;
   private @Nullable ByteBuffer content;
+  private int limitBytes;
 
   PayloadTarget(int length, @Nullable PieceOpener opener) {
     this.length = length;
+    limitBytes = length;
     this.opener = opener;
   }
 
@@ -21,13 +23,21 @@ public final class PayloadTarget {
     return length;
   }
 
+  /** Allocates memory for only the first byteCount bytes, until the limit rises. */
+  void setLimit(int byteCount) {
+    limitBytes = Math.min(length, byteCount);
+  }
+
   /** Returns the heap buffer for the next bytes. Call processInput after advancing its position. */
   ByteBuffer getInputBuffer() {
     if (opener != null) {
       return opener.getInputBuffer();
     }
-    if (content == null) {
-      content = ByteBuffer.wrap(PieceBuffers.acquireBuffer(length));
+    if (content == null || content.capacity() < limitBytes) {
+      ByteBuffer grown =
+          ByteBuffer.wrap(
+              limitBytes == length ? PieceBuffers.acquireBuffer(length) : new byte[limitBytes]);
+      content = content == null ? grown : grown.put(content.flip());
     }
     return content;
   }

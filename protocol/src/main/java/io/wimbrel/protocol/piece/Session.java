@@ -33,6 +33,7 @@ public final class Session implements FrameCodec.Listener {
   private final Channel channel;
   private final FrameCodec.Side side;
   private final Listener listener;
+  private final Object peer;
   private final FrameCodec codec;
   private final FrameWriter writer;
   private final SocketWatermarks watermarks;
@@ -45,6 +46,7 @@ public final class Session implements FrameCodec.Listener {
     this.channel = channel;
     this.side = side;
     this.listener = listener;
+    peer = side == FrameCodec.Side.CLIENT ? host.getIdentity() : channel;
     codec = new FrameCodec(side, host, this);
     writer = new FrameWriter(channel, codec);
     sender = new PayloadSender(this, link.outbound());
@@ -68,6 +70,11 @@ public final class Session implements FrameCodec.Listener {
 
   public PayloadReceiver getReceiver() {
     return receiver;
+  }
+
+  /** Returns what identifies the other end to the link. A host gains nothing by reconnecting. */
+  Object getPeer() {
+    return peer;
   }
 
   SocketWatermarks getWatermarks() {

@@ -13,8 +13,8 @@ class KeepaliveTest implements TaskTimer {
   @Test
   void waitingFlowGetsKeepaliveBytesWhenItsSocketBecomesWritable() {
     LinkScheduler scheduler = Link.createHostLink(this).outbound();
-    scheduler.openFlow(Priority.CLIENT, PIECE_BYTES, () -> {}).setLimit(PIECE_BYTES);
-    Flow waiting = scheduler.openFlow(Priority.CLIENT, PIECE_BYTES, () -> {});
+    scheduler.openFlow("client", Priority.CLIENT, PIECE_BYTES, () -> {}).setLimit(PIECE_BYTES);
+    Flow waiting = scheduler.openFlow("client", Priority.CLIENT, PIECE_BYTES, () -> {});
     waiting.setLimit(PIECE_BYTES);
     waiting.setLimit(0);
     assertThat(waiting.getGrantedBytes()).isZero();

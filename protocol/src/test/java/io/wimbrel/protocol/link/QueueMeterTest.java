@@ -14,7 +14,7 @@ class QueueMeterTest {
   private final QueueMeter meter =
       new QueueMeter(
           new RateController.Settings(
-              PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1, 1));
+              PEER_DELAY_NANOS, 4, MIN_SAMPLE_BYTES, 1 << 20, 1 << 20, 1, 1, 0));
   private long nowNanos;
 
   @Test
@@ -37,11 +37,11 @@ class QueueMeterTest {
     assertThat(meter.getQueueNanos()).isZero();
   }
 
-  /** Records one delayed slice per interval, each of another flow. */
+  /** Records one delayed slice per interval, each of another peer. */
   private void recordSlices(int sliceCount, int byteCount) {
     for (int index = 0; index < sliceCount; index++) {
       nowNanos += INTERVAL_NANOS;
-      var flow = new Flow(null, Priority.CLIENT, index, byteCount, () -> {});
+      var flow = new Flow(null, new Object(), Priority.CLIENT, index, byteCount, () -> {});
       meter.recordDelay(flow, byteCount, DELAY_NANOS, INTERVAL_NANOS, nowNanos);
     }
   }

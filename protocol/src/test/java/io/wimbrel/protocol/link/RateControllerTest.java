@@ -18,8 +18,8 @@ class RateControllerTest {
   @Test
   void newLinkWithAConstantQueueReportsItsMeasuredRate() {
     var controller =
-        new RateController(new RateController.Settings(0, 1, 0, 1 << 16, 1 << 16, 2, 1), 0);
-    var flow = new Flow(null, Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
+        new RateController(new RateController.Settings(0, 1, 0, 1 << 16, 1 << 16, 2, 1, 0), 0);
+    var flow = new Flow(null, "peer", Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
     controller.recordDelivery(flow, SLICE_BYTES, 0, 0);
 
     long nowNanos = 0;
@@ -36,8 +36,8 @@ class RateControllerTest {
   @CsvSource({"25000, 4096", "50000, 4096", "1000000, 16000"})
   void sliceLastsTheTargetDelayOrHasTheMinimumSize(long bytesPerSecond, int expectedSliceBytes) {
     var controller =
-        new RateController(new RateController.Settings(0, 1, 0, 1 << 18, 1 << 18, 2, 1), 0);
-    var flow = new Flow(null, Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
+        new RateController(new RateController.Settings(0, 1, 0, 1 << 18, 1 << 18, 2, 1, 0), 0);
+    var flow = new Flow(null, "peer", Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
     int byteCount = (int) (bytesPerSecond * SLICE_NANOS / 1e9);
     controller.recordDelivery(flow, byteCount, 0, 0);
 

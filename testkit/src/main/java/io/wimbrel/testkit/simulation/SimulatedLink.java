@@ -55,13 +55,21 @@ final class SimulatedLink {
         outboundFlow =
             end.link
                 .outbound()
-                .openFlow(priority, totalBytes, () -> end.time.scheduleAction(0, this::sendSlices));
+                .openFlow(
+                    receiver,
+                    priority,
+                    totalBytes,
+                    () -> end.time.scheduleAction(0, this::sendSlices));
         outboundFlow.setLimit(receivedCredit);
       } else {
         inboundFlow =
             end.link
                 .inbound()
-                .openFlow(priority, totalBytes, () -> end.time.scheduleAction(0, this::sendCredit));
+                .openFlow(
+                    sender,
+                    priority,
+                    totalBytes,
+                    () -> end.time.scheduleAction(0, this::sendCredit));
         inboundFlow.setLimit(totalBytes);
       }
     }

@@ -2,9 +2,13 @@ package io.wimbrel.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.link.Flow;
 import io.wimbrel.protocol.link.Link;
+import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,6 +43,76 @@ class LinkSchedulingTest {
     time.advanceTime(Duration.ofSeconds(30));
 
     assertThat(client.link.inbound().computeLoad(REPAIR, 1).bytesPerSecond()).isZero();
+  }
+
+  @Test
+  void hostsThatLimitAClientsLinkAndThenTrickleDoNotHoldItsWindow() {
+    SimulatedLink client = createClient(0);
+    LinkScheduler inbound = client.link.inbound();
+    List<Flow> delayedFlows = startDelayedFlows(inbound, List.of("a", "b", "c", "d"));
+    time.advanceTime(Duration.ofSeconds(15));
+    assertThat(inbound.computeLoad(REPAIR, 1).bytesPerSecond()).isBetween(1L, 1_000_000L);
+    for (int index = 0; index < 16; index++) {
+      deliverBytes(openFlow(inbound, "a", Priority.CLIENT), 0, 1, 50, 0);
+    }
+    delayedFlows.forEach(Flow::close);
+
+    SimulatedLink host = createHosts(1, 50).getFirst();
+    SimulatedLink.Stream read = startTransfer(host, client, Priority.CLIENT, 100_000);
+    time.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(read.getReceivedBytes()).isEqualTo(100_000);
+  }
+
+  @Test
+  void delaysThatOneHostReportsDoNotLimitAClientsLink() {
+    LinkScheduler inbound = createClient(0).link.inbound();
+    startDelayedFlows(inbound, Collections.nCopies(4, "host"));
+
+    time.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(inbound.computeLoad(REPAIR, 1).bytesPerSecond()).isZero();
+  }
+
+  @Test
+  void hostAdmitsFewerBytesAfterEachFlowThatStalls() {
+    SimulatedLink host = createHosts(1, 50).getFirst();
+    startTransfer(createClient(0), host, REPAIR, 4 * PIECE_BYTES);
+    time.advanceTime(Duration.ofSeconds(30));
+    List<Flow> flows = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      flows.add(openFlow(host.link.inbound(), "worker", REPAIR));
+    }
+
+    time.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(flows.getFirst().getGrantedBytes()).isGreaterThan(200_000);
+    assertThat(flows.getLast().getGrantedBytes()).isBetween(1, 50_000);
+  }
+
+  /** Starts a flow for each of peers, whose slices claim a long delay. */
+  private List<Flow> startDelayedFlows(LinkScheduler scheduler, List<String> peers) {
+    List<Flow> flows = peers.stream().map(peer -> openFlow(scheduler, peer, REPAIR)).toList();
+    flows.getFirst().recordDelivery(1, 0, 0);
+    flows.forEach(flow -> deliverBytes(flow, 1, 8192, 200, Duration.ofMillis(100).toNanos()));
+    return flows;
+  }
+
+  private static Flow openFlow(LinkScheduler scheduler, String peer, Priority priority) {
+    Flow flow = scheduler.openFlow(peer, priority, PIECE_BYTES, () -> {});
+    flow.setLimit(PIECE_BYTES);
+    return flow;
+  }
+
+  /** Delivers up to byteCount further bytes of flow every intervalMs. */
+  private void deliverBytes(Flow flow, int offset, int byteCount, int intervalMs, long delayNanos) {
+    time.scheduleAction(
+        Duration.ofMillis(intervalMs).toNanos(),
+        () -> {
+          int nextOffset = Math.min(offset + byteCount, flow.getGrantedBytes());
+          flow.recordDelivery(nextOffset, delayNanos, 0);
+          deliverBytes(flow, nextOffset, byteCount, intervalMs, delayNanos);
+        });
   }
 
   private List<SimulatedLink> createHosts(int hostCount, double mbit) {

@@ -18,11 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * timeout limits the whole request. A read or write also fails after {@link #PROGRESS_TIMEOUT}.
  */
 public interface HostClient extends AutoCloseable {
-  /**
-   * The time without a transferred byte after which a read or write fails. It covers the keepalive
-   * interval of a busy link, and leaves three times as long for the round trip.
-   */
-  Duration PROGRESS_TIMEOUT = LinkScheduler.KEEPALIVE_INTERVAL.multipliedBy(4);
+  /** The time without a transferred byte after which a read or write fails. */
+  Duration PROGRESS_TIMEOUT = LinkScheduler.PROGRESS_TIMEOUT;
 
   /** The timeout of a transfer that may take any time while it makes progress. */
   Duration NO_DEADLINE = Duration.ofNanos(Long.MAX_VALUE);
