@@ -29,6 +29,8 @@ final class EarlyExpiry {
   /** Each request of the search for the oldest trash asks for this fraction of the previous age. */
   private static final double AGE_STEP = 0.75;
 
+  final SpaceFence fence;
+
   private final MaintenanceContext context;
   private final Shard shard;
   private final Set<Integer> escalatedHostIds;
@@ -40,7 +42,6 @@ final class EarlyExpiry {
   private Optional<Duration> oldestBackupAge = Optional.empty();
 
   private long scanEndNanos;
-  private volatile boolean fenceRequested;
 
   /** Only the hosts in escalatedHostIds may lose trash that a backup or download needs. */
   EarlyExpiry(
@@ -48,22 +49,15 @@ final class EarlyExpiry {
       Shard shard,
       Set<Integer> escalatedHostIds,
       Predicate<HostStatus> hostCheck,
+      SpaceFence fence,
       EarlyExpiryAlert alert) {
+    this.fence = fence;
     this.hostCheck = hostCheck;
     this.alert = alert;
     this.context = context;
     this.shard = shard;
     this.escalatedHostIds = escalatedHostIds;
     chunks = new ScannedChunks(HostStatusTable.EMPTY, hostCheck, 0);
-  }
-
-  /** Notes that a host has a piece that only a higher fence lets a pass delete. Thread-safe. */
-  void requestFence() {
-    fenceRequested = true;
-  }
-
-  boolean isFenceRequested() {
-    return fenceRequested;
   }
 
   /** No host may be in progress from this call until {@link #finishScan}. */

@@ -96,7 +96,7 @@ final class HostReconciliation {
     if (pass.earlyExpiry != null) {
       garbage.addAll(
           new SurplusRelease(pass, host, references, deadline)
-              .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry::requestFence));
+              .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry.fence::requestFenceForSurplus));
     }
     // Adoption comes last, because the host ignores this pass's trash requests after it.
     if (mode != Mode.RECONCILE
@@ -264,7 +264,7 @@ final class HostReconciliation {
                 REQUEST_TIMEOUT));
     if (pass.earlyExpiry != null) {
       if (trashed.size() < garbage.size()) {
-        pass.earlyExpiry.requestFence();
+        pass.earlyExpiry.fence.requestFence();
       }
       trash.addAll(trashed);
       pass.earlyExpiry.expireTrash(host, trash, deadline, report);

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -69,15 +68,10 @@ final class SpaceReclamation {
   private final EarlyExpiryAlert alert;
   private final LongSupplier clockNanos;
   private final Map<Integer, LowHost> lowHosts = new HashMap<>();
-  private final AtomicBoolean fenceRequested = new AtomicBoolean();
+  private final SpaceFence fence;
   private long scanTimeNanos;
   private long scanDurationNanos;
   private boolean repairStarved;
-
-  /** The epoch to fence at fenceTimeNanos, or 0. */
-  private long pendingEpoch;
-
-  private long fenceTimeNanos;
 
   SpaceReclamation(
       MaintenanceContext context,
@@ -92,15 +86,16 @@ final class SpaceReclamation {
     this.shard = shard;
     this.schedule = schedule;
     this.clockNanos = clockNanos;
+    fence = new SpaceFence(shard, clockNanos);
     scanTimeNanos = clockNanos.getAsLong();
   }
 
   /** Scans the chunk table if a host is due, and returns while the hosts are being collected. */
   void runStep() {
-    advanceFence();
+    boolean fenced = fence.advanceFence();
     boolean previouslyStarved = repairStarved;
     repairStarved = !lowHosts.isEmpty() && isUrgentRepairStarved();
-    if (repairStarved && !previouslyStarved) {
+    if (fenced || (repairStarved && !previouslyStarved)) {
       lowHosts.values().forEach(LowHost::resetBackoff);
     }
     long startNanos = clockNanos.getAsLong();
@@ -122,14 +117,11 @@ final class SpaceReclamation {
     var options =
         InventoryPass.Options.createFullPass(
             shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
-    var expiry = new EarlyExpiry(context, shard, escalatedHostIds, hostCheck, alert);
+    var expiry = new EarlyExpiry(context, shard, escalatedHostIds, hostCheck, fence, alert);
     var _ =
         new InventoryPass(context, shard, schedule, options, hosts, expiry)
             .startScanningPass()
             .whenComplete((report, error) -> {
-              if (expiry.isFenceRequested()) {
-                fenceRequested.set(true);
-              }
               if (error == null) {
                 LOG.info(
                     "Shard {} freed {} bytes on {} hosts that are low on space",
@@ -188,6 +180,9 @@ final class SpaceReclamation {
       }
       int hostId = host.getStatus().getHostId();
       lowHostIds.add(hostId);
+      if (lowHosts.isEmpty()) {
+        fence.requestFence();
+      }
       LowHost state = lowHosts.computeIfAbsent(hostId, _ -> new LowHost(space, nowNanos));
       if (space.differsFrom(state.attemptedSpace, space.getReserveBytes() / 5)) {
         state.attemptedSpace = space;
@@ -202,19 +197,5 @@ final class SpaceReclamation {
     }
     lowHosts.keySet().retainAll(lowHostIds);
     return dueHosts;
-  }
-
-  /**
-   * Starts an epoch if a pass needs a higher fence, and fences it once writes have had their time.
-   */
-  private void advanceFence() {
-    if (pendingEpoch == 0 && fenceRequested.getAndSet(false)) {
-      pendingEpoch = Rpcs.await(shard.advanceWriteEpoch());
-      fenceTimeNanos = clockNanos.getAsLong() + ShardInventory.FENCE_GRACE.toNanos();
-    } else if (pendingEpoch != 0 && clockNanos.getAsLong() - fenceTimeNanos >= 0) {
-      Rpcs.await(shard.fenceEpochs(pendingEpoch));
-      pendingEpoch = 0;
-      lowHosts.values().forEach(LowHost::resetBackoff);
-    }
   }
 }

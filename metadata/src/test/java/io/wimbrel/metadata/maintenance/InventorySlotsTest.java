@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs attempts of given durations on a simulated clock, for a node that leads 11 shards. */
 class InventorySlotsTest {
@@ -79,6 +80,17 @@ class InventorySlotsTest {
     var attempt = new Attempt(queues.getFirst(), 1000, Duration.ofSeconds(40));
 
     assertThat(runUntilComplete(List.of(attempt))).isLessThan(Duration.ofMinutes(10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Stalling hosts take turns in the slots with a slow one",
+      withExceptions = AssertionError.class)
+  void delaysNoSlowHostForStallingOnes() {
+    addAttempts(0, STALLING_HOST_COUNT, STALL_DURATION);
+    var attempt = new Attempt(queues.getFirst(), 1000, Duration.ofSeconds(40));
+
+    assertThat(runUntilComplete(List.of(attempt))).isLessThan(Duration.ofMinutes(1));
   }
 
   @ParameterizedTest

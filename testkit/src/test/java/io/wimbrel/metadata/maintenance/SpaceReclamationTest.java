@@ -1,6 +1,8 @@
 package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.link.Priority;
@@ -21,7 +23,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small host has room for 20 pieces, so its repair reserve is one piece. */
 class SpaceReclamationTest {
@@ -162,15 +166,19 @@ class SpaceReclamationTest {
     assertThat(listChunkIds(true)).isEmpty();
   }
 
-  @Test
-  void releasesASurplusPieceOnlyWhenItCanBeDeleted() {
+  @ParameterizedTest
+  @CsvSource({"false, 8", "true, 58"})
+  void releasesASurplusPieceOnlyWhenItCanBeDeleted(boolean repairNeeded, int unfencedSeconds) {
+    if (repairNeeded) {
+      assertThat(fixture.commitFile("degraded", fixture.storeChunk(200, 100, 6, 7, 8))).isEmpty();
+    }
     createSurplus(SMALL_HOST_ID);
     checkHosts();
 
-    fixture.reclaimSpace(SMALL_HOST_ID, 50);
+    fixture.reclaimSpace(SMALL_HOST_ID, unfencedSeconds);
     assertThat(countSurplusPieces()).isOne();
 
-    fixture.reclaimSpace(SMALL_HOST_ID, 15);
+    fixture.reclaimSpace(SMALL_HOST_ID, 8);
     assertThat(countSurplusPieces()).isZero();
     assertThat(listChunkIds(false)).hasSize(19).doesNotContain(1L);
     assertThat(listChunkIds(true)).isEmpty();
@@ -221,6 +229,20 @@ class SpaceReclamationTest {
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
     assertThat(listChunkIds(false)).hasSize(20);
     assertThat(fixture.countValidPieces()).isEqualTo(80);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The repair of safe chunks may use all of a host's space",
+      withExceptions = AssertionError.class)
+  void acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay() {
+    fixture.writePriority = Priority.ofRepair(3, 3);
+    IntStream.rangeClosed(1, 20)
+        .forEach(chunkId -> catchThrowable(() -> fixture.storeChunk(chunkId, 100, SMALL_HOST_ID)));
+
+    fixture.writePriority = Priority.CLIENT;
+
+    assertThatNoException().isThrownBy(() -> fixture.storeChunk(21, 100, SMALL_HOST_ID));
   }
 
   /** Fills the small host, and gives chunk 1 a fifth piece while absentHostId is offline. */

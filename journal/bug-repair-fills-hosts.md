@@ -1,0 +1,28 @@
+# Repair can use the space that uploads need
+
+Status: open
+
+Found by the promise audit (a model).
+
+## How it shows
+
+Hosts are 72% full and a third of them leave. Restoring 30 pieces needs 108% of the remaining space, so repair fills the hosts, and uploads get 503 until space is freed. That now happens [sooner after the hosts return](bug-repair-blocked-by-garbage.md).
+
+## Cause
+
+Uploads stop at 5% free, and repair at 0%, even for chunks that are already safe. The order should be: chunks at risk, uploads, other repair.
+
+## Options
+
+None was built.
+
+| Option | Assessment |
+| --- | --- |
+| Routine repair stops at 10% free | A cluster that uploads have filled to 95% would get no routine repair, and all its chunks would fall to 20 pieces |
+| The host keeps space for uploads that no repair may use | Blocks chunks at risk while space is free |
+| The host refuses routine repair, and does not report itself full | Workers download sources in vain. Beyond 256 refusals the attempt counts against the worker, which slows urgent repair. |
+| `full` means that routine repair has used its share, 2.5% of the last 10%. Uploads and urgent repairs also use full hosts that report free bytes. | The right order. It changes the host, placement and the shard's test for blocked chunks together, and needs a feature level, or old processes would lose the last 7.5%. |
+
+## Test
+
+`SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` is expected to fail.
