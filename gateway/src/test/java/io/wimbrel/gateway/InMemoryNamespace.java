@@ -75,6 +75,10 @@ final class InMemoryNamespace implements ShardCaller {
     return List.copyOf(calledMethods);
   }
 
+  synchronized boolean hasFiles(int subscriberId) {
+    return !getFiles(RequestHeader.newBuilder().setSubscriberId(subscriberId).build()).isEmpty();
+  }
+
   synchronized int getOpenUploadCount() {
     return uploads.size();
   }
@@ -97,7 +101,8 @@ final class InMemoryNamespace implements ShardCaller {
 
   private Object handleRequest(String methodName, Object message) {
     return switch (message) {
-      case ShardRequest _ -> WriteEpoch.newBuilder().setEpoch(1).build();
+      case ShardRequest _ ->
+          WriteEpoch.newBuilder().setEpoch(1).setRequestCount(lastVersion).build();
       case PutFilesRequest request ->
           PutFilesResponse.newBuilder()
               .addErrors(saveFile(request.getHeader(), request.getFiles(0)))
@@ -153,6 +158,7 @@ final class InMemoryNamespace implements ShardCaller {
   }
 
   private NavigableMap<String, NewFile> getFiles(RequestHeader header) {
+    assertThat(header.hasObservedRequestCount()).isEqualTo(!header.getRequestId().isEmpty());
     return filesBySubscriber.computeIfAbsent(
         header.getSubscriberId(), _ -> new TreeMap<>(UTF8_ORDER));
   }

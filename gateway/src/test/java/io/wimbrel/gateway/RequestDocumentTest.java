@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,18 @@ class RequestDocumentTest {
         new RawRequest(gateway.endpoint, "GET", BUCKET, "key", Map.of(name, value))) {
       assertThat(request.readHeaders()).startsWith("HTTP/1.1 " + expectedStatus);
     }
+  }
+
+  @Test
+  void accountsForKeysUntilShardHasAnswered() throws IOException {
+    var reservedBytes = new AtomicLong();
+    gateway.namespace.requestInterceptor = _ -> reservedBytes.set(gateway.store.getReservedBytes());
+    String objects = ("<Object><Key>" + "k".repeat(1000) + "</Key></Object>").repeat(1000);
+
+    assertThat(sendDeletion("<Delete><Quiet>true</Quiet>" + objects + "</Delete>"))
+        .startsWith("HTTP/1.1 200");
+
+    assertThat(reservedBytes).hasValueGreaterThan(objects.length());
   }
 
   private String sendDeletion(String document) throws IOException {

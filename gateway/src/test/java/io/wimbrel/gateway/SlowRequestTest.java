@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.EpochLease;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class SlowRequestTest {
   private static final int CHUNK_BYTES = 8 << 20;
   private static final int STEP_BYTES = 256 << 10;
-  private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @AutoClose private final ResourceStack resources = new ResourceStack();
@@ -53,7 +54,7 @@ class SlowRequestTest {
     while (!isOtherObjectSaved() && offset < CHUNK_BYTES - STEP_BYTES) {
       upload.sendBody(Arrays.copyOfRange(content, offset, offset + STEP_BYTES));
       offset += STEP_BYTES;
-      Thread.sleep(STALL_TIMEOUT.dividedBy(5));
+      Thread.sleep(STALL_TIMEOUT.dividedBy(10));
     }
 
     assertThat(other.readResponse()).startsWith("HTTP/1.1 200");
@@ -89,7 +90,7 @@ class SlowRequestTest {
     gateway.chunks.writeBarrier.complete(null);
 
     assertThat(upload.readResponse()).startsWith("HTTP/1.1 200");
-    assertThat(leasesAtCommit).startsWith(List.of(1L));
+    assertThat(leasesAtCommit).isNotEmpty().containsOnly(List.of(1L));
     assertThat(renewLeases()).containsExactly(0L);
     assertThat(renewLeases()).isEmpty();
   }
@@ -139,7 +140,7 @@ class SlowRequestTest {
     String headers = download.readHeaders();
     download.closeOutput();
 
-    Thread.sleep(STALL_TIMEOUT.multipliedBy(3));
+    Thread.sleep(STALL_TIMEOUT.plusSeconds(1));
 
     assertThat(headers).startsWith("HTTP/1.1 200");
     assertThat(download.readBytes(content.length)).isEqualTo(content);
@@ -158,8 +159,81 @@ class SlowRequestTest {
     assertThat(gateway.listKeys()).isEmpty();
   }
 
+  @Test
+  void reportsRunningDownloadToItsShard() throws IOException {
+    gateway.putObject("key", new byte[1]);
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+    RawRequest download = sendGet();
+    await().atMost(TIMEOUT).until(() -> !renewLeases().isEmpty());
+    assertThat(gateway.leases.getFirst().getDownloadAgeMs()).isGreaterThanOrEqualTo(500);
+
+    gateway.chunks.readBarrier.complete(null);
+
+    assertThat(download.readResponse()).startsWith("HTTP/1.1 200");
+    await().atMost(TIMEOUT).until(() -> renewLeases().isEmpty());
+  }
+
+  @Test
+  void slowDownloadYieldsItsMemoryToAnotherSubscriber() throws Exception {
+    byte[] content = createContent(8 * CHUNK_BYTES);
+    gateway.putObject("key", content);
+    RawRequest download = sendGet();
+    assertThat(download.readHeaders()).startsWith("HTTP/1.1 200");
+    RawRequest other = sendPut(OTHER_BUCKET, 1);
+    other.sendBody(new byte[1]);
+
+    // The client never stalls, and the gateway cannot finish before it has read half.
+    var received = new ByteArrayOutputStream();
+    while (!isOtherObjectSaved() && received.size() < content.length / 2) {
+      received.write(download.readBytes(STEP_BYTES));
+      Thread.sleep(STALL_TIMEOUT.dividedBy(25));
+    }
+
+    assertThat(isOtherObjectSaved()).isTrue();
+    received.write(download.readBytes(content.length - received.size()));
+    assertThat(received.toByteArray()).isEqualTo(content);
+  }
+
+  @Test
+  void longCopyYieldsItsMemoryToAnotherSubscriber() throws IOException {
+    byte[] content = createContent(3 * CHUNK_BYTES);
+    gateway.putObject("source", content);
+    gateway.chunks.readBarrier = new CompletableFuture<>();
+
+    resources.addResource(
+        new RawRequest(
+            gateway.endpoint,
+            "PUT",
+            BUCKET,
+            "key",
+            Map.of("x-amz-copy-source", BUCKET + "/source")));
+    await().atMost(TIMEOUT).until(() -> gateway.chunks.startedReadCount.get() == 1);
+    RawRequest other = sendPut(OTHER_BUCKET, 1);
+    other.sendBody(new byte[1]);
+    var lastReadBarrier = new CompletableFuture<Void>();
+    CompletableFuture<Void> firstReadBarrier = gateway.chunks.readBarrier;
+    gateway.chunks.readInterceptor =
+        () -> {
+          if (gateway.chunks.startedReadCount.get() == 2) {
+            gateway.chunks.readBarrier = lastReadBarrier;
+          }
+        };
+    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+    await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> activeRequests.value() == 2);
+
+    firstReadBarrier.complete(null);
+
+    try {
+      assertThat(other.readResponse()).startsWith("HTTP/1.1 200");
+    } finally {
+      lastReadBarrier.complete(null);
+    }
+    await().atMost(TIMEOUT).until(() -> gateway.listKeys().contains("key"));
+    assertThat(gateway.getContent("key")).isEqualTo(content);
+  }
+
   private boolean isOtherObjectSaved() {
-    return gateway.namespace.getCalledMethods().contains("PutFiles");
+    return gateway.namespace.hasFiles(gateway.subscribers.get(OTHER_BUCKET).getSubscriberId());
   }
 
   private List<Long> renewLeases() {

@@ -45,7 +45,7 @@ final class AttributeOperations {
     exchange
         .response()
         .setHeader("Last-Modified", DateGenerator.formatDate(file.getModifiedAtMs()));
-    exchange.sendListing(document.finishDocument(), () -> {});
+    exchange.sendDocument(exchange.reserveDocument(document.finishDocument()));
   }
 
   /** Unlike the header, this element has no part count after a composite checksum. */

@@ -23,17 +23,31 @@ final class DeleteOperations {
   }
 
   static void deleteObjects(Exchange exchange) throws IOException {
-    Batch batch =
+    // The keys stay within the request's memory until the shard has answered.
+    exchange.sendDocument(
         exchange.readDocument(
-            "Delete", exchange.body().getChecksumAlgorithm(), DeleteOperations::parseBatch);
+            "Delete",
+            exchange.body().getChecksumAlgorithm(),
+            root -> deleteBatch(exchange, parseBatch(root))));
+  }
+
+  /** Reserves the response first, so that SlowDown means that nothing has changed. */
+  private static Exchange.ReservedDocument deleteBatch(Exchange exchange, Batch batch) {
+
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
     if (!batch.quiet()) {
       batch
           .keys()
           .forEach(key -> document.startElement("Deleted").addElement("Key", key).endElement());
     }
-    exchange.sendListing(
-        document.finishDocument(), () -> exchange.getBucket().deleteFiles(batch.keys()));
+    Exchange.ReservedDocument response = exchange.reserveDocument(document.finishDocument());
+    try {
+      exchange.getBucket().deleteFiles(batch.keys());
+      return response;
+    } catch (RuntimeException e) {
+      response.memory().close();
+      throw e;
+    }
   }
 
   private static Batch parseBatch(XmlElement root) {

@@ -8,6 +8,7 @@ import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlElement;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.Bucket;
+import io.wimbrel.gateway.storage.MemoryBudget;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.PageReader;
 import io.wimbrel.gateway.storage.Requester;
@@ -45,15 +46,20 @@ record Exchange(
     try (PageReader pages = store.openPageReader(requester)) {
       document = builder.apply(pages).finishDocument();
     }
-    sendListing(document, () -> {});
+    sendDocument(reserveDocument(document));
   }
 
-  /** Runs write once the memory is reserved, so that SlowDown means that nothing has changed. */
-  void sendListing(byte[] bytes, Runnable write) throws IOException {
+  /** A response, and the memory that it occupies until a client has read it. */
+  record ReservedDocument(byte[] bytes, MemoryBudget.Reservation memory) {}
 
-    try (var _ = store.reserveListingMemory(requester, bytes.length)) {
-      write.run();
-      response.writeXml(bytes, true);
+  /** Throws SlowDown, or else requires {@link #sendDocument} or closing the result's memory. */
+  ReservedDocument reserveDocument(byte[] bytes) {
+    return new ReservedDocument(bytes, store.reserveListingMemory(requester, bytes.length));
+  }
+
+  void sendDocument(ReservedDocument document) throws IOException {
+    try (var _ = document.memory()) {
+      response.writeXml(document.bytes(), true);
     }
   }
 

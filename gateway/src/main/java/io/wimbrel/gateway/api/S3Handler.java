@@ -14,6 +14,7 @@ import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.Requester;
 import io.wimbrel.gateway.storage.ShardCaller;
 import io.wimbrel.gateway.storage.VersionChangedException;
+import io.wimbrel.gateway.storage.WriteEpochCache;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -35,6 +36,7 @@ public final class S3Handler extends Handler.Abstract {
   private final Authenticator authenticator;
   private final BucketAuthorizer authorizer;
   private final ShardCaller shards;
+  private final WriteEpochCache epochs = new WriteEpochCache();
   private final ObjectStore store;
   private final GatewayLimits limits;
   private final GatewayMetrics metrics;
@@ -78,7 +80,7 @@ public final class S3Handler extends Handler.Abstract {
           authenticator.authenticateRequest(request, connection.openRequestBody());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
-      var bucket = new Bucket(shards, caller.subscriber(), authenticator::checkKey);
+      var bucket = new Bucket(shards, epochs, caller.subscriber(), authenticator::checkKey);
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
       if (operation.reportsEncryption()) {
@@ -106,11 +108,15 @@ public final class S3Handler extends Handler.Abstract {
 
   private void admitRequest(Operation operation, Exchange exchange) throws IOException {
     ClientConnection connection = exchange.requester().connection();
-    if (operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY) {
+    boolean copies = operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY;
+    if (copies) {
       connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
     }
     slots.acquireBucketSlot(exchange.getBucket().getName(), connection::awaitResult);
-    try {
+    try (var _ =
+        copies || operation == Operation.GET_OBJECT
+            ? store.holdPieces(exchange.getBucket())
+            : null) {
       executeOperation(operation, exchange);
     } finally {
       slots.releaseBucketSlot(exchange.getBucket().getName());

@@ -13,6 +13,12 @@ public interface Payload {
   /** Reads from 1 to length bytes and returns their count; throws if the payload ends early. */
   int readBytes(byte[] buffer, int offset, int length) throws IOException;
 
+  /**
+   * Called between chunks. A payload that holds the memory of the chunk writes may pass it to other
+   * requests here, after it has run awaitWrites.
+   */
+  default void yieldMemoryIfNeeded(Runnable awaitWrites) {}
+
   /** Called once after the last byte, with the digest of all of them. Throws on any mismatch. */
   void verifyPayload(ContentDigest.Result digest) throws IOException;
 }

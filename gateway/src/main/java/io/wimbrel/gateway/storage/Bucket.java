@@ -29,6 +29,7 @@ import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
+import io.wimbrel.protocol.v1.WriteEpoch;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +38,17 @@ import java.util.function.Consumer;
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
   private final ShardCaller shards;
+  private final WriteEpochCache epochs;
   private final Subscriber subscriber;
   private final Consumer<Subscriber> keyCheck;
 
   /** keyCheck precedes every write, because a client can delay its body beyond a revocation. */
-  public Bucket(ShardCaller shards, Subscriber subscriber, Consumer<Subscriber> keyCheck) {
+  public Bucket(
+      ShardCaller shards,
+      WriteEpochCache epochs,
+      Subscriber subscriber,
+      Consumer<Subscriber> keyCheck) {
+    this.epochs = epochs;
     this.keyCheck = keyCheck;
     this.shards = shards;
     this.subscriber = subscriber;
@@ -59,11 +66,13 @@ public final class Bucket {
     return subscriber.getShardId();
   }
 
-  long getWriteEpoch() {
-    return callShard(
-            NamespaceServiceGrpc.getGetWriteEpochMethod(),
-            ShardRequest.newBuilder().setShardId(getShardId()).build())
-        .getEpoch();
+  WriteEpoch getWriteEpoch() {
+    return epochs.getEpoch(
+        getShardId(),
+        () ->
+            callShard(
+                NamespaceServiceGrpc.getGetWriteEpochMethod(),
+                ShardRequest.newBuilder().setShardId(getShardId()).build()));
   }
 
   /** Returns a response without info when key does not exist. */
@@ -196,8 +205,12 @@ public final class Bucket {
   }
 
   private RequestHeader.Builder createWriteHeader() {
+    WriteEpoch epoch = getWriteEpoch();
     keyCheck.accept(subscriber);
-    return createReadHeader().setRequestId(Rpcs.newRequestId());
+    RequestHeader.Builder header = createReadHeader().setRequestId(Rpcs.newRequestId());
+    return epoch.hasRequestCount()
+        ? header.setObservedRequestCount(epoch.getRequestCount())
+        : header;
   }
 
   private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {

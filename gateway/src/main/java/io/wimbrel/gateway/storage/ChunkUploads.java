@@ -1,11 +1,8 @@
 package io.wimbrel.gateway.storage;
 
-import io.wimbrel.protocol.chunk.WriteEpochs;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.ChunkWriter;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -13,14 +10,12 @@ import java.util.function.Consumer;
  * have answered, so it never waits for an S3 client.
  */
 final class ChunkUploads {
-  private record CachedEpoch(long epoch, long requestedAtNanos) {}
 
   private final ChunkWriter writer;
   private final MemoryBudget workingMemory;
   private final PlaintextBuffers buffers;
   private final EpochHolds epochHolds;
   private final int chunkBytes;
-  private final Map<Integer, CachedEpoch> epochsByShard = new ConcurrentHashMap<>();
 
   ChunkUploads(
       ChunkWriter writer,
@@ -55,7 +50,7 @@ final class ChunkUploads {
     MemoryBudget.Reservation reservation =
         workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
     try {
-      long epoch = getEpoch(bucket);
+      long epoch = bucket.getWriteEpoch().getEpoch();
       holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), epoch, plaintext, length);
@@ -65,16 +60,5 @@ final class ChunkUploads {
       reservation.close();
       throw e;
     }
-  }
-
-  private long getEpoch(Bucket bucket) {
-    long nowNanos = System.nanoTime();
-    CachedEpoch cached = epochsByShard.get(bucket.getShardId());
-    if (cached == null
-        || nowNanos - cached.requestedAtNanos() > WriteEpochs.CACHE_LIFETIME.toNanos()) {
-      cached = new CachedEpoch(bucket.getWriteEpoch(), nowNanos);
-      epochsByShard.put(bucket.getShardId(), cached);
-    }
-    return cached.epoch();
   }
 }

@@ -6,15 +6,27 @@ import io.wimbrel.gateway.checksum.Payload;
 import io.wimbrel.gateway.http.S3Response;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a read pipeline as the payload of a write, keeping the client's connection active. */
-final class CopyPayload implements Payload {
+final class CopyPayload implements Payload, AutoCloseable {
   private final CopySource source;
   private final ReadPipeline pipeline;
   private final S3Response response;
 
-  CopyPayload(CopySource source, ReadPipeline pipeline, S3Response response) {
+  private final Supplier<MemoryBudget.Reservation> memoryReserver;
+  private MemoryBudget.Reservation memory;
+
+  /** Takes over memory, which covers both directions; memoryReserver renews it after a yield. */
+  CopyPayload(
+      CopySource source,
+      ReadPipeline pipeline,
+      S3Response response,
+      MemoryBudget.Reservation memory,
+      Supplier<MemoryBudget.Reservation> memoryReserver) {
+    this.memory = memory;
+    this.memoryReserver = memoryReserver;
     this.source = source;
     this.pipeline = pipeline;
     this.response = response;
@@ -41,5 +53,20 @@ final class CopyPayload implements Payload {
   @Override
   public void verifyPayload(ContentDigest.Result digest) {
     // The chunk reader has authenticated every byte, and a copy request declares no digest.
+  }
+
+  @Override
+  public void yieldMemoryIfNeeded(Runnable awaitWrites) {
+    if (memory.exceedsWaiter()) {
+      awaitWrites.run();
+      close();
+      memory = memoryReserver.get();
+    }
+  }
+
+  @Override
+  public void close() {
+    pipeline.releaseMemory();
+    memory.close();
   }
 }

@@ -72,6 +72,11 @@ public final class MemoryBudget {
         return false;
       }
       checkedWaitNanos = waitedNanos;
+      return exceedsWaiter();
+    }
+
+    /** Returns whether the subscriber holds more than a waiting one would after its grant. */
+    boolean exceedsWaiter() {
       return hasWaiterBelow(this);
     }
 

@@ -35,6 +35,7 @@ public final class ObjectStore {
   private final MemoryBudget metadataMemory;
   private final MemoryBudget pageMemory;
   private final MemoryBudget spoolSpace;
+  private final EpochHolds epochHolds;
   private final ChunkUploads uploads;
   private final ReadPipeline.Context readContext;
   private final int chunkBytes;
@@ -48,6 +49,7 @@ public final class ObjectStore {
       Duration memoryTimeout,
       ReadRetryPolicy retryPolicy) {
     this.chunkBytes = chunkBytes;
+    this.epochHolds = epochHolds;
     this.memoryTimeout = memoryTimeout;
     clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
@@ -83,7 +85,11 @@ public final class ObjectStore {
 
   /** Reserves memory for buffers that the caller allocates. */
   public MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes) {
-    MemoryBudget.Reservation reservation = clientMemory.reserveBytes(requester, bytes, false);
+    return reserveBuffer(requester, bytes, false);
+  }
+
+  private MemoryBudget.Reservation reserveBuffer(Requester requester, long bytes, boolean started) {
+    MemoryBudget.Reservation reservation = clientMemory.reserveBytes(requester, bytes, started);
     buffers.discardExcessArrays();
     return reservation;
   }
@@ -95,6 +101,11 @@ public final class ObjectStore {
   /** Throws SlowDown instead of waiting, because the listing already occupies its memory. */
   public MemoryBudget.Reservation reserveListingMemory(Requester requester, int bytes) {
     return metadataMemory.reserveBytesOrFail(requester, bytes);
+  }
+
+  /** Keeps the pieces of every version that is located afterwards, until the result is closed. */
+  public EpochHolds.Hold holdPieces(Bucket bucket) {
+    return epochHolds.holdDownload(bucket.getShardId());
   }
 
   /** Returns the current version of key with its first chunk records in expectedRange. */
@@ -125,15 +136,18 @@ public final class ObjectStore {
         source.range().length() > chunkBytes
             ? COPY_BUFFER_CHUNKS * chunkBytes
             : buffers.getCapacity((int) source.range().length());
-    try (var _ = reserveBuffer(requester, 2 * bytesPerDirection);
-        var pipeline =
+    long bytes = 2 * bytesPerDirection;
+    try (var pipeline =
             openPipeline(
-                requester, source.file(), source.range(), createCopyBudget(bytesPerDirection))) {
-      return storePayload(
-          requester,
-          new CopyPayload(source, pipeline, response),
-          target,
-          createCopyBudget(bytesPerDirection));
+                requester, source.file(), source.range(), createCopyBudget(bytesPerDirection));
+        var payload =
+            new CopyPayload(
+                source,
+                pipeline,
+                response,
+                reserveBuffer(requester, bytes),
+                () -> reserveBuffer(requester, bytes, true))) {
+      return storePayload(requester, payload, target, createCopyBudget(bytesPerDirection));
     }
   }
 

@@ -81,6 +81,9 @@ final class WritePipeline implements AutoCloseable {
     long offset = 0;
     while (offset < length) {
       collectWrites(uploads.getPipelineDepth() - 1);
+      if (offset > 0) {
+        payload.yieldMemoryIfNeeded(() -> collectWrites(0));
+      }
       offset += startWrite((int) Math.min(length - offset, uploads.getChunkBytes()), offset > 0);
     }
     Rpcs.await(digestUpdated);

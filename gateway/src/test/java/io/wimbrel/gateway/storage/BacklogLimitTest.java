@@ -32,7 +32,8 @@ class BacklogLimitTest {
             MemoryBudget.Holder.CLUSTER,
             Duration.ZERO,
             new BacklogLimit(TRANSFER_BYTES, clock));
-    var requester = new Requester(new Bucket(null, Subscriber.getDefaultInstance(), _ -> {}), null);
+    var requester =
+        new Requester(new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}), null);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();

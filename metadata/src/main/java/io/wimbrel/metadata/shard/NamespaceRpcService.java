@@ -51,12 +51,19 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   public void getWriteEpoch(ShardRequest request, StreamObserver<WriteEpoch> observer) {
     Rpcs.respond(
         observer,
-        () -> {
-          ShardReplica replica = replicas.apply(request.getShardId());
-          return replica
-              .awaitReadIndex()
-              .thenApply(_ -> WriteEpoch.newBuilder().setEpoch(replica.getWriteEpoch()).build());
-        });
+        () ->
+            replicas
+                .apply(request.getShardId())
+                .fetchCurrentState()
+                .thenApply(NamespaceRpcService::readWriteEpoch));
+  }
+
+  private static WriteEpoch readWriteEpoch(ShardStateMachine state) {
+    return WriteEpoch.newBuilder()
+        .setEpoch(state.getWriteEpoch())
+        .setRequestCount(
+            state.queryRows(ReadPurpose.CLIENT, ShardRows::readCounters).getRequestCount())
+        .build();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import com.google.common.primitives.Bytes;
 import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.RequestHeader;
 import java.util.function.Consumer;
 
@@ -37,6 +38,7 @@ final class RequestTable {
           "request_id length", header.getRequestId().size(), 1, MAX_REQUEST_ID_BYTES);
       RejectedRequestException.requireRange(
           "subscriber_id", header.getSubscriberId(), 1, Integer.MAX_VALUE);
+      requireRecent(header);
       write.accept(builder);
     } catch (RejectedRequestException e) {
       builder.setError(e.getMessage());
@@ -44,6 +46,20 @@ final class RequestTable {
     WriteResult result = builder.build();
     storeResult(key, result);
     return new CommandResult.ClientWrite(result);
+  }
+
+  /** A result is evicted only after capacity later ones, so a recent request is not a duplicate. */
+  private void requireRecent(RequestHeader header) {
+    long laterCount = context.counters.getRequestCount() - header.getObservedRequestCount();
+    if (header.hasObservedRequestCount()
+        && laterCount > capacity
+        && context.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "the request was delayed by %d writes, but the shard remembers only %d",
+          laterCount,
+          capacity);
+    }
   }
 
   private void storeResult(byte[] key, WriteResult result) {

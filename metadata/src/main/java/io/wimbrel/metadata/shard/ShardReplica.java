@@ -99,6 +99,7 @@ public final class ShardReplica implements Shard {
     this.log = log;
     this.cluster = cluster;
     this.clock = clock;
+    stateMachine.addListener(epochLeases);
     batcher =
         new ProposalBatcher(
             log, () -> Math.max(getFeatureLevel(), clusterFeatureLevel.get()), this::getReadCounts);
@@ -159,6 +160,11 @@ public final class ShardReplica implements Shard {
   @Override
   public HostStatusTable getHostTable() {
     return stateMachine.getHostTable();
+  }
+
+  @Override
+  public Duration getOldestDownloadAge() {
+    return epochLeases.getOldestDownloadAge();
   }
 
   CompletableFuture<Empty> renewEpochLease(EpochLease lease) {

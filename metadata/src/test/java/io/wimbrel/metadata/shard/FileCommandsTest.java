@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -182,6 +183,26 @@ class FileCommandsTest extends ShardFixture {
           .forEach(index -> table.applyOnce(headers.get(index), _ -> applied.add(index)));
 
       assertThat(applied).containsExactly(0, 1, 2, 0);
+    }
+  }
+
+  @Test
+  void rejectsDuplicateThatArrivesAfterItsResultWasEvicted(@TempDir Path storageDirectory) {
+    try (var storage = new ShardStorage(storageDirectory, TestShard.CONFIG)) {
+      storage.getStore().raiseFeatureLevel(FeatureLevels.LEVEL_3);
+      var context = new ApplyContext(TestShard.CONFIG, storage, List.of(), EventSink.DISABLED);
+      var table = new RequestTable(context, 2);
+      List<RequestHeader> headers =
+          Stream.generate(
+                  () -> TestShard.createHeader().toBuilder().setObservedRequestCount(0).build())
+              .limit(3)
+              .toList();
+      List<Integer> applied = new ArrayList<>();
+
+      IntStream.of(0, 1, 0, 2, 0)
+          .forEach(index -> table.applyOnce(headers.get(index), _ -> applied.add(index)));
+
+      assertThat(applied).containsExactly(0, 1, 2);
     }
   }
 
