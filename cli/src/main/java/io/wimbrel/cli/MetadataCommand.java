@@ -138,6 +138,11 @@ final class MetadataCommand {
         addedNodes.isEmpty() ? "metadata retire " + retiredNodes : "metadata add " + addedNodes);
     output.printProgress("The change is committed, and continues if this command is interrupted.");
     List<Endpoint> members = membership.awaitBalance(output::printProgress).nodes();
+    if (!members.containsAll(addedNodes) || !Collections.disjoint(members, retiredNodes)) {
+      throw new IllegalStateException(
+          "another change reversed this one, and the metadata nodes are now %s; stop none of them"
+              .formatted(members));
+    }
     output.printResult(
         Map.of("metadata_nodes", members),
         _ ->

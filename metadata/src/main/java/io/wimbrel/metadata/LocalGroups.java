@@ -4,9 +4,10 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.MetadataGroups;
-import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.raft.DiskUsages;
 import io.wimbrel.raft.RaftRuntime;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,10 +16,14 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Opens the groups that are placed on this node, and deletes those that have moved away. */
+/**
+ * Opens the groups that are placed on this node, reopens those that have failed, and deletes those
+ * that have moved away.
+ */
 final class LocalGroups implements AutoCloseable {
   private static final String FAILED_ALERT = "metadata_replica_failed";
   private static final int MAX_OPENING_THREADS = 8;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
   /**
    * The resources of one group. Its services close before its replica stops, and its storage after.
@@ -30,6 +35,10 @@ final class LocalGroups implements AutoCloseable {
   private final AlertRegistry alerts;
   private final BiConsumer<Integer, Resources> opener;
   private final Map<Integer, Resources> openGroups = new ConcurrentHashMap<>();
+
+  /** The time of the last failure of each group that could not be opened. */
+  private final Map<Integer, Long> failureNanosByGroup = new ConcurrentHashMap<>();
+
   private boolean closed;
 
   /** opener opens the state machine of a group index, and starts its replica and services. */
@@ -44,7 +53,6 @@ final class LocalGroups implements AutoCloseable {
     this.opener = opener;
   }
 
-  /** A group that fails to open is not opened again until the node restarts. */
   synchronized void updateGroups() {
     if (closed) {
       return;
@@ -54,10 +62,25 @@ final class LocalGroups implements AutoCloseable {
         resources.services().close();
         raft.deleteRetiredGroup(groupIndex, resources.storage()::close);
         openGroups.remove(groupIndex);
+      } else if (raft.isReopeningDue(groupIndex)) {
+        closeGroup(groupIndex, resources);
       }
     });
-    ReplicaPlacement placement = context.metadata().getPlacement();
-    openGroups(groupIndex -> placement.getGroupNodes(groupIndex).contains(context.listenAddress()));
+    openGroups(groupIndex -> isRetryDue(groupIndex) && raft.hostsGroup(groupIndex));
+  }
+
+  private boolean isRetryDue(int groupIndex) {
+    Long failureNanos = failureNanosByGroup.get(groupIndex);
+    return failureNanos == null
+        || (System.nanoTime() - failureNanos >= RETRY_DELAY.toNanos()
+            && DiskUsages.hasRestartSpace(context.dataDirectory()));
+  }
+
+  private void closeGroup(int groupIndex, Resources resources) {
+    resources.services().close();
+    raft.stopGroup(groupIndex);
+    resources.storage().close();
+    openGroups.remove(groupIndex);
   }
 
   /** Opens the groups concurrently, because each waits for its own disk reads and syncs. */
@@ -76,12 +99,15 @@ final class LocalGroups implements AutoCloseable {
     openGroups.put(groupIndex, resources);
     try {
       opener.accept(groupIndex, resources);
+      failureNanosByGroup.remove(groupIndex);
     } catch (RuntimeException e) {
+      closeGroup(groupIndex, resources);
+      failureNanosByGroup.put(groupIndex, System.nanoTime());
       String groupName = MetadataGroups.getGroupName(groupIndex);
       alerts.raiseAlert(
           FAILED_ALERT,
           groupName,
-          "%s cannot open its replica of %s: %s. Fix the cause and restart the node."
+          "%s cannot open its replica of %s: %s. It will retry."
               .formatted(context.name(), groupName, e));
       throw e;
     }

@@ -21,6 +21,11 @@ public final class DiskUsages {
 
   private DiskUsages() {}
 
+  /** Returns whether a failed replica in dataDirectory has the space to try again. */
+  public static boolean hasRestartSpace(Path dataDirectory) {
+    return dataDirectory.toFile().getUsableSpace() >= MIN_RESTART_FREE_BYTES;
+  }
+
   static DiskUsage measureUsage(Path dataDirectory, Collection<Integer> groupIndexes) {
     var usage = DiskUsage.newBuilder().setFreeBytes(dataDirectory.toFile().getUsableSpace());
     for (int groupIndex : groupIndexes) {

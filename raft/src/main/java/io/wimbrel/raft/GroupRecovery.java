@@ -43,7 +43,8 @@ public final class GroupRecovery {
    * The result for one group.
    *
    * @param replicaId the leader or the chosen survivor; empty if there is neither
-   * @param lostVoterIds the voters that did not answer; writes that only they held are lost
+   * @param lostVoterIds the voters that did not answer or have a damaged log; writes that only they
+   *     held are lost
    * @param unreadableNodes the nodes that may hold such writes: they did not answer, or their
    *     replica has failed
    */
@@ -126,7 +127,7 @@ public final class GroupRecovery {
     if (survivor == null) {
       return new Result(groupIndex, Outcome.NO_SURVIVOR, "");
     }
-    List<String> reachableIds = listReplicaIds(survey);
+    List<String> keptIds = chooseVoters(survey, survivor.getReplicaId());
     List<Endpoint> unreadableNodes =
         listNodes(survey).stream()
             .filter(
@@ -138,7 +139,7 @@ public final class GroupRecovery {
             ? Outcome.NEEDS_REBUILD
             : Outcome.DATA_LOSS_NOT_ACCEPTED,
         survivor.getReplicaId(),
-        survivor.getVoterIdsList().stream().filter(id -> !reachableIds.contains(id)).toList(),
+        survivor.getVoterIdsList().stream().filter(id -> !keptIds.contains(id)).toList(),
         unreadableNodes);
   }
 
@@ -182,7 +183,7 @@ public final class GroupRecovery {
             .setRebuild(
                 GroupRebuild.newBuilder()
                     .setPosition(position)
-                    .addAllVoterIds(listReplicaIds(survey)))
+                    .addAllVoterIds(chooseVoters(survey, plan.replicaId())))
             .build();
     Rpcs.await(
         GroupSurvey.callNode(
@@ -198,6 +199,14 @@ public final class GroupRecovery {
               .formatted(groupIndex, REBUILD_TIMEOUT.toMinutes(), plan.replicaId()));
     }
     return plan.withOutcome(Outcome.REBUILT);
+  }
+
+  /** A damaged log would fail the new group's startup check, so its replica joins afterwards. */
+  private static List<String> chooseVoters(GroupSurvey survey, String survivorId) {
+    return survey.listOpenReplicas().stream()
+        .filter(replica -> !replica.getLogDamaged() || replica.getReplicaId().equals(survivorId))
+        .map(ReplicaStatus::getReplicaId)
+        .toList();
   }
 
   private static boolean hasLeader(GroupSurvey survey) {

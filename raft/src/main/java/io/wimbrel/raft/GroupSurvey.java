@@ -10,7 +10,6 @@ import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +23,14 @@ import java.util.function.Function;
  *
  * @param respondents the nodes that answered, with or without a replica
  * @param timedOutNodes the nodes that neither answered nor refused the connection
+ * @param refusingNodes the nodes that refused the connection
  * @param replicas the replicas by node, in the order in which the nodes were listed
  * @param placementVersion the highest placement version among the respondents
  */
 record GroupSurvey(
     Set<Endpoint> respondents,
     Set<Endpoint> timedOutNodes,
+    Set<Endpoint> refusingNodes,
     Map<Endpoint, ReplicaStatus> replicas,
     long placementVersion) {
   static final Duration RPC_TIMEOUT = Duration.ofSeconds(3);
@@ -74,12 +75,23 @@ record GroupSurvey(
 
   /** Ignores a leader that has lost its majority and has not stepped down yet. */
   Optional<ReplicaStatus> findLeader() {
-    List<String> leaderIds = replicas.values().stream().map(ReplicaStatus::getLeaderId).toList();
+    return listLeaders().stream().findFirst();
+  }
+
+  /** Returns the leaders that a majority of their voters follows; several only after a rebuild. */
+  List<ReplicaStatus> listLeaders() {
     return replicas.values().stream()
         .filter(ReplicaStatus::getLeader)
-        .filter(leader ->
-            2 * Collections.frequency(leaderIds, leader.getReplicaId()) > leader.getVoterIdsCount())
-        .findFirst();
+        .filter(leader -> 2 * countFollowingVoters(leader) > leader.getVoterIdsCount())
+        .toList();
+  }
+
+  private long countFollowingVoters(ReplicaStatus leader) {
+    return replicas.values().stream()
+        .filter(replica ->
+            replica.getLeaderId().equals(leader.getReplicaId())
+                && leader.getVoterIdsList().contains(replica.getReplicaId()))
+        .count();
   }
 
   /** Returns the nodes of the voters that the most advanced log names. */

@@ -3,22 +3,31 @@ package io.wimbrel.raft;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * On a leader: makes the replicas on the placed nodes the group's voters, and returns leadership to
  * the preferred node. It sends nothing while both already hold. Not thread-safe.
+ *
+ * <p>It also removes a dead voter of three until its replica is active again. The majority remains
+ * two, and the other two no longer need its answer when they restart.
  */
 final class MembershipManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipManager.class);
 
   private final RaftGroup group;
+
+  /** When each voter that does not answer this leader was first found so. */
+  private final Map<String, Long> firstMissNanosByVoter = new HashMap<>();
+
   private CompletableFuture<Void> voterChange = CompletableFuture.completedFuture(null);
   private long lastSurveyNanos = System.nanoTime();
   private long caughtUpSinceNanos = System.nanoTime();
@@ -35,6 +44,7 @@ final class MembershipManager {
   void maintainGroup(RaftNode<?> node) {
     long nowNanos = System.nanoTime();
     if (!node.isLeader()) {
+      firstMissNanosByVoter.clear();
       caughtUpSinceNanos = nowNanos;
     } else if (isChangingVoters()) {
       // The library notices that a replica has caught up only when it acknowledges an append.
@@ -48,17 +58,31 @@ final class MembershipManager {
   private void checkPlacement(RaftNode<?> node) {
     List<Endpoint> placement = group.getPlacement();
     List<String> voterIds = node.listVoterIds();
+    List<Endpoint> responsiveNodes = node.listResponsiveVoters();
+    recordSilentVoters(voterIds, responsiveNodes);
     boolean preferred = placement.getFirst().equals(group.context().listenAddress());
     if (preferred
         && voterIds.size() == placement.size()
-        && node.listResponsiveVoters().containsAll(placement)) {
+        && responsiveNodes.containsAll(placement)) {
       return;
     }
     GroupSurvey survey = group.queryPlacedNodes(placement).orElse(null);
     if (survey == null) {
       return;
     }
-    List<String> targetIds = chooseVoters(voterIds, survey, placement);
+    // Adding a replica of a later recovery would raise this leader's term above that recovery.
+    if (StartupRules.findDivergentLeader(survey)
+        .filter(leader ->
+            ReplicaStatuses.getAddress(leader.getReplicaId())
+                .equals(group.context().listenAddress()))
+        .isPresent()) {
+      return;
+    }
+    List<String> chosenIds = chooseVoters(voterIds, survey, placement);
+    List<String> targetIds =
+        Set.copyOf(chosenIds).equals(Set.copyOf(voterIds))
+            ? removeDeadVoter(voterIds, survey)
+            : chosenIds;
     if (!Set.copyOf(targetIds).equals(Set.copyOf(voterIds))) {
       LOGGER.info("Changing the voters of {} from {} to {}", group.name(), voterIds, targetIds);
       caughtUpSinceNanos = System.nanoTime();
@@ -66,6 +90,36 @@ final class MembershipManager {
     } else if (!preferred) {
       balanceLeadership(node, survey);
     }
+  }
+
+  private void recordSilentVoters(List<String> voterIds, List<Endpoint> responsiveNodes) {
+    List<String> silentIds =
+        voterIds.stream()
+            .filter(voterId -> !responsiveNodes.contains(ReplicaStatuses.getAddress(voterId)))
+            .toList();
+    firstMissNanosByVoter.keySet().retainAll(silentIds);
+    silentIds.forEach(voterId -> firstMissNanosByVoter.putIfAbsent(voterId, System.nanoTime()));
+  }
+
+  /**
+   * A stopped or failed voter could not help before its startup check, which needs both other
+   * voters, so it is removed at once. A voter that is only silent may return without a check, and
+   * stays for metadata_replacement_delay_s.
+   */
+  private List<String> removeDeadVoter(List<String> voterIds, GroupSurvey survey) {
+    if (voterIds.size() != 3 || firstMissNanosByVoter.size() != 1) {
+      return voterIds;
+    }
+    Map.Entry<String, Long> miss = firstMissNanosByVoter.entrySet().iterator().next();
+    Endpoint node = ReplicaStatuses.getAddress(miss.getKey());
+    long delayNanos =
+        TimeUnit.SECONDS.toNanos(group.context().config().metadataReplacementDelayS());
+    boolean dead =
+        survey.refusingNodes().contains(node)
+            || survey.hasPhase(node, Phase.FAILED)
+            || (!survey.respondents().contains(node)
+                && System.nanoTime() - miss.getValue() >= delayNanos);
+    return voterIds.stream().filter(voterId -> !dead || !voterId.equals(miss.getKey())).toList();
   }
 
   /**

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.concurrent.locks.Lock;
@@ -39,6 +40,20 @@ final class NodeInternals {
     }
   }
 
+  /** Detaches a log manager that has no disk thread, for which the node's shutdown would wait. */
+  static void detachUnstartedLogManager(NodeImpl node) {
+    try {
+      Field field = getField(NodeImpl.class, "logManager");
+      Object logManager = field.get(node);
+      if (logManager != null
+          && getField(LogManagerImpl.class, "diskQueue").get(logManager) == null) {
+        field.set(node, null);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot detach NodeImpl.logManager", e);
+    }
+  }
+
   static long getTerm(NodeImpl node) {
     try {
       Method method = NodeImpl.class.getDeclaredMethod("getCurrentTerm");
@@ -49,11 +64,15 @@ final class NodeInternals {
     }
   }
 
+  private static Field getField(Class<?> type, String name) throws NoSuchFieldException {
+    Field field = type.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
   private static Object readField(NodeImpl node, String name) {
     try {
-      Field field = NodeImpl.class.getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(node);
+      return getField(NodeImpl.class, name).get(node);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot read NodeImpl." + name, e);
     }

@@ -17,8 +17,10 @@ import java.util.Set;
  *
  * @param statuses in the order in which the nodes were listed
  * @param timedOutNodes the nodes that neither answered nor refused the connection
+ * @param refusingNodes the nodes that refused the connection
  */
-record NodeStatuses(Map<Endpoint, RaftStatus> statuses, Set<Endpoint> timedOutNodes) {
+record NodeStatuses(
+    Map<Endpoint, RaftStatus> statuses, Set<Endpoint> timedOutNodes, Set<Endpoint> refusingNodes) {
   /** Asks the nodes in parallel. */
   static NodeStatuses queryNodes(
       RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
@@ -29,7 +31,7 @@ record NodeStatuses(Map<Endpoint, RaftStatus> statuses, Set<Endpoint> timedOutNo
             RaftServiceGrpc.getGetRaftStatusMethod(),
             request,
             GroupSurvey.RPC_TIMEOUT);
-    return new NodeStatuses(answers.responses(), answers.timedOutNodes());
+    return new NodeStatuses(answers.responses(), answers.timedOutNodes(), answers.refusingNodes());
   }
 
   GroupSurvey selectGroup(int groupIndex) {
@@ -40,6 +42,7 @@ record NodeStatuses(Map<Endpoint, RaftStatus> statuses, Set<Endpoint> timedOutNo
             .forEach(replica -> replicas.put(node, replica)));
     long placementVersion =
         statuses.values().stream().mapToLong(RaftStatus::getPlacementVersion).max().orElse(0);
-    return new GroupSurvey(statuses.keySet(), timedOutNodes, replicas, placementVersion);
+    return new GroupSurvey(
+        statuses.keySet(), timedOutNodes, refusingNodes, replicas, placementVersion);
   }
 }

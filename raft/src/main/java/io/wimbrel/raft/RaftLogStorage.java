@@ -9,17 +9,26 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** SOFAJRaft's log storage, with resets and truncations that survive a crash. */
+/**
+ * SOFAJRaft's log storage, with resets and truncations that survive a crash. It notices the loss of
+ * synced entries.
+ */
 final class RaftLogStorage extends RocksDBLogStorage {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogStorage.class);
+
   static {
     StorageOptionsFactory.registerRocksDBOptions(
         RocksDBLogStorage.class,
@@ -41,9 +50,14 @@ final class RaftLogStorage extends RocksDBLogStorage {
   }
 
   private final RecentEntries recentEntries = new RecentEntries();
+  private final Path directory;
+
+  /** Null while the log is closed. */
+  private volatile @Nullable SyncedIndexFile syncedIndex;
 
   RaftLogStorage(String directory, RaftOptions options) {
     super(directory, options);
+    this.directory = Path.of(directory);
   }
 
   /** Opens a log that no node is using. The caller shuts it down. */
@@ -77,10 +91,67 @@ final class RaftLogStorage extends RocksDBLogStorage {
         });
     boolean opened = super.init(options);
     options.setConfigurationManager(manager);
-    if (opened) {
-      configurations.stream().filter(this::isInLog).forEach(manager::add);
+    if (!opened) {
+      return false;
     }
-    return opened;
+    try {
+      syncedIndex = new SyncedIndexFile(directory.resolve("synced-index"));
+    } catch (IOException e) {
+      super.shutdown();
+      throw new UncheckedIOException(e);
+    }
+    if (!updateSyncedIndex(file -> file.checkLog(getEndIndex()))) {
+      shutdown();
+      return false;
+    }
+    if (isDamaged()) {
+      LOGGER.error("The Raft log in {} has lost entries after index {}", directory, getEndIndex());
+    }
+    configurations.stream().filter(this::isInLog).forEach(manager::add);
+    return true;
+  }
+
+  /** Returns whether the log has lost entries that this replica may have acknowledged. */
+  boolean isDamaged() {
+    SyncedIndexFile file = syncedIndex;
+    return file != null && file.isLogDamaged();
+  }
+
+  /** Called once a fence or a rebuild covers the lost entries. */
+  void clearDamage() {
+    if (isDamaged() && !updateSyncedIndex(file -> file.clearDamage(getEndIndex()))) {
+      throw new IllegalStateException("cannot write the synced index in " + directory);
+    }
+  }
+
+  /** A log that a snapshot has replaced has no entry, and ends before its first index. */
+  private long getEndIndex() {
+    return Math.max(getLastLogIndex(), getFirstLogIndex() - 1);
+  }
+
+  private interface IndexUpdate {
+    void applyTo(SyncedIndexFile file) throws IOException;
+  }
+
+  /** Reports failure by its result, as the library's methods do. */
+  private boolean updateSyncedIndex(IndexUpdate update) {
+    try {
+      update.applyTo(Objects.requireNonNull(syncedIndex, "the log is closed"));
+      return true;
+    } catch (IOException e) {
+      LOGGER.error("Cannot update the synced index in {}", directory, e);
+      return false;
+    }
+  }
+
+  /** Unlike the inherited method, does nothing unless the log is open. */
+  @Override
+  public synchronized void shutdown() {
+    if (syncedIndex != null) {
+      super.shutdown();
+      updateSyncedIndex(SyncedIndexFile::close);
+      syncedIndex = null;
+    }
   }
 
   private boolean isInLog(ConfigurationEntry configuration) {
@@ -102,6 +173,11 @@ final class RaftLogStorage extends RocksDBLogStorage {
   @Override
   public int appendEntries(List<LogEntry> entries) {
     int appendedCount = super.appendEntries(entries);
+    if (appendedCount == 0
+        || !updateSyncedIndex(
+            file -> file.raiseIndex(entries.get(appendedCount - 1).getId().getIndex()))) {
+      return 0;
+    }
     entries.subList(0, appendedCount).forEach(recentEntries::addEntry);
     return appendedCount;
   }
@@ -115,7 +191,8 @@ final class RaftLogStorage extends RocksDBLogStorage {
   @Override
   public boolean truncateSuffix(long lastIndexKept) {
     recentEntries.clearEntries();
-    return super.truncateSuffix(lastIndexKept);
+    return updateSyncedIndex(file -> file.lowerIndex(lastIndexKept))
+        && super.truncateSuffix(lastIndexKept);
   }
 
   /** The inherited method leaves a placeholder entry of term 0, which a restart takes for real. */

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class RaftNode<R> {
   private final StateMachineDriver<R> driver;
   private final PeerStreams streams;
   private final NodeImpl node;
+  private final RaftLogStorage logStorage;
   private final LogManager logManager;
   private volatile long lastLeaderMessageNanos;
 
@@ -52,6 +54,7 @@ final class RaftNode<R> {
     options.setFsm(driver);
     options.setInitialConf(createConfiguration(replicaFile.getRecord().getInitialVoterIdsList()));
     streams = options.getStreams();
+    logStorage = options.getLogStorage();
     ReplicaPaths paths = group.getPaths();
     for (Path directory : List.of(paths.log(), paths.vote(), paths.snapshots())) {
       DurableFiles.createDirectories(directory);
@@ -60,7 +63,17 @@ final class RaftNode<R> {
     NodeManager.getInstance().addAddress(peerId.getEndpoint());
     node = new NodeImpl(group.name(), peerId);
     driver.setNodeInitialized(false);
-    if (!node.init(options)) {
+    boolean initialized = false;
+    try {
+      initialized = node.init(options);
+    } finally {
+      if (!initialized) {
+        // Releases the threads and the log's lock, so that a later attempt can succeed.
+        NodeInternals.detachUnstartedLogManager(node);
+        stopNode();
+      }
+    }
+    if (!initialized) {
       throw new IOException(
           "cannot open the Raft log in " + paths.root() + "; the process log has the cause");
     }
@@ -68,7 +81,12 @@ final class RaftNode<R> {
     logManager = NodeInternals.getLogManager(node);
   }
 
+  boolean isLogDamaged() {
+    return logStorage.isDamaged();
+  }
+
   void activateNode() {
+    logStorage.clearDamage();
     streams.enableStreams(() -> replicaFile.getRecord().getFence());
     driver.setLeadingAllowed(true);
   }
@@ -146,7 +164,11 @@ final class RaftNode<R> {
   private List<String> listVoterIds(ConfigurationEntry configuration) {
     return configuration.isEmpty()
         ? replicaFile.getRecord().getInitialVoterIdsList()
-        : configuration.listPeers().stream().map(PeerId::toString).sorted().toList();
+        : formatVoterIds(configuration.listPeers());
+  }
+
+  private static List<String> formatVoterIds(Collection<PeerId> peers) {
+    return peers.stream().map(PeerId::toString).sorted().toList();
   }
 
   /** Returns the nodes whose voters answer this leader. */
@@ -220,7 +242,13 @@ final class RaftNode<R> {
         .setLastPosition(ReplicaStatuses.createPosition(lastId.getTerm(), lastId.getIndex()))
         .setAppliedIndex(node.getLastAppliedLogIndex())
         .addAllVoterIds(listVoterIds(configuration))
-        .setJointConfiguration(!configuration.isStable());
+        .setJointConfiguration(!configuration.isStable())
+        .setLogDamaged(isLogDamaged());
+    if (!configuration.isStable()) {
+      status
+          .addAllOldVoterIds(formatVoterIds(configuration.getOldConf().getPeers()))
+          .addAllNewVoterIds(formatVoterIds(configuration.getConf().getPeers()));
+    }
   }
 
   /** Answers a peer's request. Every type except an append may block. */
@@ -239,6 +267,7 @@ final class RaftNode<R> {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    logStorage.shutdown();
     streams.finishStreams();
     driver.setLeadingAllowed(false);
   }

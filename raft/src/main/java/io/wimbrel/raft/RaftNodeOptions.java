@@ -41,6 +41,7 @@ final class RaftNodeOptions extends NodeOptions {
   }
 
   private final PeerStreams streams;
+  private final RaftLogStorage logStorage;
 
   RaftNodeOptions(RaftGroup group) {
     streams = new PeerStreams(group);
@@ -54,13 +55,6 @@ final class RaftNodeOptions extends NodeOptions {
     setRpcInstallSnapshotTimeout((int) Duration.ofHours(1).toMillis());
     setCatchupMargin(100);
     setDisableCli(true);
-    setServiceFactory(
-        new DefaultJRaftServiceFactory() {
-          @Override
-          public LogStorage createLogStorage(String directory, RaftOptions options) {
-            return new RaftLogStorage(directory, options);
-          }
-        });
     setSharedTimerPool(true);
     setSharedElectionTimer(true);
     setSharedVoteTimer(true);
@@ -81,6 +75,19 @@ final class RaftNodeOptions extends NodeOptions {
     options.setMaxByteCountPerRpc(SNAPSHOT_BLOCK_BYTES);
     // A follower filled by uncommitted entries would refuse the entry that commits them.
     options.setMaxLogsInMemoryBytes(2L * MAX_PENDING_BYTES);
+
+    logStorage = new RaftLogStorage(getLogUri(), options);
+    setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String directory, RaftOptions raftOptions) {
+            return logStorage;
+          }
+        });
+  }
+
+  RaftLogStorage getLogStorage() {
+    return logStorage;
   }
 
   PeerStreams getStreams() {

@@ -138,6 +138,22 @@ public final class RaftRuntime implements AutoCloseable {
     return replica != null && !replica.getFile().getRecord().getRetiredGroupName().isEmpty();
   }
 
+  /** Returns whether the replica has failed, and should now be stopped and started anew. */
+  public boolean isReopeningDue(int groupIndex) {
+    ReplicaSupervisor<?> supervisor = supervisors.get(groupIndex);
+    return supervisor != null && supervisor.isReopeningDue();
+  }
+
+  /** Stops the group's replica, if any. The group can then be started with a new state machine. */
+  public void stopGroup(int groupIndex) {
+    ReplicaSupervisor<?> supervisor = supervisors.remove(groupIndex);
+    if (supervisor != null) {
+      supervisor.requestStop();
+      supervisor.awaitStop();
+    }
+    replicas.remove(groupIndex);
+  }
+
   /** Deletes a retired replica's files, after which the group can be started anew. */
   public void deleteRetiredGroup(int groupIndex, Runnable stateMachineCloser) {
     Objects.requireNonNull(supervisors.get(groupIndex)).awaitStop();

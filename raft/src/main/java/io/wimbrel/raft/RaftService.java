@@ -56,7 +56,7 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         request.getGroupIndex(),
         request.getReplicaId(),
         observer,
-        replica -> replica.getFile().raiseFence(request.getFence()));
+        replica -> replica.getFile().acceptPeerFence(request.getFence()));
   }
 
   @Override

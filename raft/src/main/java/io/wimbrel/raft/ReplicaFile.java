@@ -12,13 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The durable {@link ReplicaRecord}: a CRC32C followed by the message. Thread-safe. */
 final class ReplicaFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaFile.class);
   private static final int FORMAT_VERSION = 1;
 
   private final Path file;
   private volatile ReplicaRecord record;
+  private boolean fenceUnsaved;
 
   /** Reads the record, or creates one with a new replica id. */
   ReplicaFile(ReplicaPaths paths, Endpoint address) {
@@ -56,18 +60,34 @@ final class ReplicaFile {
   /** Returns once the change is synced. */
   synchronized void updateRecord(UnaryOperator<ReplicaRecord.Builder> change) {
     ReplicaRecord updated = change.apply(record.toBuilder()).build();
-    if (!updated.equals(record)) {
+    if (fenceUnsaved || !updated.equals(record)) {
       try {
         writeRecord(file, updated);
       } catch (IOException e) {
         throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
       }
       record = updated;
+      fenceUnsaved = false;
     }
   }
 
   void raiseFence(RaftFence fence) {
     updateRecord(builder -> builder.setFence(StartupRules.mergeFences(builder.getFence(), fence)));
+  }
+
+  /**
+   * Raises the fence for a peer, if necessary only in memory, so that a full disk does not keep the
+   * peer from starting. After a restart, this replica's own check obtains the fence again.
+   */
+  synchronized void acceptPeerFence(RaftFence fence) {
+    try {
+      raiseFence(fence);
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The fence remains in memory only: {}", e.getMessage());
+      record =
+          record.toBuilder().setFence(StartupRules.mergeFences(record.getFence(), fence)).build();
+      fenceUnsaved = true;
+    }
   }
 
   static ReplicaRecord readRecord(Path file) throws IOException {

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The replicas on all metadata nodes, for operators. */
 public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
@@ -34,10 +35,23 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     var listing =
         new ReplicaListing(
             new ArrayList<>(), nodes.stream().filter(node -> !statuses.containsKey(node)).toList());
-    statuses.forEach((node, status) ->
-        status
-            .getReplicasList()
-            .forEach(replica -> listing.replicas.add(createRow(node, replica))));
+    // A replica that was removed while it was down still takes itself for a voter.
+    Map<Integer, ReplicaStatus> mostAdvancedByGroup =
+        statuses.values().stream()
+            .flatMap(status -> status.getReplicasList().stream())
+            .collect(
+                Collectors.toMap(
+                    ReplicaStatus::getGroupIndex,
+                    replica -> replica,
+                    (first, second) ->
+                        ReplicaStatuses.findMostAdvanced(List.of(first, second)).orElse(first)));
+    statuses.forEach((node, status) -> {
+      for (ReplicaStatus replica : status.getReplicasList()) {
+        listing.replicas.add(
+            createRow(
+                node, replica, mostAdvancedByGroup.getOrDefault(replica.getGroupIndex(), replica)));
+      }
+    });
     listing.replicas.sort(Comparator.comparingInt(Row::groupIndex));
     return listing;
   }
@@ -81,12 +95,15 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     return row.phase().equals("active") && !row.role().equals("non-voter");
   }
 
-  private static Row createRow(Endpoint node, ReplicaStatus status) {
+  private static Row createRow(Endpoint node, ReplicaStatus status, ReplicaStatus mostAdvanced) {
     String role = "unknown";
     if (status.getLeader()) {
       role = "leader";
     } else if (ReplicaStatuses.isLogOpen(status)) {
-      role = status.getVoterIdsList().contains(status.getReplicaId()) ? "follower" : "non-voter";
+      boolean voter =
+          Stream.of(status, mostAdvanced)
+              .allMatch(source -> source.getVoterIdsList().contains(status.getReplicaId()));
+      role = voter ? "follower" : "non-voter";
     }
     String phase = status.getPhase().name().toLowerCase(Locale.ROOT);
     return new Row(

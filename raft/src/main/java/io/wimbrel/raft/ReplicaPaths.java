@@ -6,7 +6,8 @@ import java.nio.file.Path;
  * The files of one replica.
  *
  * @param record the {@link ReplicaFile}
- * @param log SOFAJRaft's RocksDB log, with entry codec 2; an entry without data is a no-op
+ * @param log SOFAJRaft's RocksDB log, with entry codec 2; an entry without data is a no-op. It also
+ *     holds the {@link SyncedIndexFile}.
  * @param vote SOFAJRaft's term and vote
  * @param snapshots snapshot_I/state holds the state machine's files at log index I. Each file's
  *     user_meta holds its size and the applied index, 8 big-endian bytes each.

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /** Comparisons and accessors for replica statuses. */
@@ -31,6 +32,16 @@ final class ReplicaStatuses {
   /** Includes a leader itself, but not a sole voter that awaits its startup check. */
   static boolean followsLeader(ReplicaStatus status) {
     return status.getPhase() == Phase.ACTIVE && !status.getLeaderId().isEmpty();
+  }
+
+  /**
+   * Returns the sets of voters of which a commit may need a majority: two during a change. They are
+   * empty if an earlier build reports a change.
+   */
+  static List<List<String>> listConfigurations(ReplicaStatus status) {
+    return status.getJointConfiguration()
+        ? List.of(status.getOldVoterIdsList(), status.getNewVoterIdsList())
+        : List.of(status.getVoterIdsList());
   }
 
   /** Returns the first replica with the highest log position among those that know any voters. */

@@ -7,6 +7,7 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.v1.ReplicaRecord;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,17 +16,21 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Drives one replica through its phases, on its own thread: EMPTY until it knows whether the group
  * exists, STARTING while it opens its log, WAITING until it has passed its startup check, and then
- * ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again.
+ * ACTIVE. An error makes it FAILED; a rebuild or a retry makes it STARTING again. A retry that
+ * needs a new state machine ends this supervisor, and is left to the owner of the {@link
+ * RaftRuntime}.
  */
 final class ReplicaSupervisor<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSupervisor.class);
@@ -47,6 +52,15 @@ final class ReplicaSupervisor<R> {
   private CompletableFuture<Void> snapshotResult = CompletableFuture.completedFuture(null);
   private long lastLeaderNanos = System.nanoTime();
   private boolean earlyElectionAllowed;
+  private boolean stateMachineFailed;
+
+  /** The last status of a sole voter whose log turned out to be outdated. */
+  private @Nullable ReplicaStatus outdatedStatus;
+
+  /** The pending rebuild dates from an earlier start, so the group may have gone on without it. */
+  private boolean rebuildResumed;
+
+  private volatile boolean reopeningDue;
 
   ReplicaSupervisor(
       RaftReplica<R> replica, ReplicatedStateMachine<R> stateMachine, AlertRegistry alerts) {
@@ -58,6 +72,7 @@ final class ReplicaSupervisor<R> {
     file = replica.getFile();
     membership = new MembershipManager(group);
     startupCheck = new StartupCheck(replica);
+    rebuildResumed = file.getRecord().hasPendingRebuild();
     thread = Thread.ofPlatform().name("raft-" + group.name()).daemon().start(this::runLoop);
   }
 
@@ -69,53 +84,74 @@ final class ReplicaSupervisor<R> {
     Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(30));
   }
 
+  /** Returns whether the replica has failed, and the time to open its group anew has come. */
+  boolean isReopeningDue() {
+    return reopeningDue;
+  }
+
   private void runLoop() {
     Duration delay = Duration.ZERO;
     while (!Uninterruptibles.awaitUninterruptibly(stopSignal, delay)) {
-      RaftNode<R> node = replica.getNode();
-      StateMachineDriver.Failure failure = node == null ? null : node.getFailure();
-      delay = failure == null ? STEP_INTERVAL : group.settings().restartDelay();
       try {
-        if (failure != null) {
-          reportFailure(failure);
-          stopNode();
-          if (failure.permanent()) {
-            return;
-          }
-        } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
-          retireReplica();
-          delay = group.settings().restartDelay();
-        } else if (node == null) {
-          startNode();
-        } else if (file.getRecord().hasPendingRebuild()) {
-          stopNode();
-        } else if (node.isActive()) {
-          maintainNode(node);
-          delay = computeActiveDelay(node);
-        } else {
-          runStartupCheck(node);
-        }
+        delay = runStep();
       } catch (IOException | RuntimeException e) {
-        if (replica.getNode() == null) {
-          LOGGER.error("Replica of {} cannot start", group.name(), e);
-          reportFailure(new StateMachineDriver.Failure(e.toString(), true));
-          return;
+        if (replica.getNode() != null) {
+          // A peer or the leadership was lost during the step; the next step starts over.
+          LOGGER.info("Supervision of {} will be retried: {}", group.name(), e.toString());
+          reportWaiting("a retry after " + e);
+          delay = STEP_INTERVAL;
+          continue;
         }
-        // A peer or the leadership was lost during the step; the next step starts over.
-        LOGGER.info("Supervision of {} will be retried: {}", group.name(), e.toString());
-        reportWaiting("a retry after " + e);
+        LOGGER.error("Replica of {} cannot start", group.name(), e);
+        reportFailure(new StateMachineDriver.Failure(e.toString(), true));
+        delay = group.settings().restartDelay();
       }
     }
     stopNode();
   }
 
-  private void startNode() throws IOException {
-    // A failure to open the log is permanent, so a retry first waits for disk space.
-    if (replica.getStatus(false).getPhase() == Phase.FAILED
-        && Files.getFileStore(group.getPaths().root()).getUsableSpace()
-            < DiskUsages.MIN_RESTART_FREE_BYTES) {
-      return;
+  /** Returns the delay before the next step. */
+  private Duration runStep() throws IOException {
+    RaftNode<R> node = replica.getNode();
+    StateMachineDriver.Failure failure = node == null ? null : node.getFailure();
+    if (node != null && failure != null) {
+      reportFailure(failure);
+      stopNode();
+      // The state machine can also fail while the node stops.
+      reportFailure(Objects.requireNonNull(node.getFailure()));
+      return group.settings().restartDelay();
+    } else if (outdatedStatus != null) {
+      // It must not start again: each start extends its log, until that would seem current.
+      if (StartupRules.isOutdatedSoleVoter(
+          outdatedStatus, queryNodes(listKnownNodes()).listLeaders())) {
+        retireReplica("is an outdated copy");
+      }
+      return group.settings().restartDelay();
+    } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
+      retireReplica("has moved to " + group.getPlacement());
+      return group.settings().restartDelay();
+    } else if (node == null) {
+      if (replica.getStatus(false).getPhase() == Phase.FAILED
+          && !DiskUsages.hasRestartSpace(context.dataDirectory())) {
+        return STEP_INTERVAL;
+      } else if (stateMachineFailed) {
+        reopeningDue = true;
+        requestStop();
+      } else {
+        startNode();
+      }
+    } else if (file.getRecord().hasPendingRebuild()) {
+      stopNode();
+    } else if (node.isActive()) {
+      maintainNode(node);
+      return computeActiveDelay(node);
+    } else {
+      runStartupCheck(node);
     }
+    return STEP_INTERVAL;
+  }
+
+  private void startNode() throws IOException {
     if (!file.getRecord().getInitialized() && !initializeReplica()) {
       return;
     }
@@ -130,9 +166,11 @@ final class ReplicaSupervisor<R> {
     earlyElectionAllowed = true;
     replica.setNode(node);
     replica.setFailed(false);
+    boolean rebuiltNow = record.hasPendingRebuild() && !rebuildResumed;
+    rebuildResumed = false;
     // A sole voter has nobody to ask if it was rebuilt just now, or is the only metadata node.
     if (node.listVoterIds().equals(List.of(record.getReplicaId()))
-        && (record.hasPendingRebuild() || listKnownNodes().size() == 1)) {
+        && (rebuiltNow || (listKnownNodes().size() == 1 && !node.isLogDamaged()))) {
       node.activateNode();
     }
   }
@@ -183,9 +221,12 @@ final class ReplicaSupervisor<R> {
 
   /** Returns survey, or stops an outdated sole voter, which has already elected itself. */
   private GroupSurvey requireUndivergedLog(GroupSurvey survey) {
-    if (StartupRules.isOutdatedSoleVoter(replica.getStatus(false), survey.listOpenReplicas())) {
+    ReplicaStatus status = replica.getStatus(false);
+    if (StartupRules.isOutdatedSoleVoter(status, survey.listOpenReplicas())) {
       stopNode();
-      throw new IllegalStateException(context.dataDirectory() + " is an outdated copy; empty it");
+      outdatedStatus = status;
+      throw new IllegalStateException(
+          "its log is an outdated copy, which is replaced once the group has a leader");
     }
     return survey;
   }
@@ -200,17 +241,17 @@ final class ReplicaSupervisor<R> {
   }
 
   /** Ends the supervision, unless the record cannot be written. */
-  private void retireReplica() {
-    LOGGER.info(
-        "Retiring the replica of {}, which has moved to {}", group.name(), group.getPlacement());
-    // Closing the log frees its preallocated space, which a full disk needs for the record.
+  private void retireReplica(String reason) {
+    LOGGER.info("Retiring the replica of {}, which {}", group.name(), reason);
     stopNode();
     try {
+      // A full disk needs this space for the record. No group depends on the log any longer.
+      DurableFiles.deleteTree(group.getPaths().log());
       file.updateRecord(record -> record.setRetiredGroupName(group.name()));
       clearAlerts();
       requestStop();
-    } catch (UncheckedIOException e) {
-      reportFailure(new StateMachineDriver.Failure(e.toString(), false));
+    } catch (IOException | UncheckedIOException e) {
+      reportFailure(new StateMachineDriver.Failure(e.toString(), true));
     }
   }
 
@@ -293,12 +334,12 @@ final class ReplicaSupervisor<R> {
 
   private void reportFailure(StateMachineDriver.Failure failure) {
     replica.setFailed(true);
-    String action = failure.permanent() ? "Fix the cause and restart the node" : "It will retry";
+    stateMachineFailed |= failure.reopenRequired();
     alerts.raiseAlert(
         FAILED_ALERT,
         group.name(),
-        "The replica of %s on %s stopped: %s. %s."
-            .formatted(group.name(), context.name(), failure.message(), action));
+        "The replica of %s on %s stopped: %s. It will retry."
+            .formatted(group.name(), context.name(), failure.message()));
   }
 
   private void reportWaiting(String condition) {

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  *
  * <ol>
  *   <li>Get the term and last synced log position of every voter that the most advanced log names.
- *   <li>Durably install the maxima, called the fence, on all of them.
+ *   <li>Install the maxima, called the fence, on all of them; durably unless a peer's disk is full.
  *   <li>From then on, each grants no vote below that position, not even its own, and rejects vote
  *       requests not above that term and appends below it.
  * </ol>
@@ -46,7 +46,16 @@ final class StartupCheck {
    */
   Optional<String> raiseFences(Supplier<GroupSurvey> surveySource) {
     GroupSurvey survey = surveySource.get();
-    if (StartupRules.isConfirmedNonVoter(replica.getFile().getRecord().getReplicaId(), survey)) {
+    Optional<ReplicaStatus> divergentLeader = StartupRules.findDivergentLeader(survey);
+    if (divergentLeader.isPresent()) {
+      return Optional.of(
+          "an operator to empty either the recovered nodes or the voters %s, which went on without that recovery"
+              .formatted(divergentLeader.get().getVoterIdsList()));
+    }
+    Optional<RaftFence> nonVoterFence =
+        StartupRules.findNonVoterFence(replica.getFile().getRecord().getReplicaId(), survey);
+    if (nonVoterFence.isPresent()) {
+      replica.getFile().raiseFence(nonVoterFence.get());
       return Optional.empty();
     }
     List<Endpoint> missingNodes =
@@ -61,6 +70,11 @@ final class StartupCheck {
         return Optional.of(
             "the voters at " + missingNodes + ", which are unreachable or have lost their data");
       }
+      // Suspending a working leader would interrupt the group for one replica that cannot reach it.
+      if (survey.listOpenReplicas().stream()
+          .anyMatch(peer -> peer.getLeaderId().equals(voterId.get()))) {
+        return Optional.of("a connection to the leader at " + missingNodes.getFirst());
+      }
       var request =
           SuspendVoterRequest.newBuilder().setGroupIndex(group.index()).setVoterId(voterId.get());
       survey.callOpenReplicas(
@@ -73,6 +87,9 @@ final class StartupCheck {
       if (!StartupRules.hasSameMembers(firstSurvey, survey)) {
         return Optional.of("the same voters to answer twice");
       }
+    }
+    if (StartupRules.hasDamagedMajority(survey)) {
+      return Optional.of("voters with intact logs, because damaged logs may have lost writes");
     }
     if (!StartupRules.hasLogAtFence(survey)) {
       return Optional.of("a replica whose log reaches the fence");

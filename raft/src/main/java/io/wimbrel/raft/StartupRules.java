@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -80,16 +81,41 @@ final class StartupRules {
 
   /**
    * Returns the voter without which the check may proceed. Every majority of four or more voters
-   * has a member that is neither this voter nor the starting replica.
+   * has a member that is neither this voter nor the starting replica. During a change, that must
+   * hold for each configuration that contains the voter.
    */
   static Optional<String> chooseVoterToSuspend(GroupSurvey survey, List<Endpoint> missingNodes) {
     ReplicaStatus mostAdvanced = getMostAdvanced(survey);
-    if (mostAdvanced.getJointConfiguration() || mostAdvanced.getVoterIdsCount() < 4) {
-      return Optional.empty();
-    }
-    return mostAdvanced.getVoterIdsList().stream()
-        .filter(voterId -> missingNodes.equals(List.of(ReplicaStatuses.getAddress(voterId))))
-        .findFirst();
+    List<String> missingIds =
+        mostAdvanced.getVoterIdsList().stream()
+            .filter(voterId -> missingNodes.equals(List.of(ReplicaStatuses.getAddress(voterId))))
+            .toList();
+    boolean tolerated =
+        missingIds.size() == 1
+            && ReplicaStatuses.listConfigurations(mostAdvanced).stream()
+                .allMatch(voterIds ->
+                    voterIds.size() >= 4
+                        || (!voterIds.isEmpty() && !voterIds.containsAll(missingIds)));
+    return tolerated ? Optional.of(missingIds.getFirst()) : Optional.empty();
+  }
+
+  /**
+   * Returns whether some majority consists of damaged logs and voters that did not answer. A write
+   * that only they acknowledged is then in none of the answers.
+   */
+  static boolean hasDamagedMajority(GroupSurvey survey) {
+    Map<Boolean, List<String>> idsByDamage =
+        survey.listOpenReplicas().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    ReplicaStatus::getLogDamaged,
+                    Collectors.mapping(ReplicaStatus::getReplicaId, Collectors.toList())));
+    List<String> damagedIds = idsByDamage.getOrDefault(true, List.of());
+    List<String> intactIds = idsByDamage.getOrDefault(false, List.of());
+    return ReplicaStatuses.listConfigurations(getMostAdvanced(survey)).stream()
+        .anyMatch(voterIds ->
+            !Collections.disjoint(voterIds, damagedIds)
+                && 2 * voterIds.stream().filter(intactIds::contains).count() < voterIds.size());
   }
 
   /**
@@ -108,8 +134,8 @@ final class StartupRules {
         && getMostAdvanced(first)
             .getVoterIdsList()
             .equals(getMostAdvanced(second).getVoterIdsList())
-        && getMostAdvanced(first).getJointConfiguration()
-            == getMostAdvanced(second).getJointConfiguration();
+        && ReplicaStatuses.listConfigurations(getMostAdvanced(first))
+            .equals(ReplicaStatuses.listConfigurations(getMostAdvanced(second)));
   }
 
   private static ReplicaStatus getMostAdvanced(GroupSurvey survey) {
@@ -118,14 +144,24 @@ final class StartupRules {
   }
 
   /**
-   * Returns whether a leader with a majority does not count replicaId as a voter. Nothing that such
-   * a replica may have forgotten matters, and it becomes a voter only by catching up with a leader.
-   * It needs no startup check, so it can replace a voter that is down.
+   * Returns the fence of a leader with a majority that does not count replicaId as a voter. That
+   * fence keeps the replica from voting under an earlier configuration, and it becomes a voter only
+   * by catching up with a leader. It needs no other answer, so it can replace a voter that is down.
    */
-  static boolean isConfirmedNonVoter(String replicaId, GroupSurvey survey) {
-    return survey.findLeader().isPresent()
-        && survey.replicas().values().stream()
-            .noneMatch(replica -> replica.getVoterIdsList().contains(replicaId));
+  static Optional<RaftFence> findNonVoterFence(String replicaId, GroupSurvey survey) {
+    return survey
+        .findLeader()
+        .filter(leader -> !leader.getVoterIdsList().contains(replicaId))
+        .map(leader -> computeFence(List.of(leader)));
+  }
+
+  /**
+   * Returns a leader with a majority whose term is below that of some log. Unless an election fell
+   * into the survey, that log was rebuilt while the leader's voters went on without it.
+   */
+  static Optional<ReplicaStatus> findDivergentLeader(GroupSurvey survey) {
+    long logTerm = getMostAdvanced(survey).getLastPosition().getTerm();
+    return survey.listLeaders().stream().filter(leader -> leader.getTerm() < logTerm).findFirst();
   }
 
   /** Returns whether replica takes itself for the only voter although a longer log has others. */
@@ -134,7 +170,9 @@ final class StartupRules {
     return replica.getVoterIdsList().equals(List.of(replica.getReplicaId()))
         && peers.stream()
             .anyMatch(peer ->
-                peer.getVoterIdsCount() > 1 && peer.getLastPosition().getIndex() >= lastIndex);
+                peer.getVoterIdsCount() > 0
+                    && !peer.getVoterIdsList().equals(replica.getVoterIdsList())
+                    && peer.getLastPosition().getIndex() >= lastIndex);
   }
 
   /**

@@ -29,9 +29,9 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
   /**
    * The error that stopped a replica.
    *
-   * @param permanent the state machine may be inconsistent, so the process must restart
+   * @param reopenRequired the state machine may be inconsistent, so it must be opened anew
    */
-  record Failure(String message, boolean permanent) {}
+  record Failure(String message, boolean reopenRequired) {}
 
   /** A proposed command. The library runs it only to report failure. */
   final class Proposal implements Closure {
@@ -210,10 +210,10 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     snapshotIndex = stateMachine.getAppliedIndex();
   }
 
-  private void recordFailure(String operation, Throwable cause, boolean permanent) {
+  private void recordFailure(String operation, Throwable cause, boolean reopenRequired) {
     LOGGER.error("Replica of {} failed while {}", group.name(), operation, cause);
-    if (failure == null || permanent) {
-      failure = new Failure(operation + " failed: " + cause, permanent);
+    if (failure == null || reopenRequired) {
+      failure = new Failure(operation + " failed: " + cause, reopenRequired);
     }
   }
 }

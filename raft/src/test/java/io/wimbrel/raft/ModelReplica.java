@@ -40,6 +40,8 @@ final class ModelReplica {
   private int votedFor;
   private List<Entry> log;
   private RaftFence fence;
+  private RaftFence storedFence;
+  private String leaderId = "";
 
   /** By replica: the entries acknowledged in this term, or 0 for a vote. Empty on a follower. */
   private final Map<Integer, Integer> acknowledgedCounts = new HashMap<>();
@@ -50,6 +52,7 @@ final class ModelReplica {
     votedFor = disk.votedFor();
     log = disk.log();
     fence = disk.fence();
+    storedFence = fence;
   }
 
   static String formatId(int index) {
@@ -57,15 +60,16 @@ final class ModelReplica {
   }
 
   Disk copyDisk() {
-    return new Disk(term, votedFor, log, fence);
+    return new Disk(term, votedFor, log, storedFence);
   }
 
   List<Entry> getLog() {
     return log;
   }
 
-  void raiseFence(RaftFence newFence) {
+  void raiseFence(RaftFence newFence, boolean durable) {
     fence = StartupRules.mergeFences(fence, newFence);
+    storedFence = durable ? fence : storedFence;
   }
 
   boolean canRequestVotes() {
@@ -112,6 +116,7 @@ final class ModelReplica {
       return votedFor == request.sender().index;
     }
     leader = false;
+    leaderId = formatId(request.sender().index);
     acknowledgedCounts.clear();
     if (Collections.indexOfSubList(log, request.log()) != 0) {
       log = request.log();
@@ -145,9 +150,13 @@ final class ModelReplica {
         .setReplicaId(formatId(index))
         .setPhase(active ? Phase.ACTIVE : Phase.WAITING)
         .setTerm(term)
+        .setLeader(leader)
+        .setLeaderId(leader ? formatId(index) : leaderId)
         .setLastPosition(getPosition(log))
         .addAllVoterIds(Lists.transform(log.getLast().listMembers(), ModelReplica::formatId))
         .setJointConfiguration(log.getLast().isJoint())
+        .addAllOldVoterIds(Lists.transform(log.getLast().oldVoters(), ModelReplica::formatId))
+        .addAllNewVoterIds(Lists.transform(log.getLast().voters(), ModelReplica::formatId))
         .setFence(fence)
         .build();
   }
@@ -164,6 +173,7 @@ final class ModelReplica {
     term = newTerm;
     votedFor = NO_VOTE;
     leader = false;
+    leaderId = "";
     acknowledgedCounts.clear();
   }
 

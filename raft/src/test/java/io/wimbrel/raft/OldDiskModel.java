@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One random run of a group under lost, delayed and repeated requests, restarts, voter replacements
+ * One random run of a group under lost, delayed and repeated requests, restarts, changes of voters
  * and disk rollbacks. One rollback is in progress at a time.
  */
 final class OldDiskModel {
@@ -34,8 +34,12 @@ final class OldDiskModel {
   private static final int SPARE_NODE_COUNT = 2;
   private static final int MAX_DELAYED_REQUESTS = 3;
 
+  /** This replica keeps the fences of its peers only in memory. */
+  private static final int FULL_DISK_INDEX = 0;
+
   boolean dataLost;
   int startCountWithoutVoter;
+  int startCountDuringChange;
   private final Check check;
   private final Random random;
   private final List<ModelReplica> replicas = new ArrayList<>();
@@ -126,6 +130,14 @@ final class OldDiskModel {
     }
     if (committed && !last.isJoint() && nextSpareIndex < replicas.size() && random.nextBoolean()) {
       voters.set(random.nextInt(voters.size()), nextSpareIndex++);
+    } else if (committed && !last.isJoint() && voters.size() <= 3 && random.nextBoolean()) {
+      // Removes a voter of three, or adds a voter to two.
+      Integer peerIndex = random.nextInt(nextSpareIndex);
+      if (voters.size() == 3 && peerIndex != leader.index) {
+        voters.remove(peerIndex);
+      } else if (!voters.contains(peerIndex)) {
+        voters.add(peerIndex);
+      }
     }
     sendRequest(
         leader.appendEntry(++lastValue, voters, committed ? last.voters() : last.oldVoters()));
@@ -178,6 +190,12 @@ final class OldDiskModel {
                     || random.nextInt(8) > (peer.index == lastSenderIndex ? 4 : 0))
             .toList();
     GroupSurvey survey = queryReplicas(reachable);
+    Optional<RaftFence> nonVoterFence =
+        StartupRules.findNonVoterFence(ModelReplica.formatId(replica.index), survey);
+    if (nonVoterFence.isPresent()) {
+      replica.raiseFence(nonVoterFence.get(), true);
+      return true;
+    }
     List<Endpoint> missingNodes =
         StartupRules.listMissingNodes(getAddress(replica), survey, List.of(), List.of());
     if (!missingNodes.isEmpty()) {
@@ -197,19 +215,27 @@ final class OldDiskModel {
         return false;
       }
       startCountWithoutVoter++;
+      if (ReplicaStatuses.findMostAdvanced(survey.listOpenReplicas())
+          .orElseThrow()
+          .getJointConfiguration()) {
+        startCountDuringChange++;
+      }
     }
     if (!StartupRules.hasLogAtFence(survey)) {
       return false;
     }
     RaftFence fence = StartupRules.computeFence(survey.listOpenReplicas());
-    callReplicas(reachable, peer -> peer.raiseFence(fence));
+    callReplicas(
+        reachable,
+        peer ->
+            peer.raiseFence(fence, peer.index == replica.index || peer.index != FULL_DISK_INDEX));
     return true;
   }
 
   private GroupSurvey queryReplicas(List<ModelReplica> reachable) {
     Map<Endpoint, ReplicaStatus> statuses = new LinkedHashMap<>();
     callReplicas(reachable, peer -> statuses.put(getAddress(peer), peer.getStatus()));
-    return new GroupSurvey(statuses.keySet(), Set.of(), statuses, 0);
+    return new GroupSurvey(statuses.keySet(), Set.of(), Set.of(), statuses, 0);
   }
 
   private void callReplicas(List<ModelReplica> targets, Consumer<ModelReplica> call) {

@@ -16,7 +16,12 @@ class OldDiskModelTest {
   private static final int RUN_COUNT = Integer.getInteger("raft.model.runs", 3_000);
 
   private record Totals(
-      int lossCount, int commitCount, int replacementCount, int startCountWithoutVoter) {}
+      int lossCount,
+      int commitCount,
+      int replacementCount,
+      int twoVoterCount,
+      int startCountWithoutVoter,
+      int startCountDuringChange) {}
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5})
@@ -26,6 +31,8 @@ class OldDiskModelTest {
     assertThat(totals.commitCount()).isGreaterThan(RUN_COUNT);
     assertThat(totals.replacementCount()).isPositive();
     assertThat(totals.startCountWithoutVoter() > 0).isEqualTo(voterCount > 3);
+    assertThat(totals.startCountDuringChange() > 0).isEqualTo(voterCount > 3);
+    assertThat(totals.twoVoterCount() > 0).isEqualTo(voterCount == 3);
   }
 
   @ParameterizedTest
@@ -39,7 +46,7 @@ class OldDiskModelTest {
   }
 
   private static Totals runModel(OldDiskModel.Check check, int voterCount) {
-    var totals = new Totals(0, 0, 0, 0);
+    var totals = new Totals(0, 0, 0, 0, 0, 0);
     for (int seed = 0; seed < RUN_COUNT; seed++) {
       OldDiskModel run = new OldDiskModel(check, voterCount, seed).runSteps();
       List<ModelReplica.Entry> log = run.getCommittedLog();
@@ -52,7 +59,9 @@ class OldDiskModelTest {
                       log.getLast().oldVoters().stream()
                           .filter(index -> index >= voterCount)
                           .count(),
-              totals.startCountWithoutVoter() + run.startCountWithoutVoter);
+              totals.twoVoterCount() + (log.getLast().oldVoters().size() == 2 ? 1 : 0),
+              totals.startCountWithoutVoter() + run.startCountWithoutVoter,
+              totals.startCountDuringChange() + run.startCountDuringChange);
     }
     LOGGER.warn("{} runs of {} with {} voters: {}", RUN_COUNT, check, voterCount, totals);
     return totals;

@@ -28,6 +28,7 @@ class RaftLogStorageTest {
 
     var reopened = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
     try {
+      assertThat(reopened.isDamaged()).isFalse();
       assertThat(reopened.getFirstLogIndex()).isEqualTo(6);
       assertThat(reopened.getLastLogIndex()).isLessThan(6);
       assertThat(IntStream.rangeClosed(1, 8).mapToObj(reopened::getEntry)).containsOnlyNulls();
@@ -72,6 +73,33 @@ class RaftLogStorageTest {
     } finally {
       log.shutdown();
     }
+  }
+
+  @Test
+  void remembersLostEntriesUntilTheDamageIsCleared(@TempDir Path directory) throws IOException {
+    var log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    appendDataEntry(log, 'a', 'x');
+    appendDataEntry(log, 'b', 'x');
+    appendDataEntry(log, 'c', 'x');
+    log.shutdown();
+    // The tag and length of the data field precede the two bytes.
+    LogDamage.damageRecord(directory, "\2bx");
+
+    log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    assertThat(log.getLastLogIndex()).isEqualTo('a');
+    assertThat(log.isDamaged()).isTrue();
+    appendDataEntry(log, 'b', 'y');
+    appendDataEntry(log, 'c', 'y');
+    log.shutdown();
+
+    log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    assertThat(log.isDamaged()).isTrue();
+    log.clearDamage();
+    log.shutdown();
+
+    log = RaftLogStorage.openLog(directory, new RaftOptions(), new ConfigurationManager());
+    assertThat(log.isDamaged()).isFalse();
+    log.shutdown();
   }
 
   private static LogEntry appendDataEntry(RaftLogStorage log, int index, int term) {

@@ -10,7 +10,10 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.GroupRebuild;
+import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import io.wimbrel.raft.GroupRecovery.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -255,14 +258,15 @@ class RaftRuntimeTest {
   }
 
   @Test
-  void uncheckedSnapshotErrorRequiresRestart() {
+  void uncheckedSnapshotErrorRequiresNewStateMachine() {
     startGroup();
     group.getMember(1).state().snapshotError = new IllegalStateException("injected damage");
     writeLargeValue();
     group.awaitAlert(1, "metadata_replica_failed");
 
-    assertThat(group.getMember(1).alerts().listAlerts())
-        .anyMatch(alert -> alert.getMessage().contains("restart the node"));
+    group.getMember(1).state().snapshotError = null;
+    waitUntilAsserted(() -> assertThat(group.getMember(1).runtime().isReopeningDue(0)).isTrue());
+    assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.FAILED);
   }
 
   @Test
@@ -348,6 +352,14 @@ class RaftRuntimeTest {
     group.startNodes(3);
     group.placeGroup(0, 1, 3);
     assertThat(group.awaitConvergence()).containsExactly("first");
+
+    // The replaced node still takes itself for a voter. An isolated voter is not removed at once.
+    group.isolateNode(1);
+    group.disconnectPair(1, 2);
+    group.configureNodes(0, 2, 3);
+    group.startNodes(2);
+    group.placeGroup(0, 2, 3);
+    assertThat(group.awaitConvergence()).containsExactly("first");
   }
 
   @Test
@@ -412,14 +424,147 @@ class RaftRuntimeTest {
     long suspendedTerm = group.getMember(0).getStatus().getTerm();
     group.disconnectPair(0, 1);
     group.startNodes(1);
-    waitUntilAsserted(
-        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    group.awaitAlert(1, "metadata_replica_waiting");
+    assertThat(group.getMember(0).getStatus().getTerm()).isEqualTo(suspendedTerm);
+    assertThat(group.listLeaders()).containsExactly(0);
+
+    // The requests of a check that began while the followers had lost contact with the leader.
+    NodeContext context = group.getMember(1).context();
+    var request =
+        SuspendVoterRequest.newBuilder().setVoterId(group.getMember(0).getStatus().getReplicaId());
+    GroupSurvey.queryNodes(context.transport(), context.config().metadataNodes(), 0)
+        .callOpenReplicas(
+            context.transport(),
+            RaftServiceGrpc.getSuspendVoterMethod(),
+            id -> request.setReplicaId(id).build());
     group.disconnectPair();
     group.placeGroup(0, 1, 2, 3, 4);
     waitUntilAsserted(() -> {
       assertThat(group.getMember(0).getStatus().getTerm()).isGreaterThan(suspendedTerm);
       assertThat(group.listLeaders()).containsExactly(0);
     });
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk() throws IOException {
+    startGroup();
+    Path oldDisk = copyDisk(1);
+    group.stopNodes(0);
+    group.configureNodes(1, 2);
+    group.awaitVoters();
+    group.writeValue("without node 0");
+
+    group.configureNodes(0, 1, 2);
+    restoreDisk(1, oldDisk);
+    group.startNodes(1);
+    group.writeValue("after the restart");
+
+    group.startNodes(0);
+    assertThat(group.awaitConvergence())
+        .containsExactly("first", "without node 0", "after the restart");
+  }
+
+  @Test
+  void damagedLogsOfMajorityWaitForRecovery() throws IOException {
+    startGroup();
+    group.isolateNode(2);
+    group.writeValue("only on nodes 0 and 1");
+    group.stopNodes(0, 1, 2);
+    group.reconnectNode(2);
+    for (int index : List.of(0, 1)) {
+      Path dataDirectory = group.getDataDirectory(index);
+      LogDamage.damageRecord(ReplicaPaths.resolvePaths(dataDirectory, 0).log(), "only on nodes");
+      // A crash loses the applied state.
+      DurableFiles.deleteTree(RaftRuntime.getStateDirectory(dataDirectory, "test"));
+    }
+
+    group.startNodes(0, 1, 2);
+    waitUntilAsserted(() ->
+        assertThat(group.getMember(2).alerts().listAlerts())
+            .anyMatch(alert -> alert.getMessage().contains("damaged logs")));
+    assertThat(group.listLeaders()).isEmpty();
+
+    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(group.awaitConvergence()).containsExactly("first");
+  }
+
+  @Test
+  void oneDamagedLogCatchesUp() throws IOException {
+    startGroup();
+    group.isolateNode(2);
+    group.writeValue("only on nodes 0 and 1");
+    group.stopNodes(0, 1, 2);
+    group.reconnectNode(2);
+    LogDamage.damageRecord(
+        ReplicaPaths.resolvePaths(group.getDataDirectory(1), 0).log(), "only on nodes");
+
+    group.startNodes(1, 2);
+    waitUntilAsserted(() -> assertThat(group.getMember(1).getStatus().getLogDamaged()).isTrue());
+    assertFencesPreventElection(0, 1);
+    group.reconnectNode(0);
+    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
+    assertThat(group.getMember(1).getStatus().getLogDamaged()).isFalse();
+  }
+
+  @Test
+  void interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery() {
+    startGroup();
+    ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
+    group.stopNodes(0, 1, 2);
+    storeSoleRebuild(file);
+
+    group.startNodes(2);
+    group.awaitAlert(2, "metadata_replica_waiting");
+    assertThat(group.listLeaders()).isEmpty();
+    group.stopNodes(2);
+
+    // The later recovery also has a sole voter.
+    group.startNodes(0);
+    waitUntilAsserted(() -> assertThat(recoverGroup(0, true).outcome()).isEqualTo(Outcome.REBUILT));
+    group.writeValue("second");
+    group.startNodes(2);
+    waitUntilAsserted(() -> assertThat(group.getMember(2).runtime().isRetired(0)).isTrue());
+    group.stopNodes(2);
+    group.startNodes(1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("first", "second");
+  }
+
+  @Test
+  void rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt() {
+    startGroup();
+    ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
+    group.stopNodes(2);
+    storeSoleRebuild(file);
+    group.writeValue("second");
+
+    group.startNodes(2);
+    waitUntilAsserted(() ->
+        assertThat(group.getMember(2).alerts().listAlerts())
+            .anyMatch(alert -> alert.getMessage().contains("went on without that recovery")));
+    group.writeValue("third");
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(0).state().listValues()).contains("second", "third"));
+  }
+
+  private static void storeSoleRebuild(ReplicaFile file) {
+    long earlierMs = System.currentTimeMillis() - 60_000;
+    file.updateRecord(record ->
+        record.setPendingRebuild(
+            GroupRebuild.newBuilder()
+                .setPosition(GroupRebuilder.choosePosition(0, 0, earlierMs))
+                .addVoterIds(record.getReplicaId())));
+  }
+
+  @Test
+  void peerThatCannotStoreTheFenceDoesNotBlockRestarts() throws IOException {
+    startGroup();
+    Path recordFile = ReplicaPaths.resolvePaths(group.getDataDirectory(2), 0).record();
+    Files.delete(recordFile);
+    Files.createDirectory(recordFile);
+
+    group.stopNodes(0, 1);
+    group.startNodes(0, 1);
     assertThat(group.awaitConvergence()).containsExactly("first");
   }
 

@@ -27,9 +27,4 @@ final class DeadNodeTracker {
         Maps.filterValues(firstMissNanos, missNanos -> nowNanos - missNanos >= delay.toNanos())
             .keySet());
   }
-
-  /** Discards the observations, which the next leader makes anew. */
-  void clearObservations() {
-    recordSurvey(Set.of(), 0);
-  }
 }

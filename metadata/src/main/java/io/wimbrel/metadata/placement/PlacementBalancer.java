@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.placement;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.grpc.CallOptions;
 import io.grpc.Status;
@@ -7,12 +8,14 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.MembershipChange;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.raft.ClusterSurvey;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +51,7 @@ public final class PlacementBalancer implements AutoCloseable {
   private final DeadNodeTracker deadNodeTracker;
   private final PeriodicTask task;
   private long nextSurveyNanos = System.nanoTime();
+  private long nextFollowerSurveyNanos = System.nanoTime();
   private long surveyedVersion;
   private Map<Integer, Long> fetchedChunkCounts = Map.of();
   private long fetchNanos;
@@ -91,7 +95,7 @@ public final class PlacementBalancer implements AutoCloseable {
 
   private void runStep() {
     if (!store.isLeader()) {
-      deadNodeTracker.clearObservations();
+      trackSilentNodes();
       return;
     }
     PlacementRecord record = store.getPlacement();
@@ -124,6 +128,22 @@ public final class PlacementBalancer implements AutoCloseable {
     } else if (survey.groups().stream().allMatch(ClusterSurvey.Group::isStable)) {
       surveyedVersion = stored.version();
       nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+    }
+  }
+
+  /** Followers measure silence too, so that a new leader does not start the delay anew. */
+  private void trackSilentNodes() {
+    if (System.nanoTime() - nextFollowerSurveyNanos >= 0) {
+      nextFollowerSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
+      PlacementCache cache = context.metadata().getPlacementCache();
+      Set<Endpoint> silentNodes = new HashSet<>();
+      Maps.toMap(cache.getPlacement().nodes(), cache::fetchPlacement)
+          .forEach((node, answered) -> {
+            if (!Rpcs.await(answered)) {
+              silentNodes.add(node);
+            }
+          });
+      deadNodeTracker.recordSurvey(silentNodes, System.nanoTime());
     }
   }
 

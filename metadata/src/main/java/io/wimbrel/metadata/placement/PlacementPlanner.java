@@ -169,7 +169,7 @@ final class PlacementPlanner {
         .toList();
   }
 
-  /** A failed replica that has left its group may stay stopped until its node restarts. */
+  /** A failed replica that has left its group must be deleted before it can return. */
   private boolean canJoinGroup(Endpoint node, int groupIndex) {
     return !groups.get(groupIndex).contains(node)
         && !survey.groups().get(groupIndex).failedNodes().contains(node);

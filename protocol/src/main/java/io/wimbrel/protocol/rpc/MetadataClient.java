@@ -79,7 +79,10 @@ public final class MetadataClient {
     return callShard(shardId, method, request, DEFAULT_TIMEOUT);
   }
 
-  /** Calls the shard's leader. One attempt may take a sixth of timeout, and at least 3 s. */
+  /**
+   * Calls the shard's leader. The first attempt on a node may take a sixth of timeout, and at least
+   * 3 s. That doubles whenever the node exceeds it, so that a slow leader can answer at all.
+   */
   public <Q, R> CompletableFuture<R> callShard(
       int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
     return new LeaderCall<>(
@@ -120,6 +123,7 @@ public final class MetadataClient {
     private final Duration timeout;
     private final CallOptions options;
     private final long deadlineNanos;
+    private final Map<Endpoint, Long> attemptNanosByNode = new ConcurrentHashMap<>();
 
     LeaderCall(
         int groupIndex,
@@ -147,7 +151,8 @@ public final class MetadataClient {
       long attemptNanos =
           Math.min(
               deadlineNanos - System.nanoTime(),
-              Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6));
+              attemptNanosByNode.computeIfAbsent(
+                  node, _ -> Math.max(MIN_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 6)));
       Endpoint nextHop = routes.getNextHop(node);
       if (!nextHop.equals(node)) {
         routes.requestProbe(node);
@@ -183,6 +188,10 @@ public final class MetadataClient {
         return;
       }
       placementCache.requestRefresh();
+      if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        attemptNanosByNode.computeIfPresent(
+            node, (_, nanos) -> Math.min(2 * nanos, timeout.toNanos()));
+      }
       if (status.getCode() == Status.Code.DEADLINE_EXCEEDED || status.getCause() != null) {
         routes.requestProbe(node);
       }

@@ -4,8 +4,10 @@ import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.channel.ConnectTimeoutException;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,8 +21,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param responses in the order in which the nodes were listed
  * @param timedOutNodes the nodes that neither answered nor refused the connection
+ * @param refusingNodes the nodes whose machine refused the connection, because no process listens
  */
-public record NodeResponses<R>(Map<Endpoint, R> responses, Set<Endpoint> timedOutNodes) {
+public record NodeResponses<R>(
+    Map<Endpoint, R> responses, Set<Endpoint> timedOutNodes, Set<Endpoint> refusingNodes) {
   /** Calls the nodes in parallel, and blocks until every call has ended. */
   public static <Q, R> NodeResponses<R> callNodes(
       RpcTransport transport,
@@ -45,13 +49,16 @@ public record NodeResponses<R>(Map<Endpoint, R> responses, Set<Endpoint> timedOu
           Rpcs.callUnary(
               transport.getChannel(node, Role.METADATA), method, request, timeout, options));
     }
-    var result = new NodeResponses<R>(new LinkedHashMap<>(), new HashSet<>());
+    var result = new NodeResponses<R>(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
     calls.forEach((node, call) -> {
       try {
         result.responses.put(node, Rpcs.await(call));
       } catch (StatusRuntimeException e) {
         if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
           result.timedOutNodes.add(node);
+        } else if (e.getStatus().getCause() instanceof ConnectException cause
+            && !(cause instanceof ConnectTimeoutException)) {
+          result.refusingNodes.add(node);
         }
       }
     });

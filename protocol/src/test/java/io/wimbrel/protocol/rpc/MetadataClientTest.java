@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.BindableService;
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,6 +103,28 @@ class MetadataClientTest {
           new MetadataClient(transport, nodes, 1)
               .callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HOSTS, Duration.ofHours(6));
       assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(HOSTS);
+    }
+  }
+
+  @Test
+  void leaderThatIsSlowerThanTheFirstAttemptAnswersALaterOne(@TempDir Path directory)
+      throws IOException {
+    var slowService =
+        new ClusterServiceGrpc.ClusterServiceImplBase() {
+          /** Answers only the calls that could wait for 4 s. */
+          @Override
+          public void registerHosts(HostList request, StreamObserver<HostList> observer) {
+            if (Context.current().getDeadline().timeRemaining(TimeUnit.SECONDS) >= 4) {
+              Rpcs.respond(observer, () -> CompletableFuture.completedFuture(request));
+            }
+          }
+        };
+    var credentials = Credentials.createCredentials(directory, List.of("127.0.0.1"));
+    try (var transport = new RpcTransport(Role.ADMIN, credentials, NetworkInterceptors.NONE)) {
+      var client = new MetadataClient(transport, List.of(startNode(transport, slowService)), 1);
+      assertThat(client.callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HOSTS))
+          .succeedsWithin(Duration.ofMinutes(1))
+          .isEqualTo(HOSTS);
     }
   }
 
