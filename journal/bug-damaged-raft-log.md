@@ -16,7 +16,7 @@ RocksDB takes a damaged WAL record for a torn write, and drops it and everything
 
 Each log keeps a lower bound on its last synced index in a file of 8 bytes. A log that opens below that bound is damaged, and says so in its status. One damaged replica gets a fence, so it votes only for a candidate that has the lost entries. If damaged logs and missing voters make up a majority, no startup check passes, and the alert names the cause. `metadata recover` then rebuilds the group and advances its epochs and ids.
 
-Stricter WAL recovery modes were rejected from their documentation. `kAbsoluteConsistency` also rejects the torn write that a crash or a full disk leaves on several nodes at once. `kTolerateCorruptedTailRecords` accepts a truncated file.
+Stricter WAL recovery modes were rejected without a run. `kAbsoluteConsistency` also rejects the torn write that a crash or a full disk leaves on several nodes at once. `kTolerateCorruptedTailRecords` accepts a truncated file.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One unsynced write of 8 bytes per batch of entries, and one sync per truncation.
 
 ## Tests
 
-`RaftLogStorageTest.remembersLostEntriesUntilTheDamageIsCleared`; `RaftRuntimeTest`: `damagedLogsOfMajorityWaitForRecovery` and `oneDamagedLogCatchesUp`.
+`RaftLogStorageTest.remembersLostEntriesUntilTheDamageIsCleared`, `GroupRecoveryTest.damagedLogsOfMajorityWaitForRecovery` and `RaftRuntimeTest.oneDamagedLogCatchesUp`.

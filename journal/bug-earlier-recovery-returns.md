@@ -28,4 +28,4 @@ An interrupted recovery must be repeated.
 
 ## Tests
 
-`RaftRuntimeTest`: `interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery` and `rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt`.
+`GroupRecoveryTest`: `interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery` and `rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt`.

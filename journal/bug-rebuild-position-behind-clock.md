@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-`GroupRebuilderTest`, and `RaftRuntimeTest.seededNodeCreatesGroupFromItsSnapshot`.
+`GroupRebuilderTest`, and `GroupRecoveryTest.seededNodeCreatesGroupFromItsSnapshot`.

@@ -27,4 +27,4 @@ Scripts that recover with stopped nodes need the option. An interrupted recovery
 
 ## Tests
 
-`RaftRuntimeTest`: `recoveryKeepsWritesOfFailedReplicas`, `replicasThatReturnAfterRecoveryDiscardDivergentEntries` and `recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor`.
+`GroupRecoveryTest`: `recoveryKeepsWritesOfFailedReplicas`, `replicasThatReturnAfterRecoveryDiscardDivergentEntries` and `recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor`.

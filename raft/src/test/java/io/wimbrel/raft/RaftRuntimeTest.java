@@ -3,22 +3,17 @@ package io.wimbrel.raft;
 import static io.wimbrel.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.GroupRebuild;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import io.wimbrel.protocol.v1.SuspendVoterRequest;
-import io.wimbrel.raft.GroupRecovery.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,25 +22,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RaftRuntimeTest {
-  @TempDir Path directory;
-  private TestGroup group;
-
-  @BeforeEach
-  void createGroup() {
-    group = new TestGroup(directory, TestGroup.SETTINGS);
-  }
-
-  @AfterEach
-  void closeGroup() {
-    group.close();
-  }
-
+class RaftRuntimeTest extends GroupTestBase {
   @Test
   void singleNodeKeepsWritesAcrossRestartAndGrowsToThree() {
     group.configureNodes(0);
@@ -126,110 +105,6 @@ class RaftRuntimeTest {
 
     group.reconnectNode(0);
     assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
-  }
-
-  @Test
-  void twoEmptyReplicasWaitForRecovery() throws IOException {
-    startGroup();
-    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.HAS_LEADER);
-    eraseNodes(0, 1);
-    group.stopNodes(2);
-    group.startNodes(0, 1);
-    group.awaitAlert(0, "metadata_replica_waiting");
-    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.EMPTY);
-    group.startNodes(2);
-    waitUntilAsserted(() ->
-        assertThat(List.of(0, 1, 2))
-            .allMatch(index -> group.getMember(index).getStatus().getPhase() == Phase.WAITING));
-    GroupRecovery.Result result = recoverGroup(2);
-    assertThat(result.outcome()).isEqualTo(Outcome.REBUILT);
-    assertThat(result.lostVoterIds()).hasSize(2);
-    assertThat(group.awaitConvergence()).containsExactly("first");
-  }
-
-  @Test
-  void replicasThatReturnAfterRecoveryDiscardDivergentEntries() {
-    startGroup();
-    group.isolateNode(2);
-    long lostIndex = group.writeValue("lost with the majority");
-    group.stopNodes(0, 1);
-    group.reconnectNode(2);
-    waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
-    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.DATA_LOSS_NOT_ACCEPTED);
-    assertThat(recoverGroup(2, true).outcome()).isEqualTo(Outcome.REBUILT);
-    assertThat(group.writeValue("second")).isGreaterThan(lostIndex);
-    group.startNodes(0, 1);
-    assertThat(group.awaitConvergence()).containsExactly("first", "second");
-  }
-
-  @Test
-  void recoveryKeepsWritesOfFailedReplicas() {
-    startGroup();
-    group.isolateNode(2);
-    group.writeValue("only on nodes 0 and 1");
-    group.getMember(0).state().snapshotError = new IllegalStateException("injected full disk");
-    group.getMember(1).state().snapshotError = new IllegalStateException("injected full disk");
-    for (int index : List.of(1, 0)) {
-      assertUnavailable(
-          group.getMember(index).runtime().getReplica(0).getActiveNode().saveSnapshot());
-      group.awaitAlert(index, "metadata_replica_failed");
-    }
-    waitUntilAsserted(() -> assertThat(group.getMember(2).getStatus().getLeaderId()).isEmpty());
-
-    GroupRecovery.Result result = recoverGroup(2);
-    assertThat(result.outcome()).isEqualTo(Outcome.DATA_LOSS_NOT_ACCEPTED);
-    assertThat(result.unreadableNodes()).hasSize(2);
-
-    group.stopNodes(0, 1);
-    group.reconnectNode(2);
-    group.startNodes(0, 1);
-    assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
-  }
-
-  @Test
-  void recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor() {
-    startGroup();
-    List<Integer> nodeIndexes = List.of(0, 1, 2);
-    nodeIndexes.forEach(group::isolateNode);
-    waitUntilAsserted(() ->
-        assertThat(nodeIndexes)
-            .allMatch(index -> group.getMember(index).getStatus().getLeaderId().isEmpty()));
-    // The partition ends after the last survey, just before the survivor receives the request.
-    var elected = new AtomicBoolean();
-    group.runBeforeRebuild(() -> {
-      group.reconnectNode(1);
-      group.reconnectNode(2);
-      long deadlineNanos = System.nanoTime() + TestGroup.SETTINGS.electionTimeout().toNanos() * 2;
-      while (!elected.get() && System.nanoTime() < deadlineNanos) {
-        elected.set(!group.listLeaders().isEmpty());
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-      }
-      group.reconnectNode(0);
-    });
-
-    assertThat(recoverGroup(0).outcome()).isEqualTo(Outcome.REBUILT);
-    assertThat(elected).isFalse();
-    assertThat(group.awaitConvergence()).containsExactly("first");
-  }
-
-  @Test
-  void seededNodeCreatesGroupFromItsSnapshot() throws IOException {
-    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(3), 0);
-    Files.createDirectories(seed.getParent());
-    try (var source = new ListStateMachine(directory.resolve("source"))) {
-      source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
-      source.saveSnapshot(seed);
-    }
-    // An earlier restore ran while the clock was a day ahead.
-    long earlierMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
-    RaftRuntime.writeSeedIndexFloor(group.getDataDirectory(3), 0, earlierMs * 1000);
-    // The group is not placed on the seeded node.
-    group.configureNodes(0, 1, 2, 3);
-    group.startNodes(0, 1, 2, 3);
-    group.configureNodes(0, 1, 2);
-    assertThat(group.awaitConvergence()).containsExactly("restored");
-    assertThat(group.writeValue("second")).isGreaterThan(earlierMs * 1000);
-    assertThat(group.getMember(0).getStatus().getTerm()).isGreaterThan(earlierMs);
   }
 
   @Test
@@ -466,30 +341,6 @@ class RaftRuntimeTest {
   }
 
   @Test
-  void damagedLogsOfMajorityWaitForRecovery() throws IOException {
-    startGroup();
-    group.isolateNode(2);
-    group.writeValue("only on nodes 0 and 1");
-    group.stopNodes(0, 1, 2);
-    group.reconnectNode(2);
-    for (int index : List.of(0, 1)) {
-      Path dataDirectory = group.getDataDirectory(index);
-      LogDamage.damageRecord(ReplicaPaths.resolvePaths(dataDirectory, 0).log(), "only on nodes");
-      // A crash loses the applied state.
-      DurableFiles.deleteTree(RaftRuntime.getStateDirectory(dataDirectory, "test"));
-    }
-
-    group.startNodes(0, 1, 2);
-    waitUntilAsserted(() ->
-        assertThat(group.getMember(2).alerts().listAlerts())
-            .anyMatch(alert -> alert.getMessage().contains("damaged logs")));
-    assertThat(group.listLeaders()).isEmpty();
-
-    assertThat(recoverGroup(2).outcome()).isEqualTo(Outcome.REBUILT);
-    assertThat(group.awaitConvergence()).containsExactly("first");
-  }
-
-  @Test
   void oneDamagedLogCatchesUp() throws IOException {
     startGroup();
     group.isolateNode(2);
@@ -505,55 +356,6 @@ class RaftRuntimeTest {
     group.reconnectNode(0);
     assertThat(group.awaitConvergence()).containsExactly("first", "only on nodes 0 and 1");
     assertThat(group.getMember(1).getStatus().getLogDamaged()).isFalse();
-  }
-
-  @Test
-  void interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery() {
-    startGroup();
-    ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
-    group.stopNodes(0, 1, 2);
-    storeSoleRebuild(file);
-
-    group.startNodes(2);
-    group.awaitAlert(2, "metadata_replica_waiting");
-    assertThat(group.listLeaders()).isEmpty();
-    group.stopNodes(2);
-
-    // The later recovery also has a sole voter.
-    group.startNodes(0);
-    waitUntilAsserted(() -> assertThat(recoverGroup(0, true).outcome()).isEqualTo(Outcome.REBUILT));
-    group.writeValue("second");
-    group.startNodes(2);
-    waitUntilAsserted(() -> assertThat(group.getMember(2).runtime().isRetired(0)).isTrue());
-    group.stopNodes(2);
-    group.startNodes(1, 2);
-    assertThat(group.awaitConvergence()).containsExactly("first", "second");
-  }
-
-  @Test
-  void rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt() {
-    startGroup();
-    ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
-    group.stopNodes(2);
-    storeSoleRebuild(file);
-    group.writeValue("second");
-
-    group.startNodes(2);
-    waitUntilAsserted(() ->
-        assertThat(group.getMember(2).alerts().listAlerts())
-            .anyMatch(alert -> alert.getMessage().contains("went on without that recovery")));
-    group.writeValue("third");
-    waitUntilAsserted(
-        () -> assertThat(group.getMember(0).state().listValues()).contains("second", "third"));
-  }
-
-  private static void storeSoleRebuild(ReplicaFile file) {
-    long earlierMs = System.currentTimeMillis() - 60_000;
-    file.updateRecord(record ->
-        record.setPendingRebuild(
-            GroupRebuild.newBuilder()
-                .setPosition(GroupRebuilder.choosePosition(0, 0, earlierMs))
-                .addVoterIds(record.getReplicaId())));
   }
 
   @Test
@@ -573,13 +375,6 @@ class RaftRuntimeTest {
     group.startNodes(3, 4);
     group.placeGroup(0, 1, 2, 3, 4);
     group.awaitVoters();
-  }
-
-  private void startGroup() {
-    group.startNodes(0, 1, 2);
-    group.writeValue("first");
-    group.awaitConvergence();
-    waitUntilAsserted(() -> assertThat(group.listLeaders()).containsExactly(0));
   }
 
   /**
@@ -619,25 +414,5 @@ class RaftRuntimeTest {
 
   private long writeLargeValue() {
     return group.writeValue("large" + " ".repeat((int) TestGroup.SETTINGS.snapshotLogBytes()));
-  }
-
-  private void eraseNodes(int... nodeIndexes) throws IOException {
-    group.stopNodes(nodeIndexes);
-    for (int index : nodeIndexes) {
-      DurableFiles.deleteTree(group.getDataDirectory(index));
-    }
-  }
-
-  private GroupRecovery.Result recoverGroup(int nodeIndex) {
-    return recoverGroup(nodeIndex, false);
-  }
-
-  private GroupRecovery.Result recoverGroup(int nodeIndex, boolean acceptDataLoss) {
-    return new GroupRecovery(group.getMember(nodeIndex).context(), Duration.ZERO, acceptDataLoss, 0)
-        .recoverGroup(0, false);
-  }
-
-  private static void assertUnavailable(CompletableFuture<?> future) {
-    assertThatThrownBy(() -> Rpcs.await(future)).hasMessageStartingWith("UNAVAILABLE");
   }
 }
