@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The fields of report.json that derive from the history. Times end with the timed run, and are
  * null for a state that is not reached by then.
  *
- * @param violations the first five of each kind
+ * @param violations all of them, up to 100,000 of each kind
  * @param timeToSafetyS for each hosts_offline event, from its injection until no recoverable chunk
  *     has an actual health below min_upload_pieces
  * @param chunkSecondsAtRisk the time below that health, summed over the recoverable chunks

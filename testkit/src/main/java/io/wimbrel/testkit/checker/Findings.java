@@ -8,9 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Counts checks and violations by rule, and keeps the first violations of each kind. */
+/** Counts checks and violations by rule, and keeps the description of every violation. */
 final class Findings {
-  private static final int MAX_SAMPLES_PER_FORMAT = 5;
+  /** Bounds memory. It applies per message, so that a frequent violation hides no other kind. */
+  static final int MAX_SAMPLES_PER_FORMAT = 100_000;
 
   private static final class Counter {
     long checkedCount;
@@ -18,7 +19,7 @@ final class Findings {
   }
 
   private final Map<Rule, Counter> counters = new EnumMap<>(Rule.class);
-  private final Map<String, Integer> countsByFormat = new HashMap<>();
+  private final Map<String, Long> countsByFormat = new HashMap<>();
   private final List<String> samples = new ArrayList<>();
   private final long timeZero;
   private long time;
@@ -39,8 +40,11 @@ final class Findings {
   @SuppressWarnings("AnnotateFormatMethod")
   void addViolation(Rule rule, String format, Object... arguments) {
     getCounter(rule).violationCount++;
-    if (countsByFormat.merge(format, 1, Integer::sum) <= MAX_SAMPLES_PER_FORMAT) {
-      samples.add(rule.getKey() + " " + prefixTime(format.formatted(arguments)));
+    long count = countsByFormat.merge(format, 1L, Long::sum);
+    if (count <= MAX_SAMPLES_PER_FORMAT + 1) {
+      String suffix =
+          count > MAX_SAMPLES_PER_FORMAT ? " (later violations of this kind are only counted)" : "";
+      samples.add(rule.getKey() + " " + prefixTime(format.formatted(arguments)) + suffix);
     }
   }
 
