@@ -12,6 +12,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -53,6 +54,9 @@ final class Database {
             .setFilterPolicy(new BloomFilter(10))
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
             .setBlockRestartInterval(4)
+            // With long keys, a whole index exceeds a shard of the cache, and every read reloads
+            // it.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setCacheIndexAndFilterBlocks(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     // These options have no Java setters.
