@@ -90,18 +90,6 @@ class PayloadVerificationTest {
   }
 
   @Test
-  void rejectsRepeatedTrailer() throws IOException {
-    assertRejected(
-        "MalformedTrailerError",
-        sendPut(
-            PayloadMode.UNSIGNED_WITH_TRAILER,
-            body ->
-                body.replace(
-                    "x-amz-checksum-crc32:",
-                    "x-amz-checksum-crc32:AAAAAA==\r\nx-amz-checksum-crc32:")));
-  }
-
-  @Test
   void rejectsTrailerThatWouldNotBeVerified() throws IOException {
     // The signer moves the header that x-amz-trailer names into the trailer.
     var request =

@@ -20,11 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Requests that wait long for their client or for the cluster. */
-@Execution(ExecutionMode.CONCURRENT)
 class SlowRequestTest {
   private static final int CHUNK_BYTES = 8 << 20;
   private static final int STEP_BYTES = 256 << 10;
