@@ -30,4 +30,4 @@ An honest host that is over twelve times slower than the others may be hedged, o
 
 ## Tests
 
-`PieceOperationTest.uploadAbandonsAHostWhoseLoadReportPredictsHours` and `uploadAbandonsAHostWhoseEarlierWritesTookHours`, `HostSurveyTest.oneHostDoesNotSetTheRateOfHostsThatKnowNone` and `oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates` failed without the fix. The first one's first version passed once on the old code; it drew its candidates from 60 hosts, and probably missed the faulty one.
+`PieceOperationTest.uploadAbandonsAHostWhoseLoadReportPredictsHours`, `uploadAbandonsAHostWhoseEarlierWritesTookHours` and `hostWhoseWriteTimedOutIsAvoidedAlthoughItAnswersProbes`, `HostSurveyTest.oneHostDoesNotSetTheRateOfHostsThatKnowNone` and `oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates` failed without the fix. The first one's first version passed once on the old code; it drew its candidates from 60 hosts, and probably missed the faulty one.

@@ -14,7 +14,6 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import io.wimbrel.transfer.fleet.DurationEstimate;
 import io.wimbrel.transfer.fleet.HostTracker;
-import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
 import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.piece.HedgeBudget;
@@ -43,6 +42,7 @@ class PieceOperationTest implements TaskTimer {
 
   @AutoClose private final TransferFixture fixture = new TransferFixture(60);
   private volatile long clockOffsetSeconds;
+  private volatile boolean clockStopped;
 
   @Test
   void tricklingSourceWithoutAlternativeFailsAtADeadlineThatItsBytesExtend() {
@@ -83,14 +83,13 @@ class PieceOperationTest implements TaskTimer {
   void uploadAbandonsAHostWhoseLoadReportPredictsHours() {
     fixture.hosts.load = new LinkLoad(0, 10_000_000);
     fixture.hosts.loadsByHostId.put(1, new LinkLoad(Long.MAX_VALUE, 1));
-    TransferContext context = createContext();
 
-    assertUploadAbandonsFirstHost(context, 100_000);
+    assertUploadAbandonsFirstHost(createContextWithoutSpareHosts(), 100_000);
   }
 
   @Test
   void uploadAbandonsAHostWhoseEarlierWritesTookHours() {
-    TransferContext context = createContext();
+    TransferContext context = createContextWithoutSpareHosts();
     for (int hostId : new int[] {2, 1}) {
       DurationEstimate estimate =
           context.hosts().findHost(hostId).getLink(Direction.WRITE).getEstimate(1000);
@@ -99,6 +98,32 @@ class PieceOperationTest implements TaskTimer {
     }
 
     assertUploadAbandonsFirstHost(context, 1000);
+  }
+
+  @Test
+  void uploadAlsoUsesHostsThatAreMuchSlowerThanTheOthersButFastEnough() {
+    clockStopped = true;
+    fixture.hosts.load = new LinkLoad(0, 1_000_000);
+    IntStream.rangeClosed(1, 45)
+        .forEach(hostId -> fixture.hosts.loadsByHostId.put(hostId, new LinkLoad(0, 1L << 30)));
+
+    PieceUpload.Result upload =
+        startUpload(createContext(), TransferPolicy.CLIENT_WRITE, 300_000).join();
+
+    assertThat(upload.storedPieces()).anyMatch(piece -> piece.getHostId() > 45);
+  }
+
+  @Test
+  void hostWhoseWriteTimedOutIsAvoidedAlthoughItAnswersProbes() {
+    fixture.injectFault(List.of(1), Fault.STALLED);
+    TransferContext context = createContextWithoutSpareHosts();
+    long startNanos = getTimeNanos();
+
+    startUpload(context, TransferPolicy.createLoadPolicy(1000), 1000).join();
+
+    assertThat(context.hosts().createPlacement(1000, 1).sampleCandidates(1000, startNanos))
+        .hasSize(29)
+        .noneMatch(host -> host.getHostId() == 1);
   }
 
   @Test
@@ -115,15 +140,8 @@ class PieceOperationTest implements TaskTimer {
     fixture.injectFault(List.of(1), Fault.STALLED);
     fixture.hosts.timeoutsEnabled = false;
     fixture.hosts.transferredBytes = 1;
-    context
-        .hosts()
-        .updateHosts(IntStream.rangeClosed(1, 30).mapToObj(fixture.hostRecords::get).toList());
-    Placement placement = context.hosts().createPlacement(pieceBytes, 3);
-    var plan =
-        new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[30][pieceBytes], (1L << 30) - 1, 0, 20);
     CompletableFuture<PieceUpload.Result> upload =
-        new PieceUpload(context, TransferPolicy.CLIENT_WRITE, plan, placement)
-            .startOperation(new CompletableFuture<>());
+        startUpload(context, TransferPolicy.CLIENT_WRITE, pieceBytes);
     await().until(() -> fixture.hosts.writeCount.get() == 30);
 
     clockOffsetSeconds = 250;
@@ -141,6 +159,19 @@ class PieceOperationTest implements TaskTimer {
             .startOperation(new CompletableFuture<>());
     await().until(() -> fixture.hosts.readCount.get() >= 10);
     return download;
+  }
+
+  private static CompletableFuture<PieceUpload.Result> startUpload(
+      TransferContext context, TransferPolicy policy, int pieceBytes) {
+    var plan =
+        new PieceUpload.Plan(SHARD_ID, 1, 1, new byte[30][pieceBytes], (1L << 30) - 1, 0, 20);
+    return new PieceUpload(context, policy, plan, context.hosts().createPlacement(pieceBytes, 3))
+        .startOperation(new CompletableFuture<>());
+  }
+
+  private TransferContext createContextWithoutSpareHosts() {
+    fixture.hostRecords.keySet().removeIf(hostId -> hostId > CONFIG.totalPieces());
+    return createContext();
   }
 
   private TransferContext createContext() {
@@ -163,7 +194,7 @@ class PieceOperationTest implements TaskTimer {
 
   @Override
   public long getTimeNanos() {
-    return System.nanoTime() + TimeUnit.SECONDS.toNanos(clockOffsetSeconds);
+    return (clockStopped ? 0 : System.nanoTime()) + TimeUnit.SECONDS.toNanos(clockOffsetSeconds);
   }
 
   @Override
