@@ -6,6 +6,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.admin.query.ClusterStatus;
 import io.wimbrel.admin.query.SpreadStatus;
+import io.wimbrel.admin.query.StatusQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,13 +30,22 @@ final class ClusterMetrics {
         known ? Objects.requireNonNullElse(status.worstHealth(), counts.size() - 1) : Double.NaN);
     // While health is unknown, a positive count must keep its alert firing, and 0 would claim
     // safety.
-    Map.of("unavailable.chunks", status.unavailableChunks(), "unsafe.chunks", status.unsafeChunks())
+    Map.of(
+            "unavailable.chunks",
+            status.unavailableChunks(),
+            "unsafe.chunks",
+            status.unsafeChunks(),
+            "degraded.chunks",
+            status.degradedChunks())
         .forEach((name, count) ->
             addGauge(registry, name, known || count > 0 ? count.doubleValue() : Double.NaN));
-    addGauge(registry, "degraded.chunks", status.degradedChunks());
     addGauge(registry, "queued.chunks", status.queuedChunks());
     addGauge(registry, "started.chunks", status.startedChunks());
-    addGauge(registry, "blocked.chunks", status.blockedChunks());
+    boolean schedulerSilent =
+        status.alerts().stream()
+            .anyMatch(alert -> alert.name().equals(StatusQuery.SCHEDULER_UNREACHABLE_ALERT));
+    addGauge(
+        registry, "blocked.chunks", schedulerSilent ? Double.NaN : (double) status.blockedChunks());
     SpreadStatus spread = status.spread();
     Map.of(
             "misplaced.chunks",

@@ -23,11 +23,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
 /** Blocking access to the cluster group, the shards and the scheduler. Thread-safe. */
 public final class ClusterAccess {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final NodeContext context;
 
@@ -134,14 +137,40 @@ public final class ClusterAccess {
   public <Q, R> List<R> runJobOnAllShards(
       MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory, Duration timeout) {
     fetchShardStatuses();
-    return callAllShards(method, requestFactory, timeout);
+    List<CompletableFuture<R>> jobs =
+        context.metadata().callAllShards(method, requestFactory, timeout);
+    try {
+      return jobs.stream().map(job -> awaitJob(job, this::fetchShardStatuses)).toList();
+    } finally {
+      jobs.forEach(job -> job.cancel(false));
+    }
   }
 
   /** As {@link #runJobOnAllShards}, for one shard. */
   <Q, R> R runJobOnShard(int shardId, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
-    callShard(
-        shardId, ShardHealthServiceGrpc.getGetShardStatusMethod(), createShardRequest(shardId));
-    return Rpcs.await(context.metadata().callShard(shardId, method, request, timeout));
+    Runnable leaderCheck =
+        () ->
+            callShard(
+                shardId,
+                ShardHealthServiceGrpc.getGetShardStatusMethod(),
+                createShardRequest(shardId));
+    leaderCheck.run();
+    CompletableFuture<R> job = context.metadata().callShard(shardId, method, request, timeout);
+    try {
+      return awaitJob(job, leaderCheck);
+    } finally {
+      job.cancel(false);
+    }
+  }
+
+  /** Runs leaderCheck, which throws if a shard has no leader, for as long as job runs. */
+  private static <R> R awaitJob(CompletableFuture<R> job, Runnable leaderCheck) {
+    while (!job.handle((_, _) -> true)
+        .completeOnTimeout(false, LEADER_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+        .join()) {
+      leaderCheck.run();
+    }
+    return Rpcs.await(job);
   }
 
   <Q, R> CompletableFuture<R> startSchedulerCall(

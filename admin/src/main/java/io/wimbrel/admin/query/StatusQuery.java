@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Collects the cluster status. A node that does not answer becomes an alert, not an error. */
 public final class StatusQuery {
 
+  public static final String SCHEDULER_UNREACHABLE_ALERT = "scheduler_unreachable";
+
   private StatusQuery() {}
 
   public static ClusterStatus fetchStatus(ClusterAccess access) {
@@ -50,7 +52,8 @@ public final class StatusQuery {
     alerts.addAll(scheduler.getAlertsList());
     if (scheduler.getTerm() == 0) {
       alerts.add(
-          createAlert("scheduler_unreachable", "no scheduler leader answers, so no repair starts"));
+          createAlert(
+              SCHEDULER_UNREACHABLE_ALERT, "no scheduler leader answers, so no repair starts"));
     }
 
     ChunkCounts counts = ChunkCounts.sumShards(shards, config);

@@ -1,21 +1,25 @@
 package io.wimbrel.metadata.backup;
 
+import com.google.common.base.Stopwatch;
 import io.grpc.Status;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 
 /** A directory of backup files, each named after the UTC time at which it was started. */
 public record BackupDirectory(Path path) {
@@ -24,13 +28,22 @@ public record BackupDirectory(Path path) {
           .withZone(ZoneOffset.UTC);
   private static final String NAME_PATTERN = "metadata-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup";
 
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Longer than a running backup waits for a leader and its next block. */
+  private static final Duration PARTIAL_FILE_EXPIRY = Duration.ofMinutes(2);
+
   /** Returns the complete backups, oldest first. */
   public List<Path> listBackups() throws IOException {
+    return listFiles(NAME_PATTERN);
+  }
+
+  private List<Path> listFiles(String namePattern) throws IOException {
     if (!Files.isDirectory(path)) {
       return List.of();
     }
     return DurableFiles.listDirectory(path).stream()
-        .filter(file -> file.getFileName().toString().matches(NAME_PATTERN))
+        .filter(file -> file.getFileName().toString().matches(namePattern))
         .toList();
   }
 
@@ -57,7 +70,7 @@ public record BackupDirectory(Path path) {
   /** Returns a time before which no backup here started, or empty if there is no backup. */
   public Optional<Instant> findOldestStartTime() throws IOException {
     // In this order, a backup that completes meanwhile is not missed.
-    boolean writing = Files.exists(getPartialFile());
+    boolean writing = !listPartialFiles().isEmpty();
     return listBackups().stream()
         .findFirst()
         .map(BackupDirectory::getStartTime)
@@ -72,18 +85,57 @@ public record BackupDirectory(Path path) {
     return NAME_FORMAT.parse(backupFile.getFileName().toString(), Instant::from);
   }
 
-  Path getPartialFile() {
-    return path.resolve("backup.partial");
+  /**
+   * Returns a name that no other writer uses, and deletes the files of writers that have stopped.
+   */
+  Path allocatePartialFile() throws IOException {
+    long expiryMs = System.currentTimeMillis() - PARTIAL_FILE_EXPIRY.toMillis();
+    for (Path file : listPartialFiles()) {
+      if (file.toFile().lastModified() < expiryMs) {
+        Files.deleteIfExists(file);
+      }
+    }
+    return path.resolve("backup-" + UUID.randomUUID() + ".partial");
   }
 
-  /** Blocks until no other process is writing a backup. Closing the result releases the lock. */
-  Closeable acquireLock() throws IOException {
+  private List<Path> listPartialFiles() throws IOException {
+    return listFiles("backup.*\\.partial");
+  }
+
+  /**
+   * Blocks until no other process is writing a backup, or none has made progress for stallTimeout.
+   * The lock only avoids duplicate work, so a paused holder need not stop the others. Closing the
+   * result releases it.
+   */
+  Closeable acquireLock(Duration stallTimeout) throws IOException {
     var channel = FileChannel.open(createLockFile(), StandardOpenOption.WRITE);
     try {
-      return channel.lock().channel();
+      long writtenBytes = 0;
+      var stall = Stopwatch.createStarted();
+      while (!tryLock(channel) && stall.elapsed().compareTo(stallTimeout) < 0) {
+        Thread.sleep(LOCK_POLL_INTERVAL);
+        long newBytes = listPartialFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+        if (newBytes != writtenBytes) {
+          writtenBytes = newBytes;
+          stall.reset().start();
+        }
+      }
+      return channel;
+    } catch (InterruptedException e) {
+      channel.close();
+      Thread.currentThread().interrupt();
+      throw new IOException("the wait for the backup lock was interrupted", e);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
     }
   }
 

@@ -75,7 +75,7 @@ public final class BackupSchedule {
       }
     }
     for (Path file : others.subList(0, firstKeptIndex)) {
-      Files.delete(file);
+      Files.deleteIfExists(file);
     }
   }
 
@@ -96,7 +96,7 @@ public final class BackupSchedule {
   }
 
   private void writeDueBackup() throws IOException {
-    try (var _ = directory.acquireLock()) {
+    try (var _ = directory.acquireLock(MetadataBackup.LOCK_STALL_TIMEOUT)) {
       if (isBackupDue(directory, interval, Instant.now())) {
         Path file = MetadataBackup.writeBackup(context, directory);
         LOGGER.info("Wrote {} ({} bytes)", file, Files.size(file));

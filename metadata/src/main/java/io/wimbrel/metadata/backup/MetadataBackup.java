@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a snapshot of every group from its leader into one file, while the cluster runs. */
 public final class MetadataBackup {
+  static final Duration LOCK_STALL_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration BLOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -50,7 +52,7 @@ public final class MetadataBackup {
   /** Returns a new backup that includes every write acknowledged before the call. */
   public static Path createBackup(NodeContext context, BackupDirectory directory)
       throws IOException {
-    try (var _ = directory.acquireLock()) {
+    try (var _ = directory.acquireLock(LOCK_STALL_TIMEOUT)) {
       return writeBackup(context, directory);
     }
   }
@@ -65,13 +67,12 @@ public final class MetadataBackup {
         .build();
   }
 
-  /** The caller holds the directory's lock. */
+  /** The caller has called acquireLock on directory. */
   static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
     ClusterVersion version = pollSubscribers(context, Long.MAX_VALUE).getVersion();
-    Path partialFile = directory.getPartialFile();
-    Files.deleteIfExists(partialFile);
+    Path partialFile = directory.allocatePartialFile();
     try (var channel =
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       var writer =

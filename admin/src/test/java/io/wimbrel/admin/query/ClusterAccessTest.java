@@ -1,0 +1,75 @@
+package io.wimbrel.admin.query;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.security.Credentials;
+import io.wimbrel.protocol.v1.Impact;
+import io.wimbrel.protocol.v1.ImpactRequest;
+import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.ShardStatus;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterAccessTest {
+  /** Fails every status request once its job has started, and never ends the job. */
+  private static final class FailingShard
+      extends ShardHealthServiceGrpc.ShardHealthServiceImplBase {
+    private volatile boolean jobStarted;
+
+    @Override
+    public void getShardStatus(ShardRequest request, StreamObserver<ShardStatus> observer) {
+      if (jobStarted) {
+        observer.onError(Status.INTERNAL.withDescription("shard failed").asRuntimeException());
+      } else {
+        observer.onNext(ShardStatus.getDefaultInstance());
+        observer.onCompleted();
+      }
+    }
+
+    @Override
+    public void computeImpact(ImpactRequest request, StreamObserver<Impact> observer) {
+      jobStarted = true;
+    }
+  }
+
+  @Test
+  void jobFailsWhenItsShardFailsAfterItsStart(@TempDir Path directory) throws IOException {
+    Credentials.createCredentials(directory.resolve("credentials"), List.of());
+    Endpoint address;
+    try (var socket = new ServerSocket(0)) {
+      address = new Endpoint("127.0.0.1", socket.getLocalPort());
+    }
+    Map<String, Object> settings =
+        Map.of(
+            "metadata_nodes", List.of(address),
+            "shard_count", 1,
+            "credentials_directory", directory.resolve("credentials").toString());
+    try (var context = NodeContext.openClient(ConfigFiles.createConfig(settings))) {
+      context.transport().startServer(address, List.of(new FailingShard()));
+      var access = new ClusterAccess(context);
+
+      assertTimeoutPreemptively(
+          Duration.ofMinutes(1),
+          () ->
+              assertThatThrownBy(() ->
+                      access.runJobOnAllShards(
+                          ShardHealthServiceGrpc.getComputeImpactMethod(),
+                          _ -> ImpactRequest.getDefaultInstance(),
+                          Duration.ofHours(12)))
+                  .hasMessageContaining("shard failed"));
+    }
+  }
+}
