@@ -44,6 +44,7 @@ class MetadataBackupTest {
           ReplicaStatus.newBuilder()
               .setGroupIndex(request.getGroupIndex())
               .setReplicaId(replicaId)
+              .addVoterIds(replicaId)
               .setLeaderId(replicaId)
               .setLeader(true);
       observer.onNext(RaftStatus.newBuilder().addReplicas(replica).build());
