@@ -4,7 +4,7 @@ Status: fixed
 
 ## Symptom
 
-Found by a review of the journal and the documents (a model). A gateway accepted a cached key however old its view was, and a request that had begun could commit at any later time. With the fix and all metadata nodes paused, a real gateway accepted a key 50 s later, and refused it after 62 s. A PUT whose body arrived after a rotation got 403.
+Found by a review of the journal and the documents (a model). A gateway accepted a cached key however old its view was, and a request that had begun could commit at any later time. Both were reproduced on real processes. With the fix and all metadata nodes paused, a real gateway accepted a key 50 s later, and refused it after 62 s. A PUT whose body arrived after a rotation got 403.
 
 ## Cause
 

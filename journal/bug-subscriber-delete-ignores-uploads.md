@@ -4,7 +4,7 @@ Status: fixed
 
 ## Symptom
 
-Found by a review of the code (a model). By reading, `subscriber delete` succeeded although the bucket had acknowledged parts, and uploads could still begin and grow afterwards. With the fix, the real command refused and named the upload, and succeeded after it was aborted.
+Found by a review of the code (a model). On real processes, `subscriber delete` succeeded although the bucket had an open multipart upload. By reading, uploads could also begin and grow afterwards. With the fix, the real command refused and named the upload, and succeeded after it was aborted.
 
 ## Cause
 
