@@ -6,7 +6,9 @@ Found by a review of the code (a model).
 
 ## How it showed
 
-A host writes the `hosts.csv` that the operator imports. A machine that listed many identities, each with another provider and a huge capacity, got almost every piece, so its loss would have lost confirmed files.
+A host writes the `hosts.csv` that the operator imports. A machine that listed many identities, each with another provider and a huge capacity, got almost every piece.
+
+On real processes of 905709d, 100 hosts of 20 MiB and one process with 30 hosts of 20,000 MiB and 30 provider labels took 40 uploads. After that process was killed, the first 10 reads all failed, the last with "6 were read". With the fix, all 40 files were read. All hosts had one address, so this shows the weight bound alone.
 
 ## Cause
 

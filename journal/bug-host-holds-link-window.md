@@ -26,6 +26,8 @@ Each trickling request still holds the window for one stall timeout, a few tenth
 
 ## Cost
 
+`bench links --workers 4 --chunks 250 --reads-per-s 3`, seeds 1 to 3, with all transfer and repair fixes up to this one: time to safety 10.2, 11.1 and 9.4 s, against 10.2, 9.8 and 10.3 s at 905709d; read p50 0.58, 0.42 and 0.37 s, against 0.36, 0.36 and 0.38 s.
+
 Repair throughput on simulated client links of 8 to 100 Mbit/s changed by about 1% or less. On the 8 Mbit/s link, which the client did not pace before or after, one read behind 12 repairs took 15.3 s instead of 11.4 s.
 
 ## Tests
