@@ -26,8 +26,10 @@ The history checker took the removed piece for a release below 30 pieces. It now
 
 ## Cost
 
-Up to 25 MB per metadata node while chunks are unavailable. An exchange takes three searches, about 30 s. Ten pieces on fewer than ten hosts [still do not suffice](bug-two-pieces-on-one-host.md).
+Up to 25 MB per metadata node while chunks are unavailable. An exchange takes three searches, about 30 s. Ten pieces on fewer than ten hosts [need a copy](bug-two-pieces-on-one-host.md).
 
 ## Tests
 
 In `PieceAdoptionTest`: `adoptsAnotherPieceOfAHostWhoseRecordedPieceIsLost`, `adoptsPiecesOfAQuarantinedHostForAnUnavailableChunk`, `exchangesALivePieceThatAnotherHostCanSupply` and `adoptsTheOtherPiecesOfAHostThatFailsOneRead`. All four failed on the old code. `ReturnedPiecesTest` covers the feature level.
+
+On real processes, ten chunks with 9 recorded live pieces and 10 unrecorded ones on full hosts were readable 5 s after those hosts started, with repair paused (one run).

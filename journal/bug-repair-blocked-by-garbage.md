@@ -6,7 +6,7 @@ Found in the space-pressure runs and the promise audit (models).
 
 ## How it showed
 
-In `scenarios/trash-pressure.json`, after the last outage, chunks stayed at risk for 45 s, and 946 chunks were still blocked at health 20 or more when the run ended 95 s later (one run).
+In `scenarios/trash-pressure.json`, after the last outage, chunks stayed at risk for 45 s, and 946 chunks were still blocked at health 20 or more when the run ended 95 s later. Nine client requests failed.
 
 ## Causes
 
@@ -21,6 +21,8 @@ A pass releases only pieces that the host can trash, and trashes and deletes the
 While no chunk needs repair, no write of a repair is worth waiting for, and uploads lease their epochs. A fence for surplus pieces then waits 10 s instead of 61 s.
 
 Rejected: a separate short fence for repairs, which would reject a slow repair forever; and trashing a released piece above the fence, which a second grant of the same repair could still commit.
+
+The unchanged scenario then reached safety in 4.9 s, finished its last repair within 10 s, and failed no request. Each build ran once, on a shared machine. The second run was short of CPU in its first minute, and its first outages caused fewer repairs.
 
 ## Cost
 

@@ -1,21 +1,25 @@
-# Ten pieces on fewer than ten hosts do not rebuild a chunk
+# Ten pieces on fewer than ten hosts did not rebuild a chunk
 
-Status: open
+Status: fixed
 
 Found while [adoption](bug-adoption-skips-recorded-host.md) was corrected (a model).
 
-## How it shows
+## How it showed
 
-A host can hold a chunk's recorded piece and, as garbage or trash, an earlier piece with another index. If the chunk is down to nine hosts and one of them has two pieces, ten pieces are reachable, but the chunk stays unavailable. Collection keeps the spare piece.
+A host can hold a chunk's recorded piece and, as garbage or trash, an earlier piece with another index. If the chunk is down to nine hosts and one of them has two pieces, ten pieces are reachable, but the chunk stayed unavailable.
 
 ## Cause
 
 A record names each host once. Health, the host index and its updates per host event all rely on that, and reads and repairs use only recorded pieces.
 
-## What was tried
+## Fix
 
-Nothing was built. Adoption now picks the best piece of each host, which recovers every chunk with ten distinct pieces on ten distinct hosts. For the rest, a repair would have to take unrecorded sources from the leader, or the leader would have to copy the spare piece to another host and adopt it there.
+During a search, the leader reads such a spare piece, verifies it, writes it to a random host that the record does not name, and adopts it there. Letting a repair use unrecorded sources was rejected: the chunk would have to be granted although its health says that it cannot be rebuilt.
+
+## Cost
+
+One piece passes through the leader for each spare piece of an unavailable chunk. The copy ignores the provider cap, which a later move restores. It needs a host with space, as the repair that follows does.
 
 ## Test
 
-`PieceAdoptionTest.recoversAChunkFromTwoPiecesOnOneHost` is expected to fail.
+`PieceAdoptionTest.recoversAChunkFromTwoPiecesOnOneHost`, which failed before the fix, and `copiesNoDamagedSparePiece`.

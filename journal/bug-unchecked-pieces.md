@@ -18,7 +18,7 @@ The limit on unverified hosts assumed that every chunk is above the repair thres
 
 When the least healthy chunk is within reach of the unverified hosts, the shard computes the histogram without them, as `impact` does. Health is unknown if that has a chunk at risk. A return needs a listing, and a whole visit by each node. A host is also unverified after it ignores a read at client priority.
 
-A release carries the mask of the pieces that it must not rely on, and from feature level 3 the replicated rule applies it. So a host that returns between the decision and the commit justifies nothing either. A drain copies a piece that it may not release.
+A release carries the mask of the pieces that it must not rely on, and from feature level 3 the replicated rule applies it. So a host that returns between the decision and the commit justifies nothing either. A drain copies a piece that it may not release. `host remove` had the same mistake, and now repeats its check without the unverified hosts.
 
 Rejected: removing such releases from a worker's commit, which would grant the chunk again and again; and verifying the other 30 pieces whole, which reads three times what a repair does. A checked host is therefore one that passed a listing and a sample, like every other host. Nine samples miss 30% damage with probability 4%, and audits continue.
 

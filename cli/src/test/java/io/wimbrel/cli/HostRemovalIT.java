@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.piece.HostListFile;
+import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
+import io.wimbrel.protocol.v1.ShardHosts;
+import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +43,7 @@ class HostRemovalIT {
           .allSatisfy(result -> result.assertFailure(1, "fewer than 20 live pieces"));
 
       assertImportRestoresHosts(cluster, directory.resolve("all-hosts.csv"), config);
+      assertRemovalIgnoresSuspectHost(cluster, config);
     }
   }
 
@@ -47,5 +55,37 @@ class HostRemovalIT {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(() ->
             assertThat(cluster.getClient().refreshSnapshot().getLiveHostCount()).isEqualTo(30));
+  }
+
+  private static void assertRemovalIgnoresSuspectHost(LocalCluster cluster, String config) {
+    awaitUnverifiedHosts(cluster, Set.of());
+    cluster
+        .getClient()
+        .callCluster(
+            ClusterServiceGrpc.getUpdateHostsMethod(),
+            UpdateHostsRequest.newBuilder()
+                .addChanges(HostChange.newBuilder().setHostId(30).setFailedAuditCount(1))
+                .build());
+    awaitUnverifiedHosts(cluster, Set.of(30));
+
+    CommandResult.runCommand(List.of("host", "remove", "1,2,3,4,5,6,7,8,9,10", config))
+        .assertFailure(1, "safe only with hosts that are suspect");
+  }
+
+  private static void awaitUnverifiedHosts(LocalCluster cluster, Set<Integer> expectedIds) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          for (int shardId = 0; shardId < cluster.getClient().getConfig().shardCount(); shardId++) {
+            ShardHosts hosts =
+                cluster
+                    .getClient()
+                    .callShard(
+                        shardId,
+                        MaintenanceServiceGrpc.getListUnverifiedHostsMethod(),
+                        ShardRequest.newBuilder().setShardId(shardId).build());
+            assertThat(hosts.getHostIdsList()).containsExactlyInAnyOrderElementsOf(expectedIds);
+          }
+        });
   }
 }

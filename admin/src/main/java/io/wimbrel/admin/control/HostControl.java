@@ -3,6 +3,7 @@ package io.wimbrel.admin.control;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
@@ -13,6 +14,7 @@ import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,6 +31,8 @@ import java.util.stream.Collectors;
 public final class HostControl {
   /** Longer than a transfer that chose its hosts before the drain normally takes to commit. */
   private static final int DRAIN_CONFIRMATION_SECONDS = 3;
+
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
 
   private HostControl() {}
 
@@ -146,6 +150,39 @@ public final class HostControl {
           .withDescription(
               "the hosts hold %d pieces, and health is unknown: %s"
                   .formatted(impact.pieces(), impact.certainty().formatReasons()))
+          .asRuntimeException();
+    }
+    if (impact.pieces() > 0) {
+      requireVerifiedRemainder(access, hostIds);
+    }
+  }
+
+  /** Throws if the chunks would stay safe without hostIds only thanks to unverified hosts. */
+  private static void requireVerifiedRemainder(ClusterAccess access, Set<Integer> hostIds) {
+    Set<Integer> excludedIds = new TreeSet<>(hostIds);
+    try {
+      access
+          .callAllShards(
+              MaintenanceServiceGrpc.getListUnverifiedHostsMethod(),
+              ClusterAccess::createShardRequest,
+              QUERY_TIMEOUT)
+          .forEach(hosts -> excludedIds.addAll(hosts.getHostIdsList()));
+    } catch (StatusRuntimeException e) {
+      // During a rolling upgrade a leader may not offer the call.
+      if (e.getStatus().getCode() != Status.Code.UNIMPLEMENTED) {
+        throw e;
+      }
+    }
+    if (excludedIds.equals(hostIds)) {
+      return;
+    }
+    ImpactQuery.Result impact = ImpactQuery.computeImpact(access, excludedIds, List.of());
+    long atRiskCount = impact.unsafeChunks() + impact.unavailableChunks();
+    if (atRiskCount > 0) {
+      throw Status.ABORTED
+          .withDescription(
+              "without the hosts, %d chunks would be safe only with hosts that are suspect or not checked since they returned; repeat the command later, or run 'wimbrel host drain' first"
+                  .formatted(atRiskCount))
           .asRuntimeException();
     }
   }

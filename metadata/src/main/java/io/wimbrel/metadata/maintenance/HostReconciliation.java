@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,6 +61,7 @@ final class HostReconciliation {
   private int adoptableCount;
   private int trashCount;
   private int recordReadCount;
+  private boolean surplusReleased;
 
   HostReconciliation(
       InventoryPass pass,
@@ -94,9 +96,11 @@ final class HostReconciliation {
       restoreReferencedPieces();
     }
     if (pass.earlyExpiry != null) {
-      garbage.addAll(
+      List<InventoryEntry> released =
           new SurplusRelease(pass, host, references, deadline)
-              .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry.fence::requestFenceForSurplus));
+              .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry.fence::requestFenceForSurplus);
+      surplusReleased = !released.isEmpty();
+      garbage.addAll(released);
     }
     // Adoption comes last, because the host ignores this pass's trash requests after it.
     if (mode != Mode.RECONCILE
@@ -234,12 +238,14 @@ final class HostReconciliation {
             .collect(
                 Collectors.partitioningBy(
                     entry -> pass.adoptableChunks.isUnavailable(entry.chunkId())));
-    for (boolean unavailable : List.of(true, false)) {
-      adoption.adoptPieces(
-          requireNonNull(entriesByUnavailable.get(unavailable)),
-          deadline,
-          count -> report.setAdoptedPieces(report.getAdoptedPieces() + count));
-    }
+    IntConsumer counter = count -> report.setAdoptedPieces(report.getAdoptedPieces() + count);
+    List<InventoryEntry> urgentEntries = requireNonNull(entriesByUnavailable.get(true));
+    adoption.adoptPieces(urgentEntries, deadline, counter);
+    var copy = new SparePieceCopy(pass, host, deadline);
+    urgentEntries.stream()
+        .takeWhile(_ -> !deadline.hasExpired())
+        .forEach(entry -> counter.accept(copy.copyPiece(entry) ? 1 : 0));
+    adoption.adoptPieces(requireNonNull(entriesByUnavailable.get(false)), deadline, counter);
   }
 
   private void collectGarbage() {
@@ -263,7 +269,10 @@ final class HostReconciliation {
                 dryRun,
                 REQUEST_TIMEOUT));
     if (pass.earlyExpiry != null) {
-      if (trashed.size() < garbage.size()) {
+      // After an adoption, the host refuses even pieces below the fence until the next one.
+      if (surplusReleased && trashed.isEmpty()) {
+        pass.earlyExpiry.fence.requestFenceForSurplus();
+      } else if (trashed.size() < garbage.size()) {
         pass.earlyExpiry.fence.requestFence();
       }
       trash.addAll(trashed);

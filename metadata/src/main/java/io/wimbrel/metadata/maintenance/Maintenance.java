@@ -123,6 +123,21 @@ public final class Maintenance implements AutoCloseable {
       }
 
       @Override
+      public void listUnverifiedHosts(ShardRequest request, StreamObserver<ShardHosts> response) {
+        Rpcs.respond(
+            response,
+            () -> {
+              ShardInventory inventory = getInventory(request.getShardId());
+              InventoryPass.checkLeadership(inventory.getShard());
+              var hosts = ShardHosts.newBuilder().setShardId(request.getShardId());
+              if (context.config().maintenanceEnabled()) {
+                hosts.addAllHostIds(inventory.listUnverifiedHostIds());
+              }
+              return CompletableFuture.completedFuture(hosts.build());
+            });
+      }
+
+      @Override
       public void listClearedHosts(ShardRequest request, StreamObserver<ShardHosts> response) {
         Rpcs.respond(
             response,

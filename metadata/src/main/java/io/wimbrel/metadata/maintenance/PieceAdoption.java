@@ -220,7 +220,7 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
     return adoptedCount;
   }
 
-  private RepairCommit proposePiece(PieceLocation piece, long epoch, long bootId) {
+  RepairCommit proposePiece(PieceLocation piece, long epoch, long bootId) {
     int hostId = host.getStatus().getHostId();
     long chunkId = piece.record().getChunkId();
     pass.context

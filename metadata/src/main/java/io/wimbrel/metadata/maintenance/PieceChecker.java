@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pieces from hosts and authenticates them. Thread-safe. */
 final class PieceChecker {
@@ -70,19 +71,34 @@ final class PieceChecker {
 
   CompletableFuture<Verdict> checkWholePiece(PieceLocation piece, HostDeadline deadline) {
     ChunkCodec codec = createCodec(piece);
-    int length = codec.getFormat().getSealedBytes();
     return startCheck(
         piece,
         deadline,
-        () ->
-            client.readPiece(
-                piece.host(),
-                piece.getKey(),
-                0,
-                length,
-                Priority.MAINTENANCE,
-                HostClient.NO_DEADLINE),
+        () -> readWholePiece(piece, codec),
         bytes -> codec.getCipher().openPiece(piece.pieceIndex(), bytes) != null);
+  }
+
+  /** Returns the sealed piece, or null if its read or its authentication fails. */
+  byte @Nullable [] readVerifiedPiece(PieceLocation piece, HostDeadline deadline) {
+    ChunkCodec codec = createCodec(piece);
+    try {
+      byte[] sealedPiece = deadline.awaitResponse(readWholePiece(piece, codec));
+      return codec.getCipher().openPiece(piece.pieceIndex(), sealedPiece.clone()) == null
+          ? null
+          : sealedPiece;
+    } catch (HostException e) {
+      return null;
+    }
+  }
+
+  private CompletableFuture<byte[]> readWholePiece(PieceLocation piece, ChunkCodec codec) {
+    return client.readPiece(
+        piece.host(),
+        piece.getKey(),
+        0,
+        codec.getFormat().getSealedBytes(),
+        Priority.MAINTENANCE,
+        HostClient.NO_DEADLINE);
   }
 
   /**

@@ -5,6 +5,7 @@ import com.google.protobuf.TextFormat;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
 import io.wimbrel.protocol.chunk.WriteEpochs;
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -109,10 +110,23 @@ final class ShardInventory implements ShardListener {
    * was listed in this term and audited, both since its last return. Thread-safe.
    */
   boolean isHostChecked(HostStatus status) {
-    ReconciliationSchedule schedule = getSchedule();
-    return auditCheck.test(status)
-        && schedule.hasCompletedListing(status.getHostId())
-        && !schedule.hasUnlistedReturn(status);
+    return !isHostUnverified(status) && getSchedule().hasCompletedListing(status.getHostId());
+  }
+
+  /**
+   * Returns whether the host is suspect, or awaits an audit or listing after a return. Thread-safe.
+   */
+  boolean isHostUnverified(HostStatus status) {
+    return !auditCheck.test(status) || getSchedule().hasUnlistedReturn(status);
+  }
+
+  /** Includes the hosts that are not live, which may return at any time. Thread-safe. */
+  List<Integer> listUnverifiedHostIds() {
+    return shard.getHostTable().getStatuses().stream()
+        .filter(status -> !status.getRemoved())
+        .filter(status -> !HostStatuses.isLive(status) || isHostUnverified(status))
+        .map(HostStatus::getHostId)
+        .toList();
   }
 
   /** Starts to reconcile the hosts that need it, and waits for none. Call it from one thread. */

@@ -43,10 +43,7 @@ record UnverifiedHosts(ClusterSnapshot snapshot, Set<Integer> hostIds) {
     Shard shard = inventory.getShard();
     return shard.callLocked(health -> {
       Collection<HostStatus> statuses = shard.getHostTable().getStatuses();
-      List<Integer> unverifiedIds =
-          selectLiveHosts(
-              statuses,
-              status -> isUnverified(status) || inventory.getSchedule().hasUnlistedReturn(status));
+      List<Integer> unverifiedIds = selectLiveHosts(statuses, inventory::isHostUnverified);
       return exceedsLimit(unverifiedIds, statuses, config)
               || isSafeOnlyWith(unverifiedIds, health, config.minUploadPieces())
           ? unverifiedIds

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceAdoptionTest {
   @AutoClose private final MaintenanceFixture fixture;
@@ -132,18 +131,31 @@ class PieceAdoptionTest {
   @Test
   void exchangesALivePieceThatAnotherHostCanSupply() {
     fixture.storeChunk(1, 100, 5, 1);
+    IntStream.rangeClosed(5, 8)
+        .forEach(hostId ->
+            fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setFull(true).build()));
     fixture.setOnline(false, 2, 3, 4);
     fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 1, 0, 0);
   }
 
   @Test
-  @ExpectedToFail(value = "A record names each host once", withExceptions = AssertionError.class)
   void recoversAChunkFromTwoPiecesOnOneHost() {
     fixture.storeChunk(1, 100, 0, 1);
     fixture.setOnline(false, 2, 3, 4);
     fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
     assertThat(fixture.shard.countUnavailableChunks()).isZero();
+    fixture.setOnline(true, 3, 4);
+    assertThat(fixture.countValidPieces()).isEqualTo(4);
+  }
+
+  @Test
+  void copiesNoDamagedSparePiece() {
+    fixture.storeChunk(1, 100, 0, 1);
+    fixture.injectFault(1, Action.CORRUPT, 1);
+    fixture.setOnline(false, 2, 3, 4);
+    fixture.reconcileHosts();
+    assertThat(fixture.countStoredPieces()).isEqualTo(5);
   }
 
   @Test
