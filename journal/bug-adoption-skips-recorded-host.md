@@ -32,4 +32,6 @@ Up to 25 MB per metadata node while chunks are unavailable. An exchange takes th
 
 In `PieceAdoptionTest`: `adoptsAnotherPieceOfAHostWhoseRecordedPieceIsLost`, `adoptsPiecesOfAQuarantinedHostForAnUnavailableChunk`, `exchangesALivePieceThatAnotherHostCanSupply` and `adoptsTheOtherPiecesOfAHostThatFailsOneRead`. All four failed on the old code. `ReturnedPiecesTest` covers the feature level.
 
+The tester's script passed afterwards, but by chance 13 original pieces of each chunk had survived. With a 5% larger file, early expiry deleted nearly all of them, and after the restore the file was readable and its chunks had 29 or 30 pieces (one run each).
+
 On real processes, ten chunks with 9 recorded live pieces and 10 unrecorded ones on full hosts were readable 5 s after those hosts started, with repair paused (one run).

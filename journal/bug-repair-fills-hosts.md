@@ -8,6 +8,8 @@ Found by the promise audit (a model).
 
 Hosts are 72% full and a third of them leave. Restoring 30 pieces needs 108% of the remaining space, so repair fills the hosts, and uploads get 503 until space is freed. That now happens [sooner after the hosts return](bug-repair-blocked-by-garbage.md).
 
+In one run after that correction, with 60 hosts and three outages of 12 s, 9 of 29 uploads got 503, all during the outages. The original run had failures until 34 s after the hosts had returned; its scenario was not kept, so the two are not the same.
+
 ## Cause
 
 Uploads stop at 5% free, and repair at 0%, even for chunks that are already safe. The order should be: chunks at risk, uploads, other repair.

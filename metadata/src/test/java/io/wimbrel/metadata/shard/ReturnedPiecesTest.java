@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One 2-of-6 chunk, uploaded to hosts 1 to 6. Its record can hold 8 locations. */
 class ReturnedPiecesTest extends ShardFixture {
@@ -113,6 +114,20 @@ class ReturnedPiecesTest extends ShardFixture {
 
     assertThat(repairChunk(9).getHealths(0)).isEqualTo(Healths.NONE);
     assertThat(shard.getHostIds("a")).containsExactly(1, 2, 9, 0, 0, 6, 7, 8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The coordinator does not yet tell workers which pieces are unchecked",
+      withExceptions = AssertionError.class)
+  void drainCopiesAPieceWhileTheReturnedHostsAreUnchecked() {
+    createSurplus();
+    shard.replica.setHostVerifier(status -> status.getHostId() > 2);
+    shard.updateHosts(status -> status.setDraining(true), 3);
+
+    assertThat(repairChunk(9).getHealths(0)).isEqualTo(Healths.NONE);
+
+    assertThat(shard.getHostIds("a")).containsExactly(1, 2, 9, 4, 5, 6, 7, 8);
   }
 
   @Test
