@@ -28,7 +28,7 @@ Rejected: removing such releases from a worker's commit, which would grant the c
 
 ## Tests
 
-`UntrustedHostTest`: `reportsOneReturnedHostOnlyIfSafetyDependsOnIt`, `distrustsAHostThatIgnoresReadsBeforeItIsSuspect` and `auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks`. `SpaceReclamationTest.releasesNoPieceUntilAReturnedHostIsAuditedAndListed`. All failed on the old code. `ReturnedPiecesTest` covers the replicated rule and the drain, whose test failed without the coordinator's mask. `HostRemovalIT` covers `host remove`.
+`UntrustedHostTest`: `reportsOneReturnedHostOnlyIfSafetyDependsOnIt`, `distrustsAHostThatIgnoresReadsBeforeItIsSuspect` and `auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks`. `SpaceReclamationTest.releasesNoPieceUntilAReturnedHostIsAuditedAndListed`. All failed on the old code. `ReturnedPiecesTest` covers the replicated rule and the drain, whose test failed without the coordinator's mask. `HostRemovalIT` covers `host remove`, and failed without the second check.
 
 ## What remains
 
