@@ -38,13 +38,20 @@ final class PlacementPool {
     }
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
-    providerCap = computeAttainableCap(hostsByProvider, config.maxPiecesPerProvider(), pieceCount);
-    List<List<TrackedHost>> hostsByMachine = groupHosts(hosts, TrackedHost::getMachineId);
+    providerCap =
+        computeAttainableCap(
+            hostsByProvider.stream().mapToInt(List::size).toArray(),
+            config.maxPiecesPerProvider(),
+            pieceCount);
+    int[] machineLimits =
+        groupHosts(hosts, TrackedHost::getMachineId).stream()
+            .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))
+            .toArray();
     int minMachineCap = Math.max(providerCap, config.totalPieces() - config.minUploadPieces());
     machineCap =
-        hostsByMachine.size() <= 1
+        machineLimits.length <= 1
             ? Integer.MAX_VALUE
-            : computeAttainableCap(hostsByMachine, minMachineCap, pieceCount);
+            : computeAttainableCap(machineLimits, minMachineCap, pieceCount);
   }
 
   boolean isEmpty() {
@@ -70,8 +77,9 @@ final class PlacementPool {
 
   /**
    * Returns the most pieces at one address, whatever providers its hosts claim: as many as a chunk
-   * can lose and stay safe, raised as little as lets a whole chunk be placed. It is never below the
-   * provider cap, so it has no effect while each address has one provider.
+   * can lose and stay safe, raised as little as lets a whole chunk be placed without any address
+   * exceeding the provider cap. It is never below the provider cap, so it has no effect while each
+   * address has one provider.
    */
   int getMachineCap() {
     return machineCap;
@@ -82,17 +90,23 @@ final class PlacementPool {
     return List.copyOf(hosts.stream().collect(Collectors.groupingBy(groupId)).values());
   }
 
-  private static int computeAttainableCap(
-      List<List<TrackedHost>> groups, int minCap, int pieceCount) {
+  /** Returns the lowest cap from minCap at which groups that take groupLimits hold pieceCount. */
+  private static int computeAttainableCap(int[] groupLimits, int minCap, int pieceCount) {
     int cap = minCap;
-    while (countPlaceablePieces(groups, cap) < pieceCount) {
+    while (countPlaceablePieces(groupLimits, cap) < pieceCount) {
       cap++;
     }
     return cap;
   }
 
-  private static int countPlaceablePieces(List<List<TrackedHost>> groups, int cap) {
-    return groups.stream().mapToInt(hosts -> Math.min(cap, hosts.size())).sum();
+  private static int countPlaceablePieces(int[] groupLimits, int cap) {
+    return Arrays.stream(groupLimits).map(limit -> Math.min(cap, limit)).sum();
+  }
+
+  private static int countPiecesWithinCap(List<TrackedHost> hosts, int providerCap) {
+    return countPlaceablePieces(
+        groupHosts(hosts, TrackedHost::getProviderId).stream().mapToInt(List::size).toArray(),
+        providerCap);
   }
 
   /** Hosts report their own free space, so the registered capacity bounds it. */

@@ -132,6 +132,21 @@ class PlacementTest {
   }
 
   @Test
+  void keepsProviderCapAtASecondAddressWhenManyProvidersShareTheFirst() {
+    table.updateHosts(
+        IntStream.rangeClosed(1, 55)
+            .mapToObj(hostId ->
+                TransferFixture.createHostRecord(
+                        hostId, hostId <= 40 ? "provider-" + hostId % 20 : "extra", 1000)
+                    .toBuilder()
+                    .setAddress((hostId <= 40 ? "127.0.0.1:" : "127.0.0.2:") + hostId)
+                    .build())
+            .toList());
+
+    assertThat(countPiecesByProvider()).allMatch(pieceCount -> pieceCount <= 5);
+  }
+
+  @Test
   void keepsProviderCapWhenMostHostsHaveRecentlyRefusedAWrite() {
     addHosts(300, hostId -> "provider-" + hostId % 6, _ -> 1000);
     table.listHosts().stream()
