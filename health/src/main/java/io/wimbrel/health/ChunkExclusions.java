@@ -5,12 +5,18 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
 
-/** The marked and the forced-unavailable chunks, whose union has {@link ChunkStates#EXCLUDED}. */
+/**
+ * The marked and the forced-unavailable chunks. Both have {@link ChunkStates#EXCLUDED}, except for
+ * unmarked ones whose retry is due.
+ */
 final class ChunkExclusions {
   private final ChunkStates chunks;
   private final HealthTree tree;
   private final IntSet marked = new IntOpenHashSet();
   private final IntSet forcedUnavailable = new IntOpenHashSet();
+
+  /** The forced-unavailable chunks whose retry is not due. */
+  private final IntSet withheld = new IntOpenHashSet();
 
   ChunkExclusions(ChunkStates chunks, HealthTree tree) {
     this.chunks = chunks;
@@ -21,8 +27,8 @@ final class ChunkExclusions {
     return marked.contains(chunkIndex);
   }
 
-  boolean isForcedUnavailable(int chunkIndex) {
-    return forcedUnavailable.contains(chunkIndex);
+  boolean isWithheld(int chunkIndex) {
+    return withheld.contains(chunkIndex);
   }
 
   void setMarked(int chunkIndex, boolean isMarked) {
@@ -30,7 +36,18 @@ final class ChunkExclusions {
   }
 
   void setForcedUnavailable(int chunkIndex, boolean isUnavailable) {
-    setMembership(forcedUnavailable, chunkIndex, isUnavailable);
+    if (isUnavailable && chunks.isPresent(chunkIndex)) {
+      forcedUnavailable.add(chunkIndex);
+    } else {
+      forcedUnavailable.remove(chunkIndex);
+    }
+    setMembership(withheld, chunkIndex, isUnavailable);
+  }
+
+  void retryForcedChunks() {
+    for (int chunkIndex : withheld.toIntArray()) {
+      setMembership(withheld, chunkIndex, false);
+    }
   }
 
   void clearMarks() {
@@ -42,6 +59,7 @@ final class ChunkExclusions {
   void removeChunk(int chunkIndex) {
     marked.remove(chunkIndex);
     forcedUnavailable.remove(chunkIndex);
+    withheld.remove(chunkIndex);
   }
 
   /** Lists the chunks that are unavailable only because they are forced, least healthy first. */
@@ -61,7 +79,7 @@ final class ChunkExclusions {
   private void setMembership(IntSet set, int chunkIndex, boolean isMember) {
     if (chunks.isPresent(chunkIndex) && (isMember ? set.add(chunkIndex) : set.remove(chunkIndex))) {
       int state = chunks.getState(chunkIndex) & ~ChunkStates.EXCLUDED;
-      boolean isExcluded = isMember || isMarked(chunkIndex) || isForcedUnavailable(chunkIndex);
+      boolean isExcluded = isMember || isMarked(chunkIndex) || isWithheld(chunkIndex);
       tree.setChunkState(chunkIndex, isExcluded ? state | ChunkStates.EXCLUDED : state);
     }
   }

@@ -30,6 +30,12 @@ public interface RepairSchedule extends HealthView {
   void setForcedUnavailable(int chunkIndex, boolean unavailable);
 
   /**
+   * Schedules each forced-unavailable chunk by its health until it is forced again. It still counts
+   * as unavailable.
+   */
+  void retryForcedChunks();
+
+  /**
    * Makes a misplaced chunk without a draining host need no move, until its required cap is set or
    * {@link #resumeMoves}. That is local, like a mark. Returns false if the chunk needs no move.
    */

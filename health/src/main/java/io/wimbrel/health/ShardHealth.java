@@ -383,10 +383,14 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   }
 
   @Override
+  public synchronized void retryForcedChunks() {
+    exclusions.retryForcedChunks();
+  }
+
+  @Override
   public synchronized boolean needsRepair(int chunkIndex) {
     return unavailable.isReadable(chunkIndex)
-        || (chunks.needsRepair(chunks.getState(chunkIndex))
-            && !exclusions.isForcedUnavailable(chunkIndex));
+        || (chunks.needsRepair(chunks.getState(chunkIndex)) && !exclusions.isWithheld(chunkIndex));
   }
 
   @Override
@@ -428,7 +432,8 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     long[] histogram = chunks.getHistogram(true);
     unavailable.listReadableChunks().forEach(chunk -> histogram[chunk.health()]++);
     for (ChunkHealth chunk : exclusions.listRecoverableForcedChunks()) {
-      if (chunks.needsRepair(chunks.getState(chunk.chunkIndex()))) {
+      if (exclusions.isWithheld(chunk.chunkIndex())
+          && chunks.needsRepair(chunks.getState(chunk.chunkIndex()))) {
         histogram[Math.min(chunk.health(), options.totalPieces())]--;
       }
     }
@@ -516,7 +521,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     return index.countChunks(HostStates.getListKeys(hostId));
   }
 
-  /** Computes the effect of losing the hosts, and changes nothing. */
+  @Override
   public synchronized HostImpact computeImpact(Collection<Integer> hostIds, int maxFiles) {
     return new ImpactCalculator(chunks, tree, maxFiles).computeImpact(index, hosts, hostIds);
   }

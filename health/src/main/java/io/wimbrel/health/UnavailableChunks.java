@@ -37,7 +37,7 @@ final class UnavailableChunks {
   boolean isReadable(int chunkIndex) {
     return readable.contains(chunkIndex)
         && isBelowDataPieces(chunkIndex)
-        && !exclusions.isForcedUnavailable(chunkIndex);
+        && !exclusions.isWithheld(chunkIndex);
   }
 
   /** Lists the readable chunks, least healthy first, and forgets those that have recovered. */

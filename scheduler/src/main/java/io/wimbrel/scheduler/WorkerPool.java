@@ -1,5 +1,6 @@
 package io.wimbrel.scheduler;
 
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
@@ -10,6 +11,8 @@ import io.wimbrel.protocol.v1.WorkerStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +41,13 @@ final class WorkerPool {
   /** Every running worker with a free slot polls within this time. */
   private static final long POLL_ROUND_NANOS = Duration.ofMillis(60).toNanos();
 
+  /** The longest that a worker is passed over while a chunk on which it failed awaits another. */
+  private static final long REASSIGNMENT_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
   private record StartedChunk(SelectedChunk chunk, long chargedBytes) {}
+
+  /** A chunk that a worker returned, so that another one makes the next attempt. */
+  private record Reassignment(SelectedChunk chunk, int health, long timeNanos) {}
 
   private static final class PolledWorker {
     final Long2ObjectLinkedOpenHashMap<StartedChunk> startedChunks =
@@ -48,6 +57,11 @@ final class WorkerPool {
 
     /** The time of its last grant of chunks at risk, or null. */
     @Nullable Long urgentGrantNanos;
+
+    @Nullable Reassignment lastReassignment;
+
+    /** Orders the workers by their last reassignment; 0 without one. */
+    long reassignmentNumber;
 
     /** The grants in the response to request. */
     List<SelectedChunk> unconfirmedGrants = List.of();
@@ -59,6 +73,7 @@ final class WorkerPool {
   private final LinkedHashMap<PolledWorker, Consumer<PollGrantsResponse>> responders =
       new LinkedHashMap<>();
 
+  private final ReturnedRecords returnedRecords = new ReturnedRecords();
   private final TermTrace trace;
   private final List<TrackedShard> shards;
   private final BandwidthBudget budget;
@@ -67,6 +82,7 @@ final class WorkerPool {
   private long nextExpiryNanos;
   private int startedCount;
   private long grantedCount;
+  private long reassignmentCount;
   private long repairedCount;
 
   WorkerPool(
@@ -93,6 +109,7 @@ final class WorkerPool {
     }
 
     sendResponse(worker, emptyResponse);
+    request.getResultsList().forEach(result -> acceptReturnedRecord(worker, result, nowNanos));
     endGrants(worker, request.getResultsList());
     if (request.getAcceptedSequence() != worker.request.getSequence()) {
       revokeGrants(worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST);
@@ -107,6 +124,20 @@ final class WorkerPool {
     }
   }
 
+  /** Also accepts the records of other terms' grants, and of expired ones. */
+  private void acceptReturnedRecord(PolledWorker worker, GrantResult result, long nowNanos) {
+    if (!result.hasReturnedRecord()) {
+      return;
+    }
+    returnedRecords.addRecord(result.getReturnedRecord());
+    StartedChunk started =
+        result.getTerm() == trace.getTerm() ? worker.startedChunks.get(result.getGrantId()) : null;
+    if (started != null && result.getReturnedRecord().getReassign()) {
+      worker.lastReassignment = new Reassignment(started.chunk(), result.getHealth(), nowNanos);
+      worker.reassignmentNumber = ++reassignmentCount;
+    }
+  }
+
   /** Grants one batch with health at most maxHealth. Returns false when it cannot. */
   boolean grantBatch(UploadHeap heap, int maxHealth, long nowNanos) {
     int allowedCount =
@@ -114,7 +145,10 @@ final class WorkerPool {
     if (responders.isEmpty() || allowedCount == 0 || !heap.hasChunkAtOrBelow(maxHealth)) {
       return false;
     }
-    PolledWorker worker = responders.sequencedKeySet().getFirst();
+    PolledWorker worker = chooseWorker(heap.getMinimumHealth(), nowNanos);
+    if (worker == null) {
+      return false;
+    }
     int batchSize = chooseBatchSize(heap, worker, nowNanos);
     List<SelectedChunk> chunks =
         removeChunks(heap, worker.request, Math.min(batchSize, allowedCount), maxHealth);
@@ -127,18 +161,50 @@ final class WorkerPool {
     for (SelectedChunk chunk : chunks) {
       worker.startedChunks.put(
           chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant()));
-      response.addGrants(
-          Grant.newBuilder()
+      Grant.Builder grant =
+          response
+              .addGrantsBuilder()
               .setGrantId(chunk.arrivalNumber())
               .setShardId(chunk.shardId())
               .setChunkIndex(chunk.chunkIndex())
-              .setHealth(chunk.health()));
+              .setHealth(chunk.health());
+      ChunkRecord record = returnedRecords.removeRecord(chunk);
+      if (record != null) {
+        grant.setRecord(record);
+      }
     }
     worker.unconfirmedGrants = chunks;
     startedCount += chunks.size();
     grantedCount += chunks.size();
     sendResponse(worker, response.build());
     return true;
+  }
+
+  /**
+   * Returns the waiting worker whose last reassignment is oldest, so that a failing chunk reaches
+   * every worker in turn. Returns null while such a chunk awaits a worker that has no free slot.
+   */
+  private @Nullable PolledWorker chooseWorker(int health, long nowNanos) {
+    PolledWorker chosen =
+        Collections.min(
+            responders.keySet(),
+            Comparator.comparing((PolledWorker worker) -> isPassedOver(worker, health, nowNanos))
+                .thenComparingLong(worker -> worker.reassignmentNumber));
+    return isPassedOver(chosen, health, nowNanos)
+            && workers.values().stream()
+                .anyMatch(
+                    other -> !other.request.getFailing() && !isPassedOver(other, health, nowNanos))
+        ? null
+        : chosen;
+  }
+
+  /** Returns whether the next chunk, which has this health, may be the one that worker returned. */
+  private boolean isPassedOver(PolledWorker worker, int health, long nowNanos) {
+    Reassignment last = worker.lastReassignment;
+    return last != null
+        && nowNanos - last.timeNanos() < REASSIGNMENT_TIMEOUT_NANOS
+        && health >= last.health()
+        && returnedRecords.containsRecord(last.chunk());
   }
 
   /**

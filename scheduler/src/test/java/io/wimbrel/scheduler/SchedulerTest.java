@@ -176,6 +176,23 @@ class SchedulerTest {
   }
 
   @Test
+  void hostEventsThatChangeNoHealthKeepTheQueueAndDispatch() {
+    first.addChunks(500, 20);
+    fixture.advanceTime(1000);
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      fixture.scheduler.updateCluster(sequence, Settings.getDefaultInstance());
+      for (int step = 0; step < 5; step++) {
+        int queuedCount = fixture.scheduler.getStatus().getQueuedChunks();
+        fixture.advanceTime(100);
+        assertThat(fixture.pollGrants(1)).hasSize(1);
+        assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isEqualTo(queuedCount - 1);
+        first.hostEventSequence = sequence;
+        second.hostEventSequence = sequence;
+      }
+    }
+  }
+
+  @Test
   void resumedLeaderGrantsNothingFromItsOldQueue() {
     addBacklog();
     fixture.leaseReachable = false;

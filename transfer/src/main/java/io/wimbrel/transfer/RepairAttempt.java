@@ -8,6 +8,7 @@ import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -106,8 +107,11 @@ final class RepairAttempt {
   }
 
   private Priority computePriority() {
-    return Priority.ofRepair(
-        Long.bitCount(liveMask & ~getOfflineMask()), context.config().minUploadPieces());
+    int health = Long.bitCount(liveMask & ~getOfflineMask());
+    // Within their class, chunks at risk still come first, because their health is lower.
+    return request.stalled().getAsBoolean()
+        ? new Priority(TrafficClass.URGENT_REPAIR, health)
+        : Priority.ofRepair(health, context.config().minUploadPieces());
   }
 
   private long getOfflineMask() {
@@ -251,8 +255,7 @@ final class RepairAttempt {
   }
 
   private CompletableFuture<RepairResult> completeRepair() {
-    commit.addAllReplacements(
-        RepairTargets.createReleases(request.record(), request.drainingMask() & ~getTargetMask()));
+    commit.addAllReplacements(RepairTargets.createReleases(request.admission(), getTargetMask()));
     return finishRepair(Outcome.COMPLETE);
   }
 

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
  * @param staging asked once the sources are downloaded, on any thread
  * @param partialCommitPermit asked before confirmed pieces are committed only because others are
  *     slow
+ * @param stalled asked on any thread; while it is true, transfers get the share of chunks at risk
  * @param retry an earlier attempt failed, so this one also waits for hosts that are marked offline
  */
 public record RepairRequest(
@@ -21,7 +22,20 @@ public record RepairRequest(
     long epoch,
     Supplier<Staging> staging,
     BooleanSupplier partialCommitPermit,
+    BooleanSupplier stalled,
     boolean retry) {
+  /** Creates a request that never counts as stalled. */
+  public RepairRequest(
+      int shardId,
+      int chunkIndex,
+      BegunRepair admission,
+      long epoch,
+      Supplier<Staging> staging,
+      BooleanSupplier partialCommitPermit,
+      boolean retry) {
+    this(shardId, chunkIndex, admission, epoch, staging, partialCommitPermit, () -> false, retry);
+  }
+
   public ChunkRecord record() {
     return admission.getRecord();
   }

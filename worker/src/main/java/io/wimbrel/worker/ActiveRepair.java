@@ -2,6 +2,7 @@ package io.wimbrel.worker;
 
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.Grant;
+import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
 import java.time.Duration;
@@ -14,7 +15,6 @@ final class ActiveRepair {
 
   final long term;
   final Grant grant;
-  final long grantedNanos;
 
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
@@ -22,12 +22,33 @@ final class ActiveRepair {
   /** Null until the first download has ended. Guarded by the {@link StagingPolicy}. */
   @Nullable Staging staging;
 
+  /** When the last request to begin was sent. */
+  volatile long begunNanos;
+
+  /** It occupies a concurrency slot. A repair that retries or awaits a claim holds only memory. */
+  boolean running;
+
+  /** See {@link StagingPolicy#isStalled}, which guards it. */
+  boolean stalled;
+
+  /** The write epoch of the current attempt. */
+  long epoch;
+
   long reservedBytes;
   long transferredBytes;
   int failedAttemptCount;
 
   /** A transfer has sent some of its pieces to the shard before it ended. */
   boolean committedEarly;
+
+  /** A commit has added this repair to the {@link ReadBudget}. */
+  boolean readsEarned;
+
+  /** The {@link ReadBudget} holds a read for the commit that follows an early one. */
+  boolean finalReadCharged;
+
+  /** The early commit, once the shard has applied all its replacements. */
+  RepairCommit appliedCommit = RepairCommit.getDefaultInstance();
 
   /** The shard's answer that admitted the current attempt. */
   BegunRepair admission = BegunRepair.getDefaultInstance();
@@ -39,7 +60,7 @@ final class ActiveRepair {
     this.term = term;
     this.grant = grant;
     this.urgent = urgent;
-    this.grantedNanos = grantedNanos;
+    begunNanos = grantedNanos;
   }
 
   void recordTransferEnd(@Nullable RepairResult result) {
@@ -51,6 +72,6 @@ final class ActiveRepair {
 
   /** Returns whether a failure at this time is not explained by an outage that awaits detection. */
   boolean isOverdue(long nowNanos) {
-    return nowNanos - grantedNanos >= DETECTION_NANOS;
+    return nowNanos - begunNanos >= DETECTION_NANOS;
   }
 }

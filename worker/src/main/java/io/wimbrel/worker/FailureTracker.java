@@ -50,12 +50,6 @@ final class FailureTracker {
     lastFailureNanos = nowNanos;
   }
 
-  /** Enters the failing state, so that the reassigned chunk is granted to another worker. */
-  void recordReassignment(long nowNanos) {
-    failureFraction = 1;
-    lastFailureNanos = nowNanos;
-  }
-
   private void raiseFailureFraction() {
     failureFraction += (1 - failureFraction) * FAILURE_WEIGHT;
   }

@@ -1,8 +1,11 @@
 package io.wimbrel.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.repair.ResultCallback;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.BegunRepair;
@@ -17,28 +20,42 @@ import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each grant through begin, transfer, commit and retries, and produces its result. */
 final class RepairExecutor implements RepairRetries.Listener {
+  private static final long CLAIM_POLL_NANOS = Duration.ofMillis(500).toNanos();
+
   private final WorkerEnvironment environment;
+  private final long workerId;
   private final RepairSlots slots;
   private final RepairBudget budget;
   private final FailureTracker failures;
-  private final StagingPolicy stagingPolicy = new StagingPolicy();
+  private final ReadBudget reads;
+  private final StagingPolicy stagingPolicy;
+  private final RepairClaims claims;
   private final CommitBatcher commits;
   private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
+
+  /** Grants that wait for the end of another repair of their chunk. */
+  private final List<ActiveRepair> awaitingClaims = new ArrayList<>();
+
+  private long claimPollNanos;
   private int activeCount;
 
   RepairExecutor(
       WorkerEnvironment environment,
+      long workerId,
       RepairSlots slots,
       RepairBudget budget,
+      ReadBudget reads,
       FailureTracker failures,
       Consumer<GrantResult> resultHandler) {
     this.environment = environment;
@@ -46,6 +63,11 @@ final class RepairExecutor implements RepairRetries.Listener {
     this.budget = budget;
     this.failures = failures;
     this.resultHandler = resultHandler;
+    this.workerId = workerId;
+    this.reads = reads;
+    stagingPolicy = new StagingPolicy(reads);
+    claimPollNanos = environment.getTimeNanos();
+    claims = new RepairClaims(environment.operations(), workerId, claimPollNanos);
     commits = new CommitBatcher(environment.operations());
     retries = new RepairRetries(environment, this);
   }
@@ -61,6 +83,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   void handlePollResponse(PollGrantsResponse response) {
     stagingPolicy.updateBacklog(
         response.getUrgentBacklog(), activeCount + response.getGrantsCount());
+    retries.setWorkerCount(response.getWorkerCount());
     applyRetryLimits(response);
     beginGrants(response.getTerm(), response.getGrantsList());
   }
@@ -69,33 +92,59 @@ final class RepairExecutor implements RepairRetries.Listener {
     return Priority.isUrgent(health, environment.config().minUploadPieces());
   }
 
-  /** Returns failed repairs while repair is paused, or if a worse chunk lacks a slot. */
+  /**
+   * Returns failed and waiting repairs while repair is paused, or if a worse chunk lacks a slot.
+   */
   private void applyRetryLimits(PollGrantsResponse response) {
     long nowNanos = environment.getTimeNanos();
     if (response.getPaused()) {
       retries.returnRepairs(_ -> true);
+      returnAwaitingGrants(_ -> true);
     } else if (response.hasQueuedMinimum()
         && slots.getFreeCount(isUrgent(response.getQueuedMinimum()), nowNanos) == 0) {
       retries.returnRepairs(repair ->
           repair.isOverdue(nowNanos) && repair.admission.getHealth() > response.getQueuedMinimum());
+      returnAwaitingGrants(repair -> repair.grant.getHealth() > response.getQueuedMinimum());
+    }
+  }
+
+  private void returnAwaitingGrants(Predicate<ActiveRepair> filter) {
+    List<ActiveRepair> returned = awaitingClaims.stream().filter(filter).toList();
+    awaitingClaims.removeIf(filter);
+    for (ActiveRepair repair : returned) {
+      reads.refundRead();
+      failRepair(repair);
     }
   }
 
   private void beginGrants(long term, List<Grant> grants) {
     long nowNanos = environment.getTimeNanos();
-    var batchesByShard = new TreeMap<Integer, List<ActiveRepair>>();
+    var repairs = new ArrayList<ActiveRepair>(grants.size());
     for (Grant grant : grants) {
       var repair = new ActiveRepair(term, grant, isUrgent(grant.getHealth()), nowNanos);
       slots.acquireSlot(repair);
+      reads.chargeRead();
       activeCount++;
-      batchesByShard.computeIfAbsent(grant.getShardId(), _ -> new ArrayList<>()).add(repair);
+      repairs.add(repair);
+    }
+    beginRepairs(repairs, nowNanos);
+  }
+
+  private void beginRepairs(List<ActiveRepair> repairs, long nowNanos) {
+    var batchesByShard = new TreeMap<Integer, List<ActiveRepair>>();
+    for (ActiveRepair repair : repairs) {
+      repair.begunNanos = nowNanos;
+      batchesByShard.computeIfAbsent(repair.grant.getShardId(), _ -> new ArrayList<>()).add(repair);
     }
     batchesByShard.forEach((shardId, batch) -> {
-      var request = BeginRepairsRequest.newBuilder().setShardId(shardId);
-      batch.forEach(repair ->
-          request
-              .addChunkIndexes(repair.grant.getChunkIndex())
-              .addGrantedHealths(repair.grant.getHealth()));
+      var request = BeginRepairsRequest.newBuilder().setShardId(shardId).setWorkerId(workerId);
+      for (ActiveRepair repair : batch) {
+        Grant grant = repair.grant;
+        request.addChunkIndexes(grant.getChunkIndex()).addGrantedHealths(grant.getHealth());
+        if (grant.hasRecord()) {
+          request.putGrantedRecords(grant.getChunkIndex(), grant.getRecord());
+        }
+      }
       environment
           .operations()
           .beginRepairs(request.build(), response -> handleBeginResponse(batch, response));
@@ -105,12 +154,18 @@ final class RepairExecutor implements RepairRetries.Listener {
   void runStep(long nowNanos) {
     commits.sendDueBatches(nowNanos, activeCount, slots.getUsedBytes());
     retries.runStep(nowNanos);
+    claims.runStep(nowNanos);
+    if (nowNanos - claimPollNanos >= CLAIM_POLL_NANOS) {
+      claimPollNanos = nowNanos;
+      beginRepairs(awaitingClaims, nowNanos);
+      awaitingClaims.clear();
+    }
   }
 
   private void handleBeginResponse(
       List<ActiveRepair> batch, @Nullable BeginRepairsResponse response) {
     // A response is this old only after a pause, during which the scheduler expired the grants.
-    long ageNanos = environment.getTimeNanos() - batch.getFirst().grantedNanos;
+    long ageNanos = environment.getTimeNanos() - batch.getFirst().begunNanos;
     if (response == null || ageNanos > WorkerOperations.BEGIN_TIMEOUT.toNanos()) {
       failures.recordFailure(environment.getTimeNanos());
       batch.forEach(this::failRepair);
@@ -120,10 +175,19 @@ final class RepairExecutor implements RepairRetries.Listener {
     for (int i = 0; i < batch.size(); i++) {
       ActiveRepair repair = batch.get(i);
       BegunRepair begun = response.getRepairs(i);
+      if (begun.getClaimed()) {
+        slots.setRunning(repair, false);
+        awaitingClaims.add(repair);
+        continue;
+      }
+      if (!begun.hasRecord() || begun.getRecordReused()) {
+        reads.refundRead();
+      }
       if (begun.hasRecord()) {
         repair.admission = begun;
-
+        slots.setRunning(repair, true);
         slots.resizeReservation(repair, estimateMemoryBytes(repair));
+        claims.addRepair(repair);
         startTransfer(repair, response.getEpoch());
       } else {
         finishRefusedRepair(repair, begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
@@ -146,19 +210,41 @@ final class RepairExecutor implements RepairRetries.Listener {
     if (answer == null) {
       failRepair(repair);
     } else {
-      if (answer.getReassigned()) {
-        failures.recordReassignment(environment.getTimeNanos());
-      }
       finishRefusedRepair(repair, answer, GrantOutcome.GRANT_OUTCOME_FAILED);
     }
   }
 
+  @Override
+  public void reassignRepair(ActiveRepair repair, int health) {
+    var result =
+        GrantResult.newBuilder().setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED).setHealth(health);
+    addRecord(result, repair).getReturnedRecordBuilder().setReassign(true);
+    finishRepair(repair, result);
+  }
+
   private void finishRefusedRepair(
       ActiveRepair repair, BegunRepair answer, GrantOutcome unblockedOutcome) {
-    GrantOutcome outcome =
-        answer.getBlocked() ? GrantOutcome.GRANT_OUTCOME_BLOCKED : unblockedOutcome;
-    finishRepair(
-        repair, GrantResult.newBuilder().setOutcome(outcome).setHealth(answer.getHealth()));
+    var result =
+        GrantResult.newBuilder().setOutcome(unblockedOutcome).setHealth(answer.getHealth());
+    if (answer.getBlocked()) {
+      addRecord(result, repair).setOutcome(GrantOutcome.GRANT_OUTCOME_BLOCKED);
+    }
+    finishRepair(repair, result);
+  }
+
+  /** Adds the repair's latest record to result, if it has one. */
+  private static GrantResult.Builder addRecord(GrantResult.Builder result, ActiveRepair repair) {
+    if (repair.admission.hasRecord() || repair.grant.hasRecord()) {
+      result
+          .getReturnedRecordBuilder()
+          .setShardId(repair.grant.getShardId())
+          .setChunkIndex(repair.grant.getChunkIndex())
+          .setRecord(
+              repair.admission.hasRecord()
+                  ? repair.admission.getRecord()
+                  : repair.grant.getRecord());
+    }
+    return result;
   }
 
   private static RepairsBegunEvent createBegunEvent(
@@ -189,7 +275,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   }
 
   private void startTransfer(ActiveRepair repair, long epoch) {
-
+    repair.epoch = epoch;
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
@@ -202,6 +288,7 @@ final class RepairExecutor implements RepairRetries.Listener {
                     repair,
                     Staging.SAFE_ONLY.getTargetHealth(environment.config()),
                     environment.getTimeNanos()),
+            () -> stagingPolicy.isStalled(repair, environment.getTimeNanos()),
             repair.failedAttemptCount > 0);
     environment
         .operations()
@@ -213,16 +300,41 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   /** The final commit repeats these replacements, so the failure of this one loses nothing. */
   private void commitEarly(ActiveRepair repair, RepairCommit commit) {
-    commits.addAttempt(
-        repair.grant.getShardId(),
+    // The final commit's read must not be spent on another repair meanwhile.
+    reads.chargeRead();
+    repair.finalReadCharged = true;
+    sendAttempt(
+        repair,
         RepairAttempt.newBuilder().setCommit(commit).build(),
-        result -> repair.committedEarly |= result != null && result.replacedPieceCount() > 0,
-        environment.getTimeNanos());
+        result -> {
+          if (result != null && result.replacedPieceCount() > 0) {
+            recordEarnings(repair);
+            repair.committedEarly = true;
+            if (result.replacedPieceCount() == commit.getReplacementsCount()) {
+              repair.appliedCommit = commit;
+            }
+          }
+        });
+  }
+
+  private void sendAttempt(
+      ActiveRepair repair,
+      RepairAttempt attempt,
+      ResultCallback<CommitBatcher.CommitResult> callback) {
+    RepairCommit commit = attempt.getCommit();
+    if (commit.getReplacementsCount() > 0 || commit.getReportsCount() > 0) {
+      reads.chargeRead();
+    }
+    commits.addAttempt(repair.grant.getShardId(), attempt, callback, environment.getTimeNanos());
   }
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
     repair.recordTransferEnd(result);
+    if (repair.finalReadCharged) {
+      repair.finalReadCharged = false;
+      reads.refundRead();
+    }
     failures.recordTransfer(repair, nowNanos);
     if (result == null) {
       retryRepair(repair);
@@ -231,18 +343,22 @@ final class RepairExecutor implements RepairRetries.Listener {
     if (result.commit().getReplacementsCount() > 0) {
       budget.recordSuccess(
           repair.admission.getRecord().getLength(),
-          nowNanos - repair.grantedNanos,
+          nowNanos - repair.begunNanos,
           result.serviceNanos(),
           nowNanos);
     }
+    RepairCommit.Builder commit = result.commit().toBuilder();
+    if (result.commit().equals(repair.appliedCommit)) {
+      // Without changes, the shard answers without a read.
+      commit.clearReplacements().clearReports();
+    }
     RepairAttempt attempt =
         RepairAttempt.newBuilder()
-            .setCommit(result.commit())
+            .setCommit(commit)
             .setBlocked(result.outcome() == RepairResult.Outcome.BLOCKED)
             .setChecksumMismatch(result.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH)
             .build();
-    commits.addAttempt(
-        repair.grant.getShardId(), attempt, commit -> handleCommitResult(repair, commit), nowNanos);
+    sendAttempt(repair, attempt, answer -> handleCommitResult(repair, answer));
   }
 
   private void handleCommitResult(
@@ -251,43 +367,59 @@ final class RepairExecutor implements RepairRetries.Listener {
       failRepair(repair);
       return;
     }
-    GrantOutcome outcome = GrantOutcome.GRANT_OUTCOME_FAILED;
+    RepairResult transfer = requireNonNull(repair.transferResult);
+    var result = GrantResult.newBuilder().setHealth(commit.health());
     if (commit.replacedPieceCount() > 0 || repair.committedEarly) {
-      stagingPolicy.recordCommit(environment.getTimeNanos());
-      outcome =
-          commit.health() == Healths.NONE
-              ? GrantOutcome.GRANT_OUTCOME_REPAIRED
-              : GrantOutcome.GRANT_OUTCOME_PARTIAL;
-    } else if (commit.health() != Healths.NONE && isRetryable(repair.transferResult)) {
+      recordCommittedRepair(repair, transfer, commit.health());
+      finishRepair(
+          repair,
+          result.setOutcome(
+              commit.health() == Healths.NONE
+                  ? GrantOutcome.GRANT_OUTCOME_REPAIRED
+                  : GrantOutcome.GRANT_OUTCOME_PARTIAL));
+    } else if (transfer.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH) {
+      reassignRepair(repair, commit.health());
+    } else if (commit.health() == Healths.NONE || transfer.commit().getReplacementsCount() > 0) {
+      // Rejected replacements show that the record may be outdated.
+      finishRepair(repair, result.setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
+    } else {
       retryRepair(repair);
-      return;
     }
-    finishRepair(repair, GrantResult.newBuilder().setOutcome(outcome).setHealth(commit.health()));
   }
 
-  /**
-   * Rejected replacements show that the record may be outdated. A checksum mismatch may be this
-   * worker's fault, and the shard limits those attempts.
-   */
-  private static boolean isRetryable(@Nullable RepairResult result) {
-    return result != null
-        && result.commit().getReplacementsCount() == 0
-        && result.outcome() != RepairResult.Outcome.CHECKSUM_MISMATCH;
+  private void recordCommittedRepair(ActiveRepair repair, RepairResult transfer, int health) {
+    stagingPolicy.recordCommit(environment.getTimeNanos());
+    recordEarnings(repair);
+    // If failed uploads left the chunk safe but waiting, its next grant is a second stage.
+    if (health != Healths.NONE
+        && !isUrgent(health)
+        && repair.staging != Staging.SAFE_ONLY
+        && transfer.failedRequestCount() > 0) {
+      reads.chargeSecondStage();
+    }
+  }
+
+  private void recordEarnings(ActiveRepair repair) {
+    if (!repair.readsEarned) {
+      repair.readsEarned = true;
+      reads.recordRepair();
+    }
   }
 
   private void retryRepair(ActiveRepair repair) {
-    stagingPolicy.recordWastedRead();
     slots.recordRetry(repair);
     retries.addRepair(repair);
   }
 
   private void failRepair(ActiveRepair repair) {
-    stagingPolicy.recordWastedRead();
-    finishRepair(repair, GrantResult.newBuilder().setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
+    finishRepair(
+        repair,
+        addRecord(GrantResult.newBuilder(), repair).setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
   }
 
   private void finishRepair(ActiveRepair repair, GrantResult.Builder result) {
     activeCount--;
+    claims.removeRepair(repair);
     slots.releaseSlot(repair);
     resultHandler.accept(
         result

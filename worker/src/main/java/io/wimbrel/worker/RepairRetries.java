@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * Repairs between two attempts. Each keeps its grant, slot and record, so that a further attempt
  * costs no metadata read. Its shard is asked first, and the attempt follows after a backoff.
  *
- * <p>A new grant reads the record again, so a failed repair returns to the scheduler only if:
+ * <p>A failed repair returns to the scheduler, with its record unless that is outdated, if:
  *
  * <ul>
  *   <li>committed state changed: the chunk became healthy, unavailable or blocked, was deleted, or
  *       lost more pieces than the worker has free memory for, or the shard rejected its
- *       replacements;
- *   <li>it still fails after failure detection has had time, and either the shard reassigns it, or
+ *       replacements or changed its leader;
+ *   <li>it still fails after failure detection has had time, and either there is another worker, or
  *       a less healthy chunk is queued and the worker has no free slot;
  *   <li>its pieces failed their checksums; or
  *   <li>repair is paused, or the shard does not answer for 15 s.
@@ -39,6 +39,9 @@ final class RepairRetries {
 
     /** The repair returns to the scheduler. The answer is null unless its shard ended it. */
     void returnRepair(ActiveRepair repair, @Nullable BegunRepair answer);
+
+    /** The repair returns to the scheduler, so that another worker makes the next attempt. */
+    void reassignRepair(ActiveRepair repair, int health);
   }
 
   private record Backoff(ActiveRepair repair, long epoch, long endNanos) {}
@@ -52,11 +55,16 @@ final class RepairRetries {
   private final WorkerEnvironment environment;
   private final Listener listener;
   private long nextStepNanos;
+  private int workerCount;
 
   RepairRetries(WorkerEnvironment environment, Listener listener) {
     this.environment = environment;
     this.listener = listener;
     nextStepNanos = environment.getTimeNanos();
+  }
+
+  void setWorkerCount(int workerCount) {
+    this.workerCount = workerCount;
   }
 
   /** Adds a repair whose attempt stored no piece, and whose reports are committed. */
@@ -70,11 +78,12 @@ final class RepairRetries {
     }
     nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
     unsentByShard.forEach((shardId, batch) -> {
-      var request = RetryRepairsRequest.newBuilder().setShardId(shardId);
-      batch.forEach(repair -> request.addRetries(createRetry(repair, nowNanos)));
+      var builder = RetryRepairsRequest.newBuilder().setShardId(shardId);
+      batch.forEach(repair -> builder.addRetries(createRetry(repair, nowNanos)));
+      RetryRepairsRequest request = builder.build();
       environment
           .operations()
-          .retryRepairs(request.build(), response -> handleResponse(batch, response));
+          .retryRepairs(request, response -> handleResponse(batch, request, response));
     });
     unsentByShard.clear();
     for (Backoff backoff : removeBackoffs(backoff -> nowNanos - backoff.endNanos() >= 0)) {
@@ -114,7 +123,10 @@ final class RepairRetries {
     return retry.build();
   }
 
-  private void handleResponse(List<ActiveRepair> batch, @Nullable BeginRepairsResponse response) {
+  private void handleResponse(
+      List<ActiveRepair> batch,
+      RetryRepairsRequest request,
+      @Nullable BeginRepairsResponse response) {
     if (response == null) {
       batch.forEach(repair -> listener.returnRepair(repair, null));
       return;
@@ -122,14 +134,18 @@ final class RepairRetries {
     for (int i = 0; i < batch.size(); i++) {
       ActiveRepair repair = batch.get(i);
       BegunRepair answer = response.getRepairs(i);
-      if (answer.hasRecord()) {
-        repair.admission = answer;
+      if (!answer.hasRecord()) {
+        listener.returnRepair(repair, answer);
+        continue;
+      }
+      repair.admission = answer;
+      if (request.getRetries(i).getReassignable() && workerCount > 1) {
+        listener.reassignRepair(repair, answer.getHealth());
+      } else {
         long delayNanos =
             MIN_BACKOFF_NANOS << Math.min(repair.failedAttemptCount - 1, MAX_BACKOFF_DOUBLINGS);
         backoffs.add(
             new Backoff(repair, response.getEpoch(), environment.getTimeNanos() + delayNanos));
-      } else {
-        listener.returnRepair(repair, answer);
       }
     }
   }

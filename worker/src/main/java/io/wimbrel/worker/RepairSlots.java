@@ -1,25 +1,28 @@
 package io.wimbrel.worker;
 
 /**
- * Counts repairs in progress against the {@link RepairBudget} and the worker's memory. A repair is
- * <em>urgent</em> when its chunk is at risk. Other repairs do not count against the budget of
- * urgent ones, which displace them on every link, and leave part of the memory to them.
+ * Counts repairs in progress against the {@link RepairBudget}, the {@link ReadBudget} and the
+ * worker's memory. A repair is <em>urgent</em> when its chunk is at risk. Other repairs do not
+ * count against the budget of urgent ones, which displace them on every link, and leave part of the
+ * memory to them.
  */
 final class RepairSlots {
   private static final int URGENT_SHARE_DIVISOR = 4;
 
   private final RepairBudget budget;
+  private final ReadBudget reads;
   private final long memoryBytes;
   private final long urgentMemoryBytes;
   private final long maxRepairBytes;
   private long usedBytes;
 
-  /** Retries mostly wait, so these two counts omit them. */
+  /** These two counts omit the repairs that are not running, which mostly wait. */
   private int runningCount;
 
   private int urgentCount;
 
-  RepairSlots(int memoryMib, long maxRepairBytes, RepairBudget budget) {
+  RepairSlots(int memoryMib, long maxRepairBytes, RepairBudget budget, ReadBudget reads) {
+    this.reads = reads;
     this.budget = budget;
     this.maxRepairBytes = Math.max(1, maxRepairBytes);
     memoryBytes = (long) memoryMib << 20;
@@ -43,7 +46,8 @@ final class RepairSlots {
         urgent
             ? limit - urgentCount
             : (urgentCount > 0 ? limit / URGENT_SHARE_DIVISOR + urgentCount : limit) - runningCount;
-    return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, unusedCount));
+    int coveredCount = reads.getFreeCount(urgent ? urgentCount : runningCount);
+    return Math.clamp(freeBytes / maxRepairBytes, 0, Math.clamp(unusedCount, 0, coveredCount));
   }
 
   int getRunningCount() {
@@ -59,7 +63,7 @@ final class RepairSlots {
   }
 
   void acquireSlot(ActiveRepair repair) {
-    changeCounts(repair, 1);
+    setRunning(repair, true);
     resizeReservation(repair, maxRepairBytes);
   }
 
@@ -81,17 +85,19 @@ final class RepairSlots {
 
   /** Records that the repair keeps its memory after a failed attempt. */
   void recordRetry(ActiveRepair repair) {
-    changeCounts(repair, -1);
+    setRunning(repair, false);
     repair.failedAttemptCount++;
   }
 
   void releaseSlot(ActiveRepair repair) {
-    changeCounts(repair, -1);
+    setRunning(repair, false);
     resizeReservation(repair, 0);
   }
 
-  private void changeCounts(ActiveRepair repair, int change) {
-    if (repair.failedAttemptCount == 0) {
+  void setRunning(ActiveRepair repair, boolean running) {
+    if (repair.running != running) {
+      repair.running = running;
+      int change = running ? 1 : -1;
       runningCount += change;
       urgentCount += repair.urgent ? change : 0;
     }

@@ -6,38 +6,28 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how each repair commits. Every further commit costs a metadata read and every further
- * grant two, so stages are rationed to stay well within bounded_reads (journal/staged-repair.md).
- * Thread-safe.
+ * grant two, so stages are paid from the {@link ReadBudget}. Thread-safe.
  */
 final class StagingPolicy {
-  /** A clean repair takes 2 of the 4 allowed reads, and always leaves 0.25 for faults. */
-  private static final double SPARE_READS_PER_REPAIR = 1.75;
-
-  /** The part of those that refills the reserve. */
-  private static final double RESERVED_READS_PER_REPAIR = 0.5;
-
-  private static final int READS_PER_GRANT = 2;
-  private static final int MAX_SPARE_READS = 2 * READS_PER_GRANT;
+  /** A second stage leaves one read for this many repairs in progress, so that more can start. */
+  private static final int REPAIRS_PER_RESERVED_READ = 4;
 
   private static final long MAX_COMMIT_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ReadBudget reads;
   private OptionalLong lastCommitNanos = OptionalLong.empty();
-  private double spareReadCount;
-
-  /** Covers failed attempts, and a crash that wastes the read of every repair in progress. */
-  private double reservedReadCount;
-
   private int activeCount;
   private boolean urgentChunksWaiting;
+
+  StagingPolicy(ReadBudget reads) {
+    this.reads = reads;
+  }
 
   synchronized void updateBacklog(boolean waiting, int activeRepairCount) {
     urgentChunksWaiting = waiting;
     activeCount = activeRepairCount;
-  }
-
-  /** Records an attempt that read the chunk's record and committed nothing. */
-  synchronized void recordWastedRead() {
-    reservedReadCount = Math.max(0, reservedReadCount - 1);
   }
 
   /** Returns the staging of a repair that is about to upload. Its later attempts keep it. */
@@ -69,19 +59,23 @@ final class StagingPolicy {
     return permitted;
   }
 
+  /**
+   * Returns whether this worker has committed nothing for STALL_NANOS at some time during repair.
+   * Without commits it cannot start more repairs, so it needs a larger share of busy links.
+   */
+  synchronized boolean isStalled(ActiveRepair repair, long nowNanos) {
+    repair.stalled |=
+        nowNanos - repair.begunNanos >= STALL_NANOS
+            && nowNanos - lastCommitNanos.orElse(repair.begunNanos) >= STALL_NANOS;
+    return repair.stalled;
+  }
+
   private Staging chooseUrgentStaging() {
-    double reservedCount = reservedReadCount < activeCount ? RESERVED_READS_PER_REPAIR : 0;
-    reservedReadCount += reservedCount;
-    spareReadCount =
-        Math.min(MAX_SPARE_READS, spareReadCount + SPARE_READS_PER_REPAIR - reservedCount);
     if (!urgentChunksWaiting) {
-      spareReadCount--;
       return Staging.EARLY_COMMIT;
     }
-    if (spareReadCount < READS_PER_GRANT) {
-      return Staging.COMPLETE;
-    }
-    spareReadCount -= READS_PER_GRANT;
-    return Staging.SAFE_ONLY;
+    return reads.tryChargeSecondStage(activeCount / REPAIRS_PER_RESERVED_READ)
+        ? Staging.SAFE_ONLY
+        : Staging.COMPLETE;
   }
 }

@@ -54,6 +54,10 @@ public final class Worker {
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
+    this(environment, workerId, name, new ReadBudget());
+  }
+
+  Worker(WorkerEnvironment environment, long workerId, String name, ReadBudget reads) {
     this.environment = environment;
     this.workerId = workerId;
     this.name = name;
@@ -63,8 +67,9 @@ public final class Worker {
             .operations()
             .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
     budget = new RepairBudget(config.pieceBytes(), environment.getTimeNanos());
-    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes, budget);
-    executor = new RepairExecutor(environment, slots, budget, failures, newResults::add);
+    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes, budget, reads);
+    executor =
+        new RepairExecutor(environment, workerId, slots, budget, reads, failures, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 

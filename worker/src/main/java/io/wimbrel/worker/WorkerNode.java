@@ -16,6 +16,8 @@ import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.EpochLease;
+import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -150,6 +152,16 @@ public final class WorkerNode implements Node {
           request,
           COMMIT_TIMEOUT,
           callback);
+    }
+
+    @Override
+    public void renewEpochLease(EpochLease lease) {
+      callShard(
+          lease.getShardId(),
+          NamespaceServiceGrpc.getRenewEpochLeaseMethod(),
+          lease,
+          BEGIN_TIMEOUT,
+          _ -> {});
     }
 
     private <Q, R> void callShard(

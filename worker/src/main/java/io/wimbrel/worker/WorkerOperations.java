@@ -5,6 +5,7 @@ import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -32,6 +33,9 @@ public interface WorkerOperations {
   void retryRepairs(RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback);
 
   void commitRepairs(CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback);
+
+  /** Postpones the shard's collection fence. A failure is ignored. */
+  void renewEpochLease(EpochLease lease);
 
   /**
    * Transfers the pieces of one repair. The transfer ends by itself, because each of its requests

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.transfer.Staging;
 import java.time.Duration;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +16,7 @@ class StagingPolicyTest {
 
   @Test
   void rationsPartialCommitsOfPossibleSecondStages() {
-    var policy = new StagingPolicy();
+    var policy = new StagingPolicy(new ReadBudget());
     var secondStage = new ActiveRepair(1, Grant.newBuilder().setHealth(22).build(), false, 0);
     var unstaged = new ActiveRepair(1, Grant.newBuilder().setHealth(23).build(), false, 0);
     policy.recordCommit(0);
@@ -26,25 +27,38 @@ class StagingPolicyTest {
     assertThat(policy.permitsPartialCommit(secondStage, 22, stalledNanos + 1)).isFalse();
   }
 
+  @Test
+  void repairIsStalledOnceItsWorkerHasCommittedNothingForFiveSeconds() {
+    var policy = new StagingPolicy(new ReadBudget());
+    var repair = new ActiveRepair(1, Grant.getDefaultInstance(), false, 0);
+    long secondNanos = Duration.ofSeconds(1).toNanos();
+    assertThat(policy.isStalled(repair, 4 * secondNanos)).isFalse();
+    policy.recordCommit(4 * secondNanos);
+    assertThat(policy.isStalled(repair, 8 * secondNanos)).isFalse();
+    assertThat(policy.isStalled(repair, 9 * secondNanos)).isTrue();
+    policy.recordCommit(10 * secondNanos);
+    assertThat(policy.isStalled(repair, 10 * secondNanos)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})
   void stagesRepairsAndLeavesMetadataReadsForFaults(
       double backlogProbability, double failureProbability) {
-    var policy = new StagingPolicy();
+    var reads = new ReadBudget();
+    var policy = new StagingPolicy(reads);
     var random = new Random(1);
     int readCount = 0;
+    int stagedCount = 0;
     for (int repairCount = 1; repairCount <= 1000; repairCount++) {
       policy.updateBacklog(random.nextDouble() < backlogProbability, ACTIVE_COUNT);
-      if (random.nextDouble() < failureProbability) {
-        policy.recordWastedRead();
-        readCount++;
-      }
-      readCount +=
-          switch (policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), true, 0))) {
-            case COMPLETE -> 2;
-            case EARLY_COMMIT -> 3;
-            case SAFE_ONLY -> 4;
-          };
+      int wastedCount = random.nextDouble() < failureProbability ? 1 : 0;
+      Staging staging =
+          policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), true, 0));
+      int grantReadCount = wastedCount + 2 + (staging == Staging.EARLY_COMMIT ? 1 : 0);
+      IntStream.range(0, grantReadCount).forEach(_ -> reads.chargeRead());
+      reads.recordRepair();
+      readCount += grantReadCount + (staging == Staging.SAFE_ONLY ? 2 : 0);
+      stagedCount += staging == Staging.COMPLETE ? 0 : 1;
       assertThat(policy.chooseStaging(new ActiveRepair(1, Grant.getDefaultInstance(), false, 0)))
           .isEqualTo(Staging.COMPLETE);
       if (repairCount >= 3 * ACTIVE_COUNT) {
@@ -52,6 +66,6 @@ class StagingPolicyTest {
         assertThat(readCount + ACTIVE_COUNT).isLessThan(4 * repairCount);
       }
     }
-    assertThat(readCount).isGreaterThanOrEqualTo(3000);
+    assertThat(stagedCount).isGreaterThanOrEqualTo(300);
   }
 }

@@ -14,9 +14,11 @@ import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
@@ -46,6 +48,8 @@ class WorkerTest {
     final ArrayDeque<Call<Consumer<RepairCommit>, RepairResult>> transfers = new ArrayDeque<>();
     final ArrayDeque<Call<RetryRepairsRequest, BeginRepairsResponse>> retries = new ArrayDeque<>();
 
+    final ArrayDeque<EpochLease> epochLeases = new ArrayDeque<>();
+
     @Override
     public void pollGrants(
         String address, PollGrantsRequest request, ResultCallback<PollGrantsResponse> callback) {
@@ -55,7 +59,9 @@ class WorkerTest {
     @Override
     public void beginRepairs(
         BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
-      begins.add(callback);
+      if (!request.hasClaims()) {
+        begins.add(callback);
+      }
     }
 
     @Override
@@ -68,6 +74,11 @@ class WorkerTest {
     public void commitRepairs(
         CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback) {
       commits.add(new Call<>(request, callback));
+    }
+
+    @Override
+    public void renewEpochLease(EpochLease lease) {
+      epochLeases.add(lease);
     }
 
     @Override
@@ -203,6 +214,40 @@ class WorkerTest {
   }
 
   @Test
+  void slowTransferLeasesItsEpochUntilItsRepairEnds() {
+    startTransfers(1);
+    advanceTime(2000);
+    assertThat(operations.epochLeases).isEmpty();
+    advanceTime(10_000);
+    assertThat(operations.epochLeases).map(EpochLease::getEpoch).containsExactly(7L);
+
+    finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
+    operations.commits.remove().callback().handleResult(null);
+    advanceTime(10_000);
+    assertThat(operations.epochLeases).hasSize(1);
+  }
+
+  @Test
+  void finalCommitOmitsWhatTheEarlyOneApplied() {
+    startTransfers(1);
+    var commit =
+        RepairCommit.newBuilder().addReplacements(PieceReplacement.getDefaultInstance()).build();
+    var transfer = operations.transfers.remove();
+    transfer.request().accept(commit);
+    advanceTime(50);
+    var response = CommitRepairsResponse.newBuilder().addHealths(20).addReplacedPieceCounts(1);
+    operations.commits.remove().callback().handleResult(response.build());
+    transfer
+        .callback()
+        .handleResult(new RepairResult(RepairResult.Outcome.PARTIAL, commit, 0, 0, 0, 11, 1, 0));
+    advanceTime(50);
+
+    assertThat(
+            operations.commits.remove().request().getAttempts(0).getCommit().getReplacementsList())
+        .isEmpty();
+  }
+
+  @Test
   void earlyCommitCountsWhenTheFinalOneAddsNothing() {
     startTransfers(1);
     operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
@@ -299,10 +344,13 @@ class WorkerTest {
   private Worker createWorker(int memoryMib) {
     ClusterConfig config =
         ConfigFiles.createStandaloneConfig(Map.of("worker_memory_mib", memoryMib));
+    var reads = new ReadBudget();
+    IntStream.range(0, 100).forEach(_ -> reads.recordRepair());
     return new Worker(
         new WorkerEnvironment(config, () -> timeNanos, operations, EventSink.DISABLED),
         1,
-        "worker");
+        "worker",
+        reads);
   }
 
   private PollGrantsRequest getPoll() {
@@ -330,6 +378,7 @@ class WorkerTest {
         .remove()
         .handleResult(
             BeginRepairsResponse.newBuilder()
+                .setEpoch(7)
                 .addAllRepairs(Collections.nCopies(count, begun))
                 .build());
   }

@@ -134,7 +134,8 @@ public final class ExplainQuery {
       return new Diagnosis("no_worker", "No worker is connected to the scheduler. Start a worker.");
     } else if (state == ChunkState.CHUNK_STATE_BLOCKED) {
       return new Diagnosis(
-          "blocked", "No host can accept another piece of it. Add hosts or capacity.");
+          "blocked",
+          "No host can accept another piece of it, or every attempt fails. Add hosts or capacity, or see the repair_blocked alert.");
 
     } else if (state == ChunkState.CHUNK_STATE_QUEUED) {
       return new Diagnosis(

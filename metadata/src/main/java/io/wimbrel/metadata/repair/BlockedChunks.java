@@ -7,9 +7,10 @@ import java.time.Duration;
 import java.util.BitSet;
 
 /**
- * Chunks that cannot make progress. Each counts in the blocked minimum until a piece is committed
- * or it needs no repair. While <em>suspended</em> it is also marked in the health tree, so that no
- * refill returns it. Memory is at most 11 bits per chunk index, however many chunks are blocked.
+ * Chunks that have no target or whose attempts keep failing. Each counts in the blocked minimum
+ * until a piece is committed or it needs no repair. While <em>suspended</em> it is also marked in
+ * the health tree, so that no refill returns it. Memory is at most 11 bits per chunk index, however
+ * many chunks are blocked.
  */
 final class BlockedChunks {
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
@@ -56,8 +57,8 @@ final class BlockedChunks {
     return suspended.get(chunkIndex);
   }
 
-  /** Suspends a chunk that needs repair, until its health changes or {@link #resumeAll}. */
-  void suspendChunk(RepairSchedule health, int chunkIndex) {
+  /** Blocks a chunk that needs repair. It stays schedulable. */
+  void addChunk(RepairSchedule health, int chunkIndex) {
     if (!blocked.get(chunkIndex)) {
       blocked.set(chunkIndex);
       blockedCount++;
@@ -65,6 +66,11 @@ final class BlockedChunks {
     scannedHealths = ByteArrays.grow(scannedHealths, chunkIndex + 1);
     scannedHealths[chunkIndex] = (byte) health.getRepairHealth(chunkIndex);
     minimum = Math.min(minimum, scannedHealths[chunkIndex]);
+  }
+
+  /** Suspends a chunk that needs repair, until its health changes or {@link #resumeAll}. */
+  void suspendChunk(RepairSchedule health, int chunkIndex) {
+    addChunk(health, chunkIndex);
     suspended.set(chunkIndex);
     health.setMarked(chunkIndex, true);
   }

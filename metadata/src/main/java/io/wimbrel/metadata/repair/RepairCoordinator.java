@@ -28,6 +28,7 @@ import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -54,8 +55,23 @@ public final class RepairCoordinator {
       ChunkMarks marks,
       BlockedChunks blocked,
       SchedulerSession session,
-      FailedAttempts failures,
-      ProviderMoves moves) {}
+      BegunRepairs begun,
+      ClaimedChunks claims,
+      UndecodableChunks undecodable,
+      ProviderMoves moves) {
+    /** Forgets the failures of a chunk that made progress or was deleted. */
+    void removeFailures(RepairSchedule health, int chunkIndex) {
+      begun.removeChunk(chunkIndex);
+      blocked.removeChunk(health, chunkIndex);
+      undecodable.removeChunk(health, chunkIndex);
+    }
+  }
+
+  /** The grants of one request that begin with a read or without, and those that wait. */
+  private record Selection(int[] readIndexes, IntSet reusedIndexes, IntSet claimedIndexes) {}
+
+  /** A chunk that begins this often without a commit is blocked, whatever ended its repairs. */
+  private static final int BLOCKING_BEGIN_COUNT = 3;
 
   /** For this long after a committed repair, targets are assumed to exist. */
   private static final long CAPACITY_EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -95,6 +111,7 @@ public final class RepairCoordinator {
     return shard.updateSchedule(health -> {
       Leadership current = requireLeadership(health);
       current.moves().refreshState(health, clock.getAsLong());
+      current.undecodable().refreshState(health, clock.getAsLong());
       return request.getTerm() == 0
           ? PollShardResponse.getDefaultInstance()
           : current
@@ -119,7 +136,8 @@ public final class RepairCoordinator {
   }
 
   /**
-   * Reads one record per chunk, and none for a blocked chunk or an obsolete grant.
+   * Reads one record per chunk, and none for a blocked or claimed chunk, an obsolete grant, or a
+   * grant with a current record.
    *
    * @param fullHostIds hosts that are full although their status does not say so yet
    */
@@ -130,19 +148,26 @@ public final class RepairCoordinator {
               .formatted(request.getChunkIndexesCount(), request.getGrantedHealthsCount()));
     }
     // The store is read without the lock, so that a slow read delays neither apply nor polls.
-    int[] readIndexes =
-        shard.updateSchedule(health -> selectChunksToRead(health, request, fullHostIds));
+    Selection selection =
+        shard.updateSchedule(health -> selectChunks(health, request, fullHostIds));
+    int[] readIndexes = selection.readIndexes();
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
     var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
     for (int i = 0; i < readIndexes.length; i++) {
       recordsByIndex.put(readIndexes[i], records.get(i));
     }
+    selection
+        .reusedIndexes()
+        .forEach(index -> recordsByIndex.put(index, request.getGrantedRecordsOrThrow(index)));
     List<BegunRepair.Builder> repairs =
         shard.updateSchedule(health -> {
           Leadership current = requireLeadership(health);
           return request.getChunkIndexesList().stream()
-              .map(index ->
-                  admitRepair(health, current, index, recordsByIndex.get(index.intValue())))
+              .mapToInt(Integer::intValue)
+              .mapToObj(index ->
+                  admitRepair(health, current, index, recordsByIndex.get(index))
+                      .setRecordReused(selection.reusedIndexes().contains(index))
+                      .setClaimed(selection.claimedIndexes().contains(index)))
               .toList();
         });
     HostStatusTable hosts = shard.getHostTable();
@@ -151,7 +176,45 @@ public final class RepairCoordinator {
     return response.build();
   }
 
-  private int[] selectChunksToRead(
+  private Selection selectChunks(
+      RepairSchedule health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
+    Leadership current = requireLeadership(health);
+    long nowNanos = clock.getAsLong();
+    if (request.hasClaims()) {
+      current
+          .claims()
+          .replaceClaims(
+              request.getWorkerId(), request.getClaims().getChunkIndexesList(), nowNanos);
+    }
+    current.claims().expireClaims(nowNanos);
+    var readIndexes = new IntArrayList();
+    var reusedIndexes = new IntOpenHashSet();
+    var claimedIndexes = new IntOpenHashSet();
+    for (int chunkIndex : selectRepairableChunks(health, request, fullHostIds)) {
+      if (request.getWorkerId() != 0 && current.claims().mayBeClaimed(chunkIndex, nowNanos)) {
+        claimedIndexes.add(chunkIndex);
+        continue;
+      }
+      ChunkRecord record = request.getGrantedRecordsMap().get(chunkIndex);
+      boolean reused = record != null && isRecordCurrent(health, current, chunkIndex, record);
+      (reused ? reusedIndexes : readIndexes).add(chunkIndex);
+      if (current.begun().countBegin(chunkIndex) >= BLOCKING_BEGIN_COUNT
+          && health.getChunkHealth(chunkIndex) <= config.repairThreshold()) {
+        current.blocked().addChunk(health, chunkIndex);
+      }
+    }
+    return new Selection(readIndexes.toIntArray(), reusedIndexes, claimedIndexes);
+  }
+
+  /** An outdated record of equal health is harmless, because each replacement is conditional. */
+  private boolean isRecordCurrent(
+      RepairSchedule health, Leadership current, int chunkIndex, ChunkRecord record) {
+    return current.begun().containsChunk(chunkIndex, record.getChunkId())
+        && Math.min(shard.getHostTable().computeHealth(record), config.totalPieces())
+            == RepairHealths.getWaitingHealth(health, chunkIndex);
+  }
+
+  private int[] selectRepairableChunks(
       RepairSchedule health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
     BlockedChunks blocked = requireLeadership(health).blocked();
     var indexes = new IntArrayList();
@@ -189,6 +252,7 @@ public final class RepairCoordinator {
       return repair;
     }
     if (record != null) {
+      current.begun().recordRead(chunkIndex, record.getChunkId());
       return repair.setRecord(record);
     }
     return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
@@ -214,19 +278,20 @@ public final class RepairCoordinator {
   /**
    * Decides which failed repairs make another attempt with the record that they hold. Reads no
    * record, so the number of attempts does not affect bounded_reads.
-   *
-   * @param sourcesReachable tests whether this process reaches enough of a record's hosts
    */
-  public BeginRepairsResponse retryRepairs(
-      RetryRepairsRequest request, Predicate<ChunkRecord> sourcesReachable) {
+  public BeginRepairsResponse retryRepairs(RetryRepairsRequest request) {
     var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
     return shard.updateSchedule(health -> {
       Leadership current = requireLeadership(health);
+      Predicate<RepairRetry> isBegun =
+          retry ->
+              current.begun().containsChunk(retry.getChunkIndex(), retry.getRecord().getChunkId());
+      List<RepairRetry> retries = request.getRetriesList().stream().filter(isBegun).toList();
       // A chunk that depends on offline hosts is unavailable again until they serve another read.
-      request.getRetriesList().forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
-      request.getRetriesList().forEach(retry -> postponeFailedMove(health, current, retry));
+      retries.forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
+      retries.forEach(retry -> postponeFailedMove(health, current, retry));
       IntStream waitingIndexes =
-          request.getRetriesList().stream()
+          retries.stream()
               .mapToInt(RepairRetry::getChunkIndex)
               .filter(index -> RepairHealths.getWaitingHealth(health, index) != Healths.NONE);
       var blockedIndexes =
@@ -238,11 +303,14 @@ public final class RepairCoordinator {
             response
                 .addRepairsBuilder()
                 .setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
+        if (!isBegun.test(retry)) {
+          continue;
+        }
         if (blockedIndexes.contains(chunkIndex)) {
           current.blocked().suspendChunk(health, chunkIndex);
           repair.setBlocked(true);
         } else {
-          admitRetry(repair, retry, current.failures(), sourcesReachable);
+          admitRetry(health, current, retry, repair);
         }
       }
       return response.build();
@@ -260,33 +328,25 @@ public final class RepairCoordinator {
     }
   }
 
-  /** Adds the record to repair, unless the record is outdated or the repair is reassigned. */
+  /** Adds the record to repair, unless the record is outdated. */
   private void admitRetry(
-      BegunRepair.Builder repair,
-      RepairRetry retry,
-      FailedAttempts failures,
-      Predicate<ChunkRecord> sourcesReachable) {
+      RepairSchedule health, Leadership current, RepairRetry retry, BegunRepair.Builder repair) {
+    int chunkIndex = retry.getChunkIndex();
     HostStatusTable hosts = shard.getHostTable();
     ChunkRecord record = retry.getRecord();
     for (PieceReport report : retry.getReportsList()) {
       record = ChunkRules.applyReport(hosts, record, report);
     }
-    // An outdated record of equal health is harmless, because each replacement is conditional.
-    if (Math.min(hosts.computeHealth(record), config.totalPieces()) != repair.getHealth()) {
+    if (!isRecordCurrent(health, current, chunkIndex, record)) {
       return;
     }
     if (retry.getTransportErrorMask() != 0) {
-      sourceChecker.checkSources(retry.getChunkIndex(), record, retry.getTransportErrorMask());
+      sourceChecker.checkSources(chunkIndex, record, retry.getTransportErrorMask());
     }
-    boolean reassigned =
-        retry.getReassignable()
-            && sourcesReachable.test(record)
-            && failures.getReassignments().tryReassignChunk(retry.getChunkIndex());
-    if (reassigned) {
-      repair.setReassigned(true);
-    } else {
-      addPieceMasks(repair.setRecord(record), hosts);
+    if (retry.getReassignable()) {
+      current.blocked().addChunk(health, chunkIndex);
     }
+    addPieceMasks(repair.setRecord(record), hosts);
   }
 
   /** Replicates the attempts that change a record; the others cost no log entry and no read. */
@@ -325,7 +385,6 @@ public final class RepairCoordinator {
   private CommitRepairsResponse finishAttempts(
       RepairSchedule health, CommitRepairsRequest request, List<Shard.RepairResult> results) {
     Leadership current = requireLeadership(health);
-    FailedAttempts failures = current.failures();
     var response = CommitRepairsResponse.newBuilder();
     var remainingResults = results.iterator();
     for (RepairAttempt attempt : request.getAttemptsList()) {
@@ -334,16 +393,30 @@ public final class RepairCoordinator {
       int chunkIndex = commit.getChunkIndex();
       if (replacedCount > 0) {
         lastCommitNanos = clock.getAsLong();
-        failures.recordCommit(health, chunkIndex);
+        current.removeFailures(health, chunkIndex);
         current.moves().recordCommit();
-      } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
-        failures.recordFailure(health, attempt, clock.getAsLong());
+      } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE
+          && current.begun().containsChunk(chunkIndex, commit.getChunkId())) {
+        recordFailure(health, current, attempt);
       }
       response
           .addReplacedPieceCounts(replacedCount)
           .addHealths(RepairHealths.getWaitingHealth(health, chunkIndex));
     }
     return response.build();
+  }
+
+  /** Records an attempt that committed no piece of a chunk that still needs repair. */
+  private void recordFailure(RepairSchedule health, Leadership current, RepairAttempt attempt) {
+    int chunkIndex = attempt.getCommit().getChunkIndex();
+    if (attempt.getChecksumMismatch()) {
+      if (current.begun().countMismatch(chunkIndex) >= UndecodableChunks.MAX_MISMATCH_COUNT) {
+        current.undecodable().addChunk(health, chunkIndex, clock.getAsLong());
+        current.blocked().removeChunk(health, chunkIndex);
+      }
+    } else if (attempt.getBlocked()) {
+      current.blocked().suspendChunkUntilRetry(health, chunkIndex, clock.getAsLong());
+    }
   }
 
   private static boolean hasChanges(RepairCommit commit) {
@@ -373,7 +446,6 @@ public final class RepairCoordinator {
       providerCap = health.getProviderSpread().attainableCap();
       AcceptingHosts previous = acceptingHosts;
       acceptingHosts = new AcceptingHosts(shard.getHostTable());
-      current.failures().getReassignments().handleHostEvent();
       current.blocked().resetRetryDelay();
       current.blocked().invalidateMinimum();
       if (!previous.containsAll(acceptingHosts)) {
@@ -395,7 +467,9 @@ public final class RepairCoordinator {
               marks,
               blocked,
               new SchedulerSession(term, marks, blocked),
-              new FailedAttempts(shard.getShardId(), blocked, alerts),
+              new BegunRepairs(),
+              new ClaimedChunks(clock.getAsLong()),
+              new UndecodableChunks(shard.getShardId(), alerts),
               new ProviderMoves(config));
       hostsChanged = true;
     }
@@ -403,7 +477,7 @@ public final class RepairCoordinator {
     @Override
     public void stopLeading() {
       updateLeadership((health, current) -> {
-        current.failures().clearUndecodableChunks(health);
+        current.undecodable().removeAll(health);
         health.clearMarks();
         health.resumeMoves();
       });
@@ -421,7 +495,8 @@ public final class RepairCoordinator {
       updateLeadership((health, current) -> {
         for (int index = firstChunkIndex; index < firstChunkIndex + chunkCount; index++) {
           current.marks().removeChunk(index);
-          current.failures().removeChunk(health, index);
+          current.claims().removeDeletedChunk(index);
+          current.removeFailures(health, index);
         }
       });
     }

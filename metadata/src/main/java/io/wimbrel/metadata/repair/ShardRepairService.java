@@ -15,16 +15,13 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RepairRetry;
 import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -96,8 +93,8 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
         observer,
         () -> {
           RepairCoordinator coordinator = getCoordinator(request.getShardId());
-          return coordinator.beginRepairs(
-              request, capacityCheck.findFullHosts(coordinator.listHostsToCheck()).join());
+          int[] hostIds = request.hasClaims() ? new int[0] : coordinator.listHostsToCheck();
+          return coordinator.beginRepairs(request, capacityCheck.findFullHosts(hostIds).join());
         });
   }
 
@@ -110,31 +107,7 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   @Override
   public void retryRepairs(
       RetryRepairsRequest request, StreamObserver<BeginRepairsResponse> observer) {
-    sendResult(
-        observer,
-        () -> {
-          RepairCoordinator coordinator = getCoordinator(request.getShardId());
-          Set<Integer> reachableHostIds = findReachableHosts(request);
-          return coordinator.retryRepairs(
-              request,
-              record ->
-                  record.getHostIdsList().stream().filter(reachableHostIds::contains).count()
-                      >= config.dataPieces());
-        });
-  }
-
-  /** Probes the hosts of the reassignable retries. Blocks for at most PROBE_TIMEOUT. */
-  private Set<Integer> findReachableHosts(RetryRepairsRequest request) {
-    var probes = new HashMap<Integer, CompletableFuture<Boolean>>();
-    request.getRetriesList().stream()
-        .filter(RepairRetry::getReassignable)
-        .flatMap(retry -> retry.getRecord().getHostIdsList().stream())
-        .distinct()
-        .forEach(hostId ->
-            probes.put(
-                hostId, probeHost(hostId, PROBE_TIMEOUT).handle((_, error) -> error == null)));
-    probes.values().removeIf(answered -> !answered.join());
-    return probes.keySet();
+    sendResult(observer, () -> getCoordinator(request.getShardId()).retryRepairs(request));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairRetry;
 import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import java.nio.file.Path;
@@ -63,20 +64,27 @@ abstract class CoordinatorTestBase {
   }
 
   BegunRepair beginRepair(int grantedHealth, Integer... fullHostIds) {
-    return coordinator
-        .beginRepairs(
-            BeginRepairsRequest.newBuilder()
-                .addChunkIndexes(0)
-                .addGrantedHealths(grantedHealth)
-                .build(),
-            Set.of(fullHostIds))
-        .getRepairs(0);
+    return beginRepair(createBegin(0, grantedHealth), fullHostIds);
   }
 
-  BegunRepair retryRepair(RepairRetry.Builder retry, boolean sourcesReachable) {
+  BegunRepair beginRepair(BeginRepairsRequest.Builder request, Integer... fullHostIds) {
+    return coordinator.beginRepairs(request.build(), Set.of(fullHostIds)).getRepairs(0);
+  }
+
+  static BeginRepairsRequest.Builder createBegin(int chunkIndex, int grantedHealth) {
+    return BeginRepairsRequest.newBuilder()
+        .addChunkIndexes(chunkIndex)
+        .addGrantedHealths(grantedHealth);
+  }
+
+  /** Returns an attempt without replacements for the first chunk of the first file. */
+  static RepairAttempt.Builder createFailure() {
+    return RepairAttempt.newBuilder().setCommit(RepairCommit.newBuilder().setChunkId(1));
+  }
+
+  BegunRepair retryRepair(RepairRetry.Builder retry) {
     return coordinator
-        .retryRepairs(
-            RetryRepairsRequest.newBuilder().addRetries(retry).build(), _ -> sourcesReachable)
+        .retryRepairs(RetryRepairsRequest.newBuilder().addRetries(retry).build())
         .getRepairs(0);
   }
 

@@ -169,9 +169,9 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assignThreeProviders();
     fixture.putFile("a", 1, 1, 2, 3, 4, 5);
     ChunkRecord record = beginRepair(5).getRecord();
-    commitAttempt(RepairAttempt.newBuilder().setBlocked(true));
+    commitAttempt(createFailure().setBlocked(true));
 
-    BegunRepair answer = retryRepair(RepairRetry.newBuilder().setRecord(record), true);
+    BegunRepair answer = retryRepair(RepairRetry.newBuilder().setRecord(record));
     assertThat(answer).isEqualTo(BegunRepair.newBuilder().setHealth(Healths.NONE).build());
     assertNothingWaits();
     assertThat(getSpread().misplacedCount()).isEqualTo(1);
@@ -187,18 +187,18 @@ class ProviderMovesTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setDraining(true), 1);
     var retry =
         RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
-    assertThat(retryRepair(retry, false).getDrainingMask()).isEqualTo(0b00111);
+    assertThat(retryRepair(retry).getDrainingMask()).isEqualTo(0b00111);
   }
 
   @Test
   void manyFailuresPostponeAllMovesUntilAHostJoins() {
     assignThreeProviders();
     fixture.putFile("a", 2 * ProviderMoves.MAX_FAILURE_COUNT, 1, 2, 3, 4, 5);
-    var retry =
-        RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
+    var retry = RepairRetry.newBuilder().setReassignable(true);
     for (int chunkIndex = 0; chunkIndex <= ProviderMoves.MAX_FAILURE_COUNT; chunkIndex++) {
       assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(5);
-      retryRepair(retry.setChunkIndex(chunkIndex), true);
+      ChunkRecord record = beginRepair(createBegin(chunkIndex, 5)).getRecord();
+      retryRepair(retry.setChunkIndex(chunkIndex).setRecord(record));
     }
     assertNothingWaits();
     assertThat(commitMove(4, 5, 9)).isEqualTo(1);

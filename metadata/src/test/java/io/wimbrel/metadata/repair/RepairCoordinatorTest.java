@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.protocol.repair.Healths;
-import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairRetry;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
@@ -71,7 +69,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
 
     var retry = RepairRetry.newBuilder().setRecord(beginRepair(1).getRecord());
 
-    assertThat(retryRepair(retry, true).hasRecord()).isFalse();
+    assertThat(retryRepair(retry).hasRecord()).isFalse();
     assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
   }
 
@@ -198,59 +196,20 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
   }
 
   @Test
-  void repeatedChecksumMismatchMakesTheChunkUnavailable() {
-    fixture.putFile("a", 1, 1, 2, 3);
-    for (int i = 0; i < 3; i++) {
-      commitAttempt(RepairAttempt.newBuilder().setChecksumMismatch(true));
-    }
-    assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
-    assertThat(alerts.listAlerts())
-        .extracting(Alert::getName)
-        .containsExactly("chunk_checksum_mismatch");
-
-    fixture.deleteFile("a");
-    assertThat(alerts.listAlerts()).isEmpty();
-  }
-
-  @Test
   void retryUpdatesTheMasksWithoutARead() {
     fixture.putFile("a", 1, 1, 2, 3, 4);
     var retry = RepairRetry.newBuilder().setRecord(beginRepair(4).getRecord());
     fixture.updateHosts(status -> status.setOnline(false), 2);
-    assertThat(retryRepair(retry, true).getLiveMask()).isEqualTo(0b1101);
+    assertThat(retryRepair(retry).getLiveMask()).isEqualTo(0b1101);
 
     PieceReport report = PieceReport.newBuilder().setChunkId(1).setHostId(1).build();
     fixture.shard.reportPieces(List.of(report)).join();
-    assertThat(retryRepair(retry, true).hasRecord()).isFalse();
-    assertThat(retryRepair(retry.addReports(report), true).getLiveMask()).isEqualTo(0b1100);
+    assertThat(retryRepair(retry).hasRecord()).isFalse();
+    assertThat(retryRepair(retry.addReports(report)).getLiveMask()).isEqualTo(0b1100);
 
     fixture.updateHosts(status -> status.setFull(true), 1, 5, 6);
-    assertThat(retryRepair(retry, true).getBlocked()).isTrue();
+    assertThat(retryRepair(retry).getBlocked()).isTrue();
     assertThat(fixture.getRepairReadCount()).isEqualTo(1);
-  }
-
-  @Test
-  void repairIsReassignedOncePerHostEventAndOnlyIfTheLeaderReachesItsSources() {
-    fixture.putFile("a", 1, 1, 2, 3, 4);
-    var retry =
-        RepairRetry.newBuilder().setRecord(beginRepair(4).getRecord()).setReassignable(true);
-    assertThat(retryRepair(retry, false).hasRecord()).isTrue();
-    assertThat(retryRepair(retry, true).getReassigned()).isTrue();
-    assertThat(retryRepair(retry, true).hasRecord()).isTrue();
-
-    fixture.updateHosts(status -> status.setOnline(false), 1);
-    assertThat(retryRepair(retry, true).getReassigned()).isTrue();
-  }
-
-  @Test
-  void twoCommitsAllowOneFurtherReassignment() {
-    var budget = new ReassignmentBudget();
-    budget.recordCommit();
-    assertThat(budget.tryReassignChunk(7)).isTrue();
-    assertThat(budget.tryReassignChunk(7)).isFalse();
-    budget.recordCommit();
-    assertThat(budget.tryReassignChunk(7)).isTrue();
-    assertThat(budget.tryReassignChunk(7)).isFalse();
   }
 
   @Test
@@ -263,7 +222,8 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
   @Test
   void missingTargetDelaysTheNextGrantWithoutHidingTheChunk() {
     fixture.putFile("a", 1, 1, 2, 3);
-    commitAttempt(RepairAttempt.newBuilder().setBlocked(true));
+    beginRepair(3);
+    commitAttempt(createFailure().setBlocked(true));
 
     PollShardResponse response = pollShard(1);
     assertThat(response.getRefill().getMarkIdsList()).isEmpty();

@@ -2,13 +2,13 @@ package io.wimbrel.metadata.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardStateMachine;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -19,6 +19,7 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.function.UnaryOperator;
 
 /** A real 2-of-5 shard with repair threshold 4 and six hosts, whose log commits at once. */
 final class ShardFixture implements AutoCloseable {
+  final List<Message> events = new ArrayList<>();
   final ClusterConfig config;
   final ShardStateMachine stateMachine;
   final ShardReplica shard;
@@ -35,7 +37,7 @@ final class ShardFixture implements AutoCloseable {
     Map<String, Object> overrides = ConfigFiles.createErasureOverrides(2, 5, 2, 4);
     overrides.putAll(configOverrides);
     config = ConfigFiles.createStandaloneConfig(overrides);
-    stateMachine = new ShardStateMachine(0, config, directory, EventSink.DISABLED);
+    stateMachine = new ShardStateMachine(0, config, directory, event -> events.add(event.get()));
     shard =
         new ShardReplica(
             stateMachine,
@@ -59,10 +61,17 @@ final class ShardFixture implements AutoCloseable {
 
   /** Saves a file of chunkCount chunks, with ids from 1, that have their pieces on hostIds. */
   void putFile(String key, int chunkCount, int... hostIds) {
+    putFileWithIds(key, 1, chunkCount, hostIds);
+  }
+
+  void putFileWithIds(String key, long firstChunkId, int chunkCount, int... hostIds) {
     var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
     for (int i = 0; i < chunkCount; i++) {
       NewChunk.Builder chunk =
-          file.addChunksBuilder().setChunkId(i + 1).setLength(1).setEpoch(shard.getWriteEpoch());
+          file.addChunksBuilder()
+              .setChunkId(firstChunkId + i)
+              .setLength(1)
+              .setEpoch(shard.getWriteEpoch());
       for (int pieceIndex = 0; pieceIndex < hostIds.length; pieceIndex++) {
         chunk
             .addPiecesBuilder()

@@ -33,6 +33,9 @@ final class RandomRepairer implements ChunkRepairer {
   private final VirtualTime time;
   private final int slotCount;
   private boolean hostsReachable = true;
+  private boolean memoryFaulty;
+  private Predicate<RepairRequest> failingRequests = _ -> false;
+  private Duration minTransferDuration = Duration.ZERO;
 
   RandomRepairer(SimulatedCluster cluster, int slotCount) {
     this.cluster = cluster;
@@ -48,7 +51,9 @@ final class RandomRepairer implements ChunkRepairer {
       time.scheduleAction(STALL_DURATION.toNanos(), () -> future.cancel(false));
     } else {
       RepairResult result = drawResult(request);
-      time.scheduleAction(time.drawDelayNanos(MAX_TRANSFER_MS), () -> future.complete(result));
+      time.scheduleAction(
+          minTransferDuration.toNanos() + time.drawDelayNanos(MAX_TRANSFER_MS),
+          () -> future.complete(result));
     }
     return future;
   }
@@ -58,6 +63,20 @@ final class RandomRepairer implements ChunkRepairer {
     hostsReachable = reachable;
   }
 
+  /** While true, every rebuilt piece fails its checksum. */
+  void setMemoryFaulty(boolean faulty) {
+    memoryFaulty = faulty;
+  }
+
+  /** Makes the transfers that match filter fail. */
+  void setFailingRequests(Predicate<RepairRequest> filter) {
+    failingRequests = filter;
+  }
+
+  void setMinTransferDuration(Duration duration) {
+    minTransferDuration = duration;
+  }
+
   private RepairResult drawResult(RepairRequest request) {
     ChunkRecord record = request.record();
     var commit =
@@ -65,7 +84,13 @@ final class RandomRepairer implements ChunkRepairer {
             .setChunkIndex(request.chunkIndex())
             .setChunkId(record.getChunkId())
             .setEpoch(request.epoch());
-    if (!hostsReachable || time.drawChance(cluster.getFaultProbability())) {
+    if (memoryFaulty) {
+      return new RepairResult(
+          RepairResult.Outcome.CHECKSUM_MISMATCH, commit.build(), 0, 0, 0, 1, 0, 0);
+    }
+    if (!hostsReachable
+        || failingRequests.test(request)
+        || time.drawChance(cluster.getFaultProbability())) {
       return new RepairResult(RepairResult.Outcome.UPLOAD_FAILED, commit.build(), 0, 0, 0, 0, 1, 0);
     }
     long targetMask =
@@ -82,8 +107,7 @@ final class RandomRepairer implements ChunkRepairer {
         drawReplacements(request, targetMask).stream().limit(storedCount).toList());
     boolean complete = commit.getReplacementsCount() == Long.bitCount(targetMask);
     if (complete) {
-      commit.addAllReplacements(
-          RepairTargets.createReleases(record, request.drainingMask() & ~targetMask));
+      commit.addAllReplacements(RepairTargets.createReleases(request.admission(), targetMask));
     }
     RepairResult.Outcome incomplete =
         commit.getReplacementsCount() == 0

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
+import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -90,7 +91,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
         this,
         shard,
         COMMIT_TIMEOUT,
-        responder -> responder.accept(shard.coordinator.retryRepairs(request, _ -> true)),
+        responder -> responder.accept(shard.coordinator.retryRepairs(request)),
         callback);
   }
 
@@ -106,6 +107,10 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
             shard.observeFailure(shard.coordinator.commitRepairs(request).thenAccept(responder)),
         callback);
   }
+
+  /** The simulation has no garbage collection, and so no fence to postpone. */
+  @Override
+  public void renewEpochLease(EpochLease lease) {}
 
   @Override
   public void transferPieces(

@@ -10,14 +10,26 @@ class LinkSimulationTest {
   @TempDir Path directory;
 
   @Test
-  void repairsSaturateTheLinksAndPriorityShortensReads() {
+  void newWorkersReachSafetyAndPriorityShortensReads() {
     LinkSimulationResult result = runOutage(Ablation.NONE, "first");
     LinkSimulationResult withoutPriority = runOutage(Ablation.PRIORITY, "second");
 
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.failedReads()).isZero();
-    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
+    // New workers have earned no metadata reads, so they begin with a few repairs each.
+    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 2.5 * result.limitS());
     assertThat(result.readP99S()).isLessThan(withoutPriority.readP99S());
+  }
+
+  @Test
+  void workersThatHaveRepairedBeforeSaturateTheLinks() {
+    LinkSimulationResult result =
+        LinkSimulation.runOutage(
+            new LinkSimulationOptions(1, 100, 4, 250, 26, 10, 40, 1, 0, 3, Ablation.NONE),
+            directory);
+
+    assertThat(result.chunksAtRisk()).isGreaterThan(100);
+    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
   }
 
   private LinkSimulationResult runOutage(Ablation ablation, String name) {
