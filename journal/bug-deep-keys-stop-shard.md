@@ -18,7 +18,7 @@ Those reads were also slow. With long keys, the index of a RocksDB table exceede
 
 ## Rejected options and wrong guesses
 
-The limits alone were not enough: with them, a read of the same bucket still got 503 over 40 s after the deletion had timed out. Limiting the depth of the health tree would remove the cost, but changes stored rows.
+The limits alone were not enough: with them, a read of the same bucket still got 503 over 40 s after the deletion had timed out, and for over 200 s in a tester's run of a build without the partitioned index. Limiting the depth of the health tree would remove the cost, but changes stored rows.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: open
 
 ## Symptom
 
-Found by the fault scenarios. In one run of `restore-peak` behind a saturated tunnel, 26 reads failed after 300 s. In `slow-hosts-4005`, the 99th percentile of reads was 162 s.
+Found by the fault scenarios. In one run of `restore-peak` behind a saturated tunnel, 26 reads failed after 300 s. In `slow-hosts-4005`, the 99th percentile of reads was 162 s, and 250 s in one rerun on a busy machine after the related changes below.
 
 ## Cause
 

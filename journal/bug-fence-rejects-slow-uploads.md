@@ -4,7 +4,7 @@ Status: fixed
 
 ## Symptom
 
-Found by the fault scenarios, and the case of a pausing client by a review of the code (a model). In `slow-hosts-4005`, 12 of 167 uploads failed for an old write epoch. So did an upload whose client paused across `gc --grace-s 2`; with the fix it returned 200.
+Found by the fault scenarios, and the case of a pausing client by a review of the code (a model). In `slow-hosts-4005`, 12 of 167 uploads failed for an old write epoch. So did an upload whose client paused across `gc --grace-s 2`; with the fix it returned 200. In one rerun of the scenario, none of its 167 uploads failed for an old epoch. That run violated `no_stall`, with 30 s without a repair.
 
 ## Cause
 

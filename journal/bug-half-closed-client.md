@@ -18,6 +18,10 @@ Before the response, the gateway sends up to four `100 Continue` responses, whic
 
 Removing the check would let an overloaded gateway spend its bandwidth on clients that have timed out.
 
+## A second bug
+
+The tester of this fix (a model) found that a half-closed copy still failed. Its keep-alive started the response at 10 s, and the next check took the old end of the input for a new one. An early end is now remembered. `SlowRequestTest.finishesWaitingCopyOfHalfClosedClient` failed without that.
+
 ## Cost
 
 An abandoned request that has no response yet is noticed a second later. A client that half-closes only long after its request, during a wait, is still dropped.

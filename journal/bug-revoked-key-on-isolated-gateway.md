@@ -20,7 +20,7 @@ The time of a poll's answer proves nothing, because the answer may have been del
 
 ## Cost
 
-A gateway refuses all requests once the cluster group has been unreachable for 60 s, even if a shard still answers. Rotating a key fails the uploads that are running with it.
+A gateway refuses all requests once the cluster group has been unreachable for 60 s, even if a shard still answers. Rotating a key fails the uploads that are running with it; the chunks of a long one stay until its hidden upload expires after a day.
 
 ## Test
 

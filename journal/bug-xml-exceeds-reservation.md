@@ -14,6 +14,10 @@ The reservation was proportional to the bytes, but the tree and the parser's tab
 
 The parser stops at 120,000 elements, attributes and processing instructions, and the reservation includes them. 10,000 parts with every checksum have fewer.
 
+## A second bug
+
+The tester of this fix (a model) then found that one start tag with 125,000 namespace declarations took 10 s of CPU, because the parser compares them pairwise before any limit applies. The parser now treats them as attributes, of which an element may have 32. `RequestDocumentTest.acceptsPrefixesButLimitsNamespaceDeclarations` failed without that.
+
 ## Cost
 
 A document reserves up to 30 MiB more, so fewer large ones are parsed at once.

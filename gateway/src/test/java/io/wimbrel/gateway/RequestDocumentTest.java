@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,20 @@ class RequestDocumentTest {
         .startsWith("HTTP/1.1 200");
 
     assertThat(reservedBytes).hasValueGreaterThan(objects.length());
+  }
+
+  @Test
+  void acceptsPrefixesButLimitsNamespaceDeclarations() throws IOException {
+    gateway.putObject("key", new byte[1]);
+    String document = "<s:Delete xmlns:s='s3'%s><s:Object><s:Key>key</s:Key></s:Object></s:Delete>";
+    String declarations =
+        IntStream.range(0, 100)
+            .mapToObj(index -> " xmlns:a" + index + "='b'")
+            .collect(Collectors.joining());
+
+    assertThat(sendDeletion(document.replace("%s", declarations))).contains("MalformedXML");
+    assertThat(sendDeletion(document.replace("%s", ""))).startsWith("HTTP/1.1 200");
+    assertThat(gateway.listKeys()).isEmpty();
   }
 
   private String sendDeletion(String document) throws IOException {

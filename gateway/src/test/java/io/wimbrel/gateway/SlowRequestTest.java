@@ -229,6 +229,33 @@ class SlowRequestTest {
     assertThat(gateway.getContent("key")).isEqualTo(content);
   }
 
+  @Test
+  void finishesWaitingCopyOfHalfClosedClient() throws Exception {
+    var standard = resources.addResource(new GatewayFixture(640));
+    standard.putObject("source", createContent(100));
+    standard.chunks.readBarrier = new CompletableFuture<>();
+    try (var copy =
+        new RawRequest(
+            standard.endpoint,
+            "PUT",
+            BUCKET,
+            "key",
+            Map.of("x-amz-copy-source", BUCKET + "/source"))) {
+      copy.closeOutput();
+      try {
+        String headers = copy.readHeaders();
+        while (headers.startsWith("HTTP/1.1 100")) {
+          headers = copy.readHeaders();
+        }
+        // The connection is checked a second after the keep-alive.
+        Thread.sleep(Duration.ofSeconds(2));
+      } finally {
+        standard.chunks.readBarrier.complete(null);
+      }
+      assertThat(new String(copy.readBytes(10_000), UTF_8)).contains("</CopyObjectResult>");
+    }
+  }
+
   private boolean isOtherObjectSaved() {
     return gateway.namespace.hasFiles(gateway.subscribers.get(OTHER_BUCKET).getSubscriberId());
   }

@@ -60,6 +60,7 @@ public final class ClientConnection {
   /** The end of the input says nothing: the client has half-closed, or sent its next request. */
   private boolean inputIgnored;
 
+  private boolean inputEndedEarly;
   private int probeCount;
   private long lastProbeNanos;
   private long totalWaitedNanos;
@@ -182,8 +183,9 @@ public final class ClientConnection {
       return;
     }
     boolean late = ageNanos >= stallTimeout.toNanos();
+    inputEndedEarly |= !late;
     if (response.isCommitted()) {
-      if (late && duringWait) {
+      if (late && duringWait && !inputEndedEarly) {
         throw createDisconnectException();
       }
       inputIgnored = true;

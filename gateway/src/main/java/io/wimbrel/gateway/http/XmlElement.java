@@ -17,6 +17,7 @@ import javax.xml.stream.util.StreamReaderDelegate;
  */
 public final class XmlElement {
   private static final int MAX_DEPTH = 8;
+  private static final int MAX_ATTRIBUTES_PER_ELEMENT = 32;
 
   /** Exceeds 10,000 parts with every checksum. Attributes and the like count as nodes too. */
   private static final int MAX_NODES = 120_000;
@@ -50,6 +51,9 @@ public final class XmlElement {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty("jdk.xml.maxElementDepth", MAX_DEPTH);
+    // Namespace declarations take quadratic time, and count toward the limit only as attributes.
+    factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+    factory.setProperty("jdk.xml.elementAttributeLimit", MAX_ATTRIBUTES_PER_ELEMENT);
     // Without a DTD only predefined entities such as &amp; exist, and the body size bounds them.
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
@@ -61,8 +65,11 @@ public final class XmlElement {
           || event == XMLStreamConstants.PROCESSING_INSTRUCTION) {
         event = reader.next();
       }
-      reader.require(XMLStreamConstants.START_ELEMENT, null, rootName);
+      reader.require(XMLStreamConstants.START_ELEMENT, null, null);
       XmlElement root = readElement(reader);
+      if (!root.name.equals(rootName)) {
+        throw new XMLStreamException("its root is " + root.name);
+      }
       // The parser rejects content after the root element only when it reads it.
       while (reader.hasNext()) {
         reader.next();
@@ -85,7 +92,7 @@ public final class XmlElement {
     public int next() throws XMLStreamException {
       int event = super.next();
       if (event == START_ELEMENT) {
-        nodeCount += 1 + getAttributeCount() + getNamespaceCount();
+        nodeCount += 1 + getAttributeCount();
       } else if (event == PROCESSING_INSTRUCTION) {
         nodeCount++;
       }
@@ -97,7 +104,8 @@ public final class XmlElement {
   }
 
   private static XmlElement readElement(XMLStreamReader reader) throws XMLStreamException {
-    String name = reader.getLocalName();
+    String qualifiedName = reader.getLocalName();
+    String name = qualifiedName.substring(qualifiedName.indexOf(':') + 1);
     StringBuilder text = new StringBuilder();
     List<XmlElement> children = new ArrayList<>();
     while (reader.next() != XMLStreamConstants.END_ELEMENT) {
