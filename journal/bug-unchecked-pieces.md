@@ -1,6 +1,6 @@
 # Unchecked pieces made `status` say safe, and justified releases
 
-Status: open
+Status: fixed
 
 Found by the promise audit and a review of the journal (models).
 
@@ -29,7 +29,3 @@ Rejected: removing such releases from a worker's commit, which would grant the c
 ## Tests
 
 `UntrustedHostTest`: `reportsOneReturnedHostOnlyIfSafetyDependsOnIt`, `distrustsAHostThatIgnoresReadsBeforeItIsSuspect` and `auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks`. `SpaceReclamationTest.releasesNoPieceUntilAReturnedHostIsAuditedAndListed`. All failed on the old code. `ReturnedPiecesTest` covers the replicated rule and the drain, whose test failed without the coordinator's mask. `HostRemovalIT` covers `host remove`, and failed without the second check.
-
-## What remains
-
-`status`, `host remove` and releases for space are fixed. Drains and provider moves are not: the coordinator does not yet set `unchecked_mask` in a begun repair, and the worker does not yet pass it to `RepairTargets.createReleases`. `ReturnedPiecesTest.drainCopiesAPieceWhileTheReturnedHostsAreUnchecked` is expected to fail.

@@ -265,6 +265,9 @@ public final class RepairCoordinator {
         .setDrainingMask(
             hosts.computeDrainingMask(record)
                 | ProviderMoves.selectPieces(config, hosts, record, providerCap));
+    if (repair.getDrainingMask() != 0) {
+      repair.setUncheckedMask(shard.computeUncheckedMask(record));
+    }
     int maxPieces = ChunkRules.computeMaxPieces(config.totalPieces(), shard.getFeatureLevel());
     return new PieceIndexOrder(
             config.dataPieces(), maxPieces, hosts::getStatus, advanceAbsenceTimer())

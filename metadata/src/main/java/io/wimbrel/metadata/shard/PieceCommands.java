@@ -5,6 +5,7 @@ import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -88,7 +89,7 @@ final class PieceCommands {
         chunks.updateChunk(chunkIndex, record, repaired);
         untracedReplacements.add(new ShardChanges.Replacement(chunkIndex, repaired, pieceMask));
         if (new ChunkLocations(repaired).hasAnyHost(pieceMask)) {
-          countCommit(commit, repaired, command.getCompletedHealth());
+          countCommit(commit, record, repaired, pieceMask, command.getCompletedHealth());
         }
         record =
             parameters.usesAdoptionRule(commit)
@@ -115,10 +116,23 @@ final class PieceCommands {
         chunkIndex, record, record.toBuilder().setVerifiedMask(verifiedMask).build());
   }
 
-  private void countCommit(RepairCommit commit, ChunkRecord repaired, int completedHealth) {
+  private void countCommit(
+      RepairCommit commit,
+      ChunkRecord before,
+      ChunkRecord repaired,
+      long pieceMask,
+      int completedHealth) {
     context.counters.setRepairCommits(context.counters.getRepairCommits() + 1);
+    // An earlier commit has completed the repair, unless the chunk has live pieces to move.
+    boolean completedEarlier =
+        context.getFeatureLevel() >= FeatureLevels.LEVEL_3
+            && context.hosts.computeHealth(before) >= completedHealth
+            && context.hosts.computeDrainingMask(before) == 0
+            && (context.hosts.computeLiveMask(before) & pieceMask) == 0;
     if (completedHealth > 0
-        && (commit.getAdoption() || context.hosts.computeHealth(repaired) < completedHealth)) {
+        && (commit.getAdoption()
+            || completedEarlier
+            || context.hosts.computeHealth(repaired) < completedHealth)) {
       context.counters.setPartialCommits(context.counters.getPartialCommits() + 1);
     }
   }

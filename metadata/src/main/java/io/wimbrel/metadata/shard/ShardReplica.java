@@ -185,9 +185,18 @@ public final class ShardReplica implements Shard {
     return stateMachine.getStore().getReadCounts();
   }
 
+  void recordReadCounts() {
+    stateMachine.recordReadCounts();
+  }
+
   @Override
   public List<@Nullable ChunkRecord> readChunks(ReadPurpose purpose, int[] chunkIndexes) {
-    return new ShardRows(stateMachine.getStore(), purpose).findChunks(chunkIndexes);
+    List<@Nullable ChunkRecord> records =
+        new ShardRows(stateMachine.getStore(), purpose).findChunks(chunkIndexes);
+    if (purpose == ReadPurpose.REPAIR) {
+      recordReadCounts();
+    }
+    return records;
   }
 
   @Override

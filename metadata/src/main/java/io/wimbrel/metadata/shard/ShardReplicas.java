@@ -10,12 +10,10 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
-import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.raft.ReplicatedLog;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +31,6 @@ public final class ShardReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final ClusterViewSource cluster;
   private final ResourceStack resources = new ResourceStack();
-  private final Map<Integer, Map<String, Long>> recordedReadCounts = new HashMap<>();
 
   public ShardReplicas(NodeContext context, ClusterView view) {
     this.context = context;
@@ -107,19 +104,8 @@ public final class ShardReplicas implements AutoCloseable {
     }
   }
 
-  private synchronized void recordReadCounts() {
-    for (ShardReplica replica : replicas.values()) {
-      Map<String, Long> counts = replica.getReadCounts();
-      if (!counts.equals(recordedReadCounts.put(replica.getShardId(), counts))) {
-        context
-            .events()
-            .recordEvent(() ->
-                ShardReadCounts.newBuilder()
-                    .setShardId(replica.getShardId())
-                    .putAllReadsByPurpose(counts)
-                    .build());
-      }
-    }
+  private void recordReadCounts() {
+    replicas.values().forEach(ShardReplica::recordReadCounts);
   }
 
   /** Returns the highest feature level that a replica on this node has applied. */

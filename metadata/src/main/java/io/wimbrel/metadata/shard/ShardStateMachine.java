@@ -11,12 +11,14 @@ import io.wimbrel.metadata.store.StoreSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -46,6 +48,11 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private volatile boolean stopped;
   private volatile @Nullable UncheckedIOException healthFailure;
   private long leaderTerm;
+
+  /** Keeps the recorded counts in order. */
+  private final Object readCountLock = new Object();
+
+  private Map<String, Long> recordedReadCounts = Map.of();
 
   /** Opens or creates the replica's state in directory. */
   public ShardStateMachine(int shardId, ClusterConfig config, Path directory, EventSink events) {
@@ -127,8 +134,32 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     for (ShardCommand command : entry.getCommandsList()) {
       results.add(dispatcher.applyCommand(command, logIndex, repairPurpose));
     }
+    if (entry.getCommandsList().stream().anyMatch(ShardCommand::hasCommitRepairs)) {
+      recordReadCounts(
+          ShardReadCounts.newBuilder()
+              .setRepairLogIndex(logIndex)
+              .setLeading(repairPurpose == ReadPurpose.REPAIR));
+    }
     context.recordChanges(shardId, logIndex);
     return new ShardResult(results);
+  }
+
+  /** Records the store's read counts as a trace event, if they have changed. */
+  void recordReadCounts() {
+    recordReadCounts(ShardReadCounts.newBuilder());
+  }
+
+  private void recordReadCounts(ShardReadCounts.Builder event) {
+    if (events == EventSink.DISABLED) {
+      return;
+    }
+    synchronized (readCountLock) {
+      Map<String, Long> counts = getStore().getReadCounts();
+      if (event.getRepairLogIndex() != 0 || !counts.equals(recordedReadCounts)) {
+        recordedReadCounts = counts;
+        events.recordEvent(() -> event.setShardId(shardId).putAllReadsByPurpose(counts).build());
+      }
+    }
   }
 
   private void commitBatch(long logIndex) {

@@ -3,12 +3,14 @@ package io.wimbrel.metadata.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.io.IOException;
@@ -33,6 +35,17 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
     assertThat(commitAttempt(createReplacement(4, 5)).getHealths(0)).isEqualTo(Healths.NONE);
     assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
     assertThat(fixture.getRepairReadCount()).isEqualTo(2);
+  }
+
+  @Test
+  void readsAreTracedBeforeTheirAnswers() {
+    fixture.putFile("a", 1, 1, 2, 3, 4);
+    beginRepair(4);
+    commitAttempt(createReplacement(4, 5));
+
+    assertThat(Iterables.filter(fixture.events, ShardReadCounts.class))
+        .map(counts -> counts.getReadsByPurposeOrThrow("repair"))
+        .containsExactly(1L, 2L);
   }
 
   @Test

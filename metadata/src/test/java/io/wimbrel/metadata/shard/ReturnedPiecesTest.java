@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One 2-of-6 chunk, uploaded to hosts 1 to 6. Its record can hold 8 locations. */
 class ReturnedPiecesTest extends ShardFixture {
@@ -117,9 +116,6 @@ class ReturnedPiecesTest extends ShardFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The coordinator does not yet tell workers which pieces are unchecked",
-      withExceptions = AssertionError.class)
   void drainCopiesAPieceWhileTheReturnedHostsAreUnchecked() {
     createSurplus();
     shard.replica.setHostVerifier(status -> status.getHostId() > 2);

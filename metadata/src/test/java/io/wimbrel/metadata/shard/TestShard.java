@@ -73,7 +73,14 @@ final class TestShard implements AutoCloseable {
   TestShard(Path directory) {
     stateMachine =
         new ShardStateMachine(
-            0, CONFIG, directory, event -> events.add((ShardEntryApplied) event.get()));
+            0,
+            CONFIG,
+            directory,
+            event -> {
+              if (event.get() instanceof ShardEntryApplied entry) {
+                events.add(entry);
+              }
+            });
     replica =
         new ShardReplica(
             stateMachine,

@@ -14,12 +14,22 @@ final class ReadCountCheck implements EventHandler {
   private static final int MAX_READS_PER_REPAIR = 4;
   private static final String REPAIR_PURPOSE = "repair";
 
+  private static final String FOLLOWER_PURPOSE = "repair_replication";
+
+  private record LogPosition(int shardId, long logIndex) {}
+
   private record Counter(String process, int incarnation, int shardId, String purpose) {}
 
   private final Findings findings;
   private final RepairCounter repairs;
   private final Map<Counter, Long> lastValues = new HashMap<>();
   private final Map<String, Long> readsByPurpose = new TreeMap<>();
+
+  /** Each replica's reads as a follower since its last entry with repair commits. */
+  private final Map<Counter, Long> unassignedReads = new HashMap<>();
+
+  /** The reads of each entry that no leader applied, because it failed first; 0 for the others. */
+  private final Map<LogPosition, Long> leaderlessReads = new HashMap<>();
 
   private long replacedPieceCount;
 
@@ -50,8 +60,22 @@ final class ReadCountCheck implements EventHandler {
                 new Counter(event.process(), event.incarnation(), counts.getShardId(), purpose);
             long lastValue = requireNonNullElse(lastValues.put(counter, value), 0L);
             // A lower value means that the replica was recreated and counts from 0 again.
-            readsByPurpose.merge(purpose, value < lastValue ? value : value - lastValue, Long::sum);
+            long addedCount = value < lastValue ? value : value - lastValue;
+            readsByPurpose.merge(purpose, addedCount, Long::sum);
+            if (purpose.equals(FOLLOWER_PURPOSE)) {
+              unassignedReads.merge(counter, addedCount, Long::sum);
+            }
           });
+      if (counts.getRepairLogIndex() != 0) {
+        var counter =
+            new Counter(
+                event.process(), event.incarnation(), counts.getShardId(), FOLLOWER_PURPOSE);
+        long readCount = requireNonNullElse(unassignedReads.remove(counter), 0L);
+        leaderlessReads.merge(
+            new LogPosition(counts.getShardId(), counts.getRepairLogIndex()),
+            counts.getLeading() ? 0 : readCount,
+            Math::min);
+      }
     }
   }
 
@@ -85,6 +109,7 @@ final class ReadCountCheck implements EventHandler {
   }
 
   private long getRepairReadCount() {
-    return readsByPurpose.getOrDefault(REPAIR_PURPOSE, 0L);
+    return readsByPurpose.getOrDefault(REPAIR_PURPOSE, 0L)
+        + leaderlessReads.values().stream().mapToLong(Long::longValue).sum();
   }
 }
