@@ -144,7 +144,9 @@ class Workload:
         try:
             response = send()
         except REQUEST_ERRORS as error:
-            if get_error_code(error) in ("PreconditionFailed", "NoSuchKey"):
+            error_code = get_error_code(error)
+            if error_code in ("PreconditionFailed", "NoSuchKey"):
+                self.record_rejection(key, start, expected, error_code)
                 return
             self.operations.append(Operation(key, start, math.inf, expected, written))
             raise
@@ -153,6 +155,15 @@ class Workload:
             self.violations.append(f"ETag of {key} must be {written}, but was {response['ETag']}")
         if key not in CONTENDED_KEYS:
             self.saved_keys.append(key)
+
+    def record_rejection(self, key, start, expected, error_code):
+        """A rejected write is a read: of any other value after a 412, and of ABSENT after a 404."""
+        if expected and error_code == "PreconditionFailed":
+            self.operations.append(Operation(key, start, time.monotonic(), rejected=expected))
+        elif expected not in (None, ABSENT):
+            self.record_read(key, start, ABSENT)
+        else:
+            self.violations.append(f"a write of {key} with condition {expected} failed with {error_code}")
 
     def record_read(self, key, start, etag):
         self.operations.append(Operation(key, start, time.monotonic(), etag.strip('"')))
