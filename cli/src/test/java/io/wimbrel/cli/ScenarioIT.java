@@ -3,21 +3,31 @@ package io.wimbrel.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
+import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.testkit.checker.LinkRates;
+import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.JavaCommands;
 import io.wimbrel.testkit.cluster.LocalCluster;
+import io.wimbrel.testkit.scenario.NamespaceLoader;
+import io.wimbrel.testkit.scenario.PlannedFile;
 import io.wimbrel.testkit.scenario.Scenario;
 import io.wimbrel.testkit.scenario.ScenarioReport;
 import io.wimbrel.testkit.scenario.ScenarioRunner;
 import io.wimbrel.testkit.util.Waits;
+import io.wimbrel.transfer.ChunkWriter;
+import io.wimbrel.transfer.Transfers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,7 +100,57 @@ class ScenarioIT {
       assertThat(report.at("/read_back/read_files").asLong()).isGreaterThan(20);
       assertThat(cluster.getClient().refreshSnapshot().getSettings().getRepairPaused()).isFalse();
       assertThat(directory.resolve("report.html")).content(UTF_8).doesNotContain(scenario.name());
+      assertLoaderRetryLeavesNoPlaceholders(cluster.getClient());
     }
+  }
+
+  /** Loads a file of three chunks with three pieces, whose last append is refused once. */
+  private static void assertLoaderRetryLeavesNoPlaceholders(ClusterClient client) {
+    client.setRepairPaused(true);
+    int totalPieces = client.getConfig().totalPieces();
+    long initialCount = client.getHealthHistogram().countChunks(0, totalPieces);
+    var countsDuringWrites = new ArrayList<Long>();
+    var loader = new NamespaceLoader(client, 100, 1, EventSink.DISABLED, _ -> {});
+    try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {
+      var writer =
+          new ChunkWriter() {
+            @Override
+            public CompletableFuture<NewChunk> loadChunk(
+                int shardId, long epoch, byte[] plaintext, int length, int pieceCount) {
+              countsDuringWrites.add(client.getHealthHistogram().countChunks(0, totalPieces));
+              boolean refused = countsDuringWrites.size() == 3;
+              return transfers
+                  .getWriter()
+                  .loadChunk(shardId, epoch, plaintext, length, pieceCount)
+                  .thenApply(chunk -> {
+                    NewChunk.Builder result = chunk.toBuilder();
+                    if (refused) {
+                      result.getPiecesBuilder(0).setHostId(1000);
+                    }
+                    return result.build();
+                  });
+            }
+
+            @Override
+            public CompletableFuture<NewChunk> writeChunk(
+                int shardId, long epoch, byte[] plaintext, int length) {
+              return transfers.getWriter().writeChunk(shardId, epoch, plaintext, length);
+            }
+
+            @Override
+            public long estimateWriteMemoryBytes(int length) {
+              return transfers.getWriter().estimateWriteMemoryBytes(length);
+            }
+          };
+      loader.loadFiles(
+          loader.createSubscribers("loader", 1),
+          List.of(new PlannedFile(0, "file", ByteString.copyFrom(new byte[] {3, 3, 3}), 1)),
+          writer);
+    }
+
+    assertThat(countsDuringWrites).hasSizeGreaterThanOrEqualTo(6).containsOnly(initialCount);
+    assertThat(client.getHealthHistogram().countChunks(0, totalPieces)).isEqualTo(initialCount + 3);
+    assertThat(client.getHealthHistogram().countChunks(3, 3)).isEqualTo(3);
   }
 
   @ParameterizedTest

@@ -155,7 +155,6 @@ public final class NamespaceLoader {
 
     void saveFiles() {
       writeFiles(1);
-      files.forEach(placeholders::reportPlaceholders);
       events.recordEvent(() ->
           ScenarioFilesLoaded.newBuilder()
               .setSubscriberId(subscriber.getSubscriberId())
@@ -197,13 +196,21 @@ public final class NamespaceLoader {
                 hash));
         request.addFilesBuilder().setInfo(finishFile(file, hash));
       }
+      List<List<NewChunk>> chunksByFile =
+          writesByFile.stream().map(writes -> writes.stream().map(Rpcs::await).toList()).toList();
       for (int index = 0; index < files.size(); index++) {
         request
             .getFilesBuilder(index)
-            .addAllChunks(writesByFile.get(index).stream().map(Rpcs::await).toList());
+            .addAllChunks(placeholders.addPlaceholders(chunksByFile.get(index)));
       }
-      for (String error :
-          callShard(NamespaceServiceGrpc.getPutFilesMethod(), request.build()).getErrorsList()) {
+      List<String> errors =
+          callShard(NamespaceServiceGrpc.getPutFilesMethod(), request.build()).getErrorsList();
+      for (int index = 0; index < files.size(); index++) {
+        if (errors.get(index).isEmpty()) {
+          placeholders.reportPlaceholders(files.get(index));
+        }
+      }
+      for (String error : errors) {
         if (!error.isEmpty()) {
           throw new IllegalStateException(
               "cannot load a file of " + subscriber.getName() + ": " + error);
@@ -226,16 +233,35 @@ public final class NamespaceLoader {
                               .setKey(file.key())
                               .setModifiedAtMs(System.currentTimeMillis())))
               .build());
+      try {
+        uploadChunks(file, upload);
+      } catch (RuntimeException e) {
+        // The chunks of an open upload would stay in the shard, with unmarked placeholders.
+        try {
+          callShard(
+              NamespaceServiceGrpc.getAbortUploadMethod(),
+              upload.setHeader(ClusterAccess.createHeader(subscriber)).build());
+        } catch (StatusRuntimeException abortError) {
+          e.addSuppressed(abortError);
+        }
+        throw e;
+      }
+      placeholders.reportPlaceholders(file);
+    }
+
+    /**
+     * Placeholders can be marked only in a saved file, and until then an audit takes them for lost
+     * pieces. A file that has any is therefore appended only after all of its pieces are written.
+     */
+    private void uploadChunks(PlannedFile file, UploadRequest.Builder upload) {
+      boolean deferred = placeholders.hasPlaceholders(file);
+      var appends = new ArrayList<AppendChunksRequest.Builder>();
       var content = new SplittableRandom(file.contentSeed());
       var hash = new ContentHash();
       var completion = CompleteUploadRequest.newBuilder();
       for (int start = 0; start < chunkCount; start += batchChunkCount) {
         int end = Math.min(chunkCount, start + batchChunkCount);
-        var request =
-            AppendChunksRequest.newBuilder()
-                .setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber)))
-                .setPartNumber(1)
-                .setAttemptId(1);
+        var request = AppendChunksRequest.newBuilder().setPartNumber(1).setAttemptId(1);
         writeChunks(
                 file.chunkHealths().substring(start, end),
                 end == chunkCount ? file.omittedBytes() : 0,
@@ -252,11 +278,26 @@ public final class NamespaceLoader {
               .setEtag(info.getEtag());
           completion.setInfo(info).addParts(request.getCompletedPart());
         }
-        callShard(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
+        appends.add(request);
+        if (!deferred || end == chunkCount) {
+          appends.forEach(append -> appendChunks(upload, append));
+          appends.clear();
+        }
       }
       callShard(
           NamespaceServiceGrpc.getCompleteUploadMethod(),
           completion.setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber))).build());
+    }
+
+    private void appendChunks(UploadRequest.Builder upload, AppendChunksRequest.Builder request) {
+      List<NewChunk> chunks = placeholders.addPlaceholders(request.getChunksList());
+      callShard(
+          NamespaceServiceGrpc.getAppendChunksMethod(),
+          request
+              .setUpload(upload.setHeader(ClusterAccess.createHeader(subscriber)))
+              .clearChunks()
+              .addAllChunks(chunks)
+              .build());
     }
 
     private FileInfo finishFile(PlannedFile file, ContentHash hash) {
@@ -287,8 +328,7 @@ public final class NamespaceLoader {
         byte[] plaintext = new byte[chunkBytes - (index == healths.size() - 1 ? omittedBytes : 0)];
         content.nextBytes(plaintext);
         hash.addBytes(plaintext);
-        writes.add(
-            writeChunk(plaintext, health, epoch, 1).thenApply(placeholders::addPlaceholders));
+        writes.add(writeChunk(plaintext, health, epoch, 1));
       }
       return writes;
     }

@@ -13,10 +13,10 @@ import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.ClusterClient;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +29,7 @@ final class PlaceholderPieces {
   private final ClusterClient client;
   private final Subscriber subscriber;
   private final int chunkBytes;
-  private final Map<Long, List<StoredPiece>> placeholdersByChunkId = new ConcurrentHashMap<>();
+  private final Map<Long, List<StoredPiece>> placeholdersByChunkId = new HashMap<>();
 
   PlaceholderPieces(ClusterClient client, Subscriber subscriber, int chunkBytes) {
     this.client = client;
@@ -37,7 +37,18 @@ final class PlaceholderPieces {
     this.chunkBytes = chunkBytes;
   }
 
-  NewChunk addPlaceholders(NewChunk chunk) {
+  boolean hasPlaceholders(PlannedFile file) {
+    return IntStream.range(0, file.chunkHealths().size())
+        .anyMatch(
+            index -> file.chunkHealths().byteAt(index) < client.getConfig().minUploadPieces());
+  }
+
+  /** Call just before the commit, which requires the chosen hosts to be live. */
+  List<NewChunk> addPlaceholders(List<NewChunk> chunks) {
+    return chunks.stream().map(this::completeLocations).toList();
+  }
+
+  private NewChunk completeLocations(NewChunk chunk) {
     if (chunk.getPiecesCount() >= client.getConfig().minUploadPieces()) {
       return chunk;
     }
@@ -70,6 +81,9 @@ final class PlaceholderPieces {
 
   /** Marks the placeholders of a saved file unreadable. */
   void reportPlaceholders(PlannedFile file) {
+    if (!hasPlaceholders(file)) {
+      return;
+    }
     for (int start = 0;
         start < file.chunkHealths().size() && !placeholdersByChunkId.isEmpty();
         start += PAGE_CHUNK_COUNT) {
