@@ -3,6 +3,7 @@ package io.wimbrel.testkit.checker;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +71,9 @@ final class ChunkModel {
   /** The end of the last period with too few reachable valid pieces for a read. */
   long unreadableUntil = Times.ORIGIN;
 
+  /** The start of the current period with a recorded health below min_upload_pieces. */
+  long unsafeSince = Times.NEVER;
+
   WaitingIndex.@Nullable Entry waitingEntries;
 
   /** The pieces whose committed host has a valid copy. */
@@ -97,6 +101,18 @@ final class ChunkModel {
 
   long countHolders(Predicate<ShardHost> filter) {
     return Stream.of(locations).filter(host -> host != null && filter.test(host)).count();
+  }
+
+  /** Counts the pieces that are recorded as live, and whose index and host pass filter. */
+  long countLivePieces(BiPredicate<Integer, ShardHost> filter) {
+    return listPieces()
+        .filter(piece ->
+            isRecordedLive(piece) && filter.test(piece, Objects.requireNonNull(locations[piece])))
+        .count();
+  }
+
+  boolean isValid(int piece) {
+    return hasBit(validMask, piece);
   }
 
   boolean isWaiting() {
@@ -204,6 +220,10 @@ final class ChunkModel {
         committed
             && recordedHealth >= parameters.getDataPieces()
             && (!otherwiseHealthy || (misplaced && !moveFailed));
+    unsafeSince =
+        committed && recordedHealth < parameters.getMinUploadPieces()
+            ? Math.min(unsafeSince, time)
+            : Times.NEVER;
     unreadableUntil =
         readableCount < parameters.getDataPieces() ? Times.NEVER : Math.min(unreadableUntil, time);
     if (recordedHealth > oldHealth) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Replays a history through the checker's own model of the cluster and through every check. */
 public final class HistoryChecker {
-  private static final long SAMPLE_INTERVAL_NANOS = Times.SECOND / 4;
+  static final long SAMPLE_INTERVAL_NANOS = Times.SECOND / 4;
 
   private final RunOutline outline;
   private final Findings findings;
@@ -68,7 +68,12 @@ public final class HistoryChecker {
     List<ClientOperations.Listener> clientChecks =
         outline.parameters.getExternalCluster()
             ? List.of(clientOrder)
-            : List.of(clientOrder, linearizability, traffic, restores);
+            : List.of(
+                clientOrder,
+                linearizability,
+                new FailedWriteCheck(model, outline, reachability, findings),
+                traffic,
+                restores);
     handlers =
         List.of(
             integrity,
@@ -92,6 +97,8 @@ public final class HistoryChecker {
             queue,
             readCounts,
             stalls,
+            new StarvationCheck(model, reachability, findings),
+            new StatusCheck(model, findings),
             losses,
             outages,
             traffic,

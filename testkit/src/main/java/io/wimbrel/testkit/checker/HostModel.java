@@ -19,6 +19,7 @@ final class HostModel {
   /** Process faults that separate the host from gateways, partial partitions included. */
   int readFaultCount;
 
+  int slowFaultCount;
   int fullFaultCount;
   int corruptionFaultCount;
 

@@ -123,6 +123,7 @@ final class HostReplay implements EventHandler {
         case "hosts_wipe" -> host.destroyed = true;
         // No piece commits on an evading host, whose acknowledgements have an outdated boot id.
         case "hosts_full", "hosts_evade_audits" -> host.fullFaultCount += delta;
+        case "hosts_slow" -> host.slowFaultCount += delta;
         case "hosts_corrupt" -> host.corruptionFaultCount += delta;
         default -> {}
       }

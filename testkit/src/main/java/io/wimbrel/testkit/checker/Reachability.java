@@ -16,6 +16,9 @@ final class Reachability {
   /** The time for an election, and then for the scheduler's lease. */
   private static final long FAILOVER_NANOS = 2 * RECOVERY_NANOS;
 
+  /** The time after which a group of three removes a voter that does not answer. */
+  private static final long SILENT_REMOVAL_NANOS = 120 * Times.SECOND;
+
   private static final String METADATA = "metadata";
   private static final String SCHEDULER = "scheduler";
   private static final String WORKER = "worker";
@@ -108,7 +111,8 @@ final class Reachability {
   }
 
   /**
-   * A restarted replica also waits for its peers' faults, except for one peer in a group of five.
+   * A restarted replica also waits for its peers' faults, except for one peer in a group of five,
+   * and for a peer that the group has had the time to remove.
    */
   private long getRecoveryTime(Fault<ScenarioProcessFault> fault) {
     if (!affectsMetadata(fault) || !fault.description.getAction().equals("process_kill")) {
@@ -117,13 +121,33 @@ final class Reachability {
     long end = fault.end;
     var unavailableNames = new HashSet<>(fault.description.getProcessNamesList());
     for (Fault<ScenarioProcessFault> other : faults) {
-      if (isReplicaOutage(other) && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)) {
+      if (isReplicaOutage(other)
+          && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)
+          && !isRemovedBefore(other, fault.start)) {
         end = Math.max(end, other.end);
         unavailableNames.addAll(other.description.getProcessNamesList());
       }
     }
     boolean waits = 2 * unavailableNames.size() > replicas.getReplicaCount(fault.start);
     return (waits ? end : fault.end) + RECOVERY_NANOS;
+  }
+
+  /** Returns whether the other replicas had no fault for long enough to remove a failed one. */
+  private boolean isRemovedBefore(Fault<ScenarioProcessFault> fault, long time) {
+    // A stopped process refuses connections, and the peers of any other wait for a timeout.
+    long from =
+        time
+            - (fault.description.getAction().equals("process_kill")
+                ? 2 * RECOVERY_NANOS
+                : SILENT_REMOVAL_NANOS + 2 * RECOVERY_NANOS);
+    return fault.start <= from
+        && fault.description.getProcessNamesCount() == 1
+        && fault.description.getFromRolesCount() == 0
+        && faults.stream()
+            .noneMatch(other ->
+                other != fault
+                    && affectsMetadata(other)
+                    && other.overlapsInterval(fault.start - RECOVERY_NANOS, time - 1));
   }
 
   private Stream<String> listProcesses(String role) {

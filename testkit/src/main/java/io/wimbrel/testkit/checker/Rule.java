@@ -42,9 +42,21 @@ enum Rule {
   NO_LOSS,
   /**
    * Violated by 30 s without a repair commit while unblocked chunks waited, and every shard, a
-   * scheduler and a worker were reachable. Checked four times per second.
+   * scheduler and a worker were reachable; or by 60 s of that for one chunk or shard that had no
+   * other to wait for. Checked four times per second.
    */
   NO_STALL,
+  /**
+   * Violated by a failed PUT or DELETE while the gateway and the metadata were reachable
+   * throughout, and for a PUT total_pieces hosts had space and no fault. Checked per write.
+   */
+  WRITE_AVAILABILITY,
+  /**
+   * Violated by the status "safe" although a chunk was below min_upload_pieces: for 2 s by its
+   * recorded health, or without the hosts that had not answered for 10 s. Silent damage does not
+   * count. Checked per such status.
+   */
+  STATUS_ACCURACY,
   /** No sequence number, log entry, response, read counter or end marker is missing. */
   COMPLETE_HISTORY,
   /**

@@ -6,8 +6,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.ClusterStatus;
 import io.wimbrel.admin.query.FsckQuery;
 import io.wimbrel.admin.query.HealthHistogram;
+import io.wimbrel.admin.query.StatusQuery;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -105,6 +107,11 @@ public final class ClusterClient implements AutoCloseable {
   public HealthHistogram getHealthHistogram() {
     var histograms = listShardStatuses().stream().map(ShardStatus::getHealthHistogramList).toList();
     return HealthHistogram.sumHistograms(histograms, getConfig().totalPieces());
+  }
+
+  /** Returns the answer of {@code wimbrel status}. */
+  public ClusterStatus fetchStatus() {
+    return StatusQuery.fetchStatus(access);
   }
 
   /** Returns the health of a file or directory, with up to 1,000 children or chunks. */

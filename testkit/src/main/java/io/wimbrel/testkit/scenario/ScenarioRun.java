@@ -3,12 +3,14 @@ package io.wimbrel.testkit.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.admin.query.ClusterStatus;
 import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.ScenarioLoadingEnded;
 import io.wimbrel.protocol.v1.ScenarioRunEnded;
+import io.wimbrel.protocol.v1.ScenarioStatusReceived;
 import io.wimbrel.protocol.v1.ScenarioVerificationEnded;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.testkit.cluster.ClusterClient;
@@ -149,7 +151,12 @@ final class ScenarioRun {
         second = (int) timeline.getTimeSeconds() + 1) {
       timeline.sleepUntil(second);
       try {
-        HealthHistogram histogram = client.getHealthHistogram();
+        ClusterStatus status = recordStatus();
+        if (!status.complete()) {
+          timeline.logMessage("health is unknown: " + status.certainty().formatReasons());
+          continue;
+        }
+        HealthHistogram histogram = status.healthHistogram();
         healthSamples
             .addObject()
             .put("time_s", timeline.getTimeSeconds())
@@ -162,6 +169,17 @@ final class ScenarioRun {
         timeline.logMessage("health is unknown: " + e.getMessage());
       }
     }
+  }
+
+  private ClusterStatus recordStatus() {
+    long startNanos = System.nanoTime();
+    ClusterStatus status = client.fetchStatus();
+    events.recordEvent(() ->
+        ScenarioStatusReceived.newBuilder()
+            .setSafe(status.safety() == ClusterStatus.Safety.SAFE)
+            .setDurationNs(System.nanoTime() - startNanos)
+            .build());
+    return status;
   }
 
   private void verifyCluster(TrafficGenerator traffic) {

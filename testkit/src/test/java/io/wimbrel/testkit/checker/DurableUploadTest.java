@@ -72,6 +72,7 @@ final class DurableUploadTest {
 
   @Test
   void rejectsWriteAppliedTwice() {
+    history.killProcesses("same", "gateway-0");
     history.addChunk(1, 30);
     history.completeOperation(
         history.invokeOperation(ClientInvoked.Operation.PUT, "a"),
@@ -156,6 +157,27 @@ final class DurableUploadTest {
   void acceptsReadErrorWithTwoNodesDownBeforeGroupsHaveFiveReplicas() {
     failReadWithTwoMetadataNodesDown(4);
     history.assertViolations();
+  }
+
+  @Test
+  void rejectsReadErrorAfterRestartBesideRemovedReplica() {
+    failReadAfterRestartBesideDeadReplica(21);
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @Test
+  void acceptsReadErrorAfterRestartBesideReplicaThatJustFailed() {
+    failReadAfterRestartBesideDeadReplica(1);
+    history.assertViolations();
+  }
+
+  private void failReadAfterRestartBesideDeadReplica(int restartDelaySeconds) {
+    saveFile(30);
+    history.killProcesses("same", "metadata-1");
+    history.advanceTime(restartDelaySeconds);
+    history.killProcesses("same", "metadata-2").run();
+    history.advanceTime(11);
+    history.readFile(ClientCompleted.Outcome.FAILED, "");
   }
 
   private void failReadWithTwoMetadataNodesDown(int replicaCount) {

@@ -49,6 +49,7 @@ final class ExactReadTest {
 
   @Test
   void acceptsTimedOutWritesThatApplyLaterOrNever() {
+    Runnable restart = history.killProcesses("same", "gateway-0");
     history.completeOperation(
         history.invokeOperation(ClientInvoked.Operation.PUT, "late"),
         ClientCompleted.Outcome.FAILED,
@@ -61,6 +62,7 @@ final class ExactReadTest {
         history.invokeOperation(ClientInvoked.Operation.DELETE, ""),
         ClientCompleted.Outcome.FAILED,
         "");
+    restart.run();
     saveFile("a", 1);
     history.readFile(ClientCompleted.Outcome.OK, "a");
     history.addChunk(2, 30);
@@ -73,6 +75,7 @@ final class ExactReadTest {
 
   @Test
   void rejectsReadOfUncommittedWrite() {
+    history.killProcesses("same", "gateway-0");
     history.completeOperation(
         history.invokeOperation(ClientInvoked.Operation.PUT, "a"),
         ClientCompleted.Outcome.FAILED,

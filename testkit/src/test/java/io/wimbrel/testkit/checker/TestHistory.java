@@ -335,6 +335,7 @@ final class TestHistory {
             .setEventIndex(action.equals("churn") ? -1 : 0)
             .setTargetChunkId(1);
     addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_STARTING));
+    addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_STARTED));
     return () -> addEvent("runner", fault.setPhase(SCENARIO_FAULT_PHASE_ENDED));
   }
 
