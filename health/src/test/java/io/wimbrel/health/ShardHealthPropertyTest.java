@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares every query with a brute-force recount. Set -Dhealth.seeds=N to run more seeds. */
 class ShardHealthPropertyTest {
   static IntStream generateSeeds() {
-    return IntStream.range(0, Integer.getInteger("health.seeds", 8));
+    return IntStream.range(0, Integer.getInteger("health.seeds", 12));
   }
 
   @ParameterizedTest(name = "seed {0}")

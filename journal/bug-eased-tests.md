@@ -1,0 +1,17 @@
+# Tests were eased without a recorded reason
+
+Status: open
+
+Found by a review of the tests and the journal (a model).
+
+| Test | Result |
+| --- | --- |
+| `ShardHealthPropertyTest` | Has its 12 seeds again, and passes. |
+| `LinkSimulationTest` | The original comparison of medians fails with 250 chunks, with 0.577 s on both sides: half of the 10 s precede the detection, so the median read meets no repair. With 500 chunks, `bench links` gives 0.50 s with priority, and 1.83 s without. |
+| `ProbeTrackerTest` | Passes with its original delay of all hosts. |
+| `RepairBudgetTest` | Fails with its original bound of 5/4: 30 small repairs raise the budget from 41 to 61. That affects admission, and no guarantee. |
+| `PieceServerTest` | By reading, the old test was wrong: it tests admission, and raced with the stall timeout, which has its own tests. |
+| `MetadataIT` | By reading, the old test was wrong: it relied on detection being slower than two backups. The assertion is unchanged. |
+| `PieceStoreTest` | The kernel may evict a clean page at any time, so the old test was wrong to require 1,000 hits. Its check of a cached write was dropped too, and is not restored. |
+| `churn-long.json` | Not restored. The original runs for an hour. |
+| `emergency.json` | Not restored. It needs 1,000 machines. |
