@@ -282,8 +282,12 @@ public record Scenario(
   }
 
   int getRepairThreshold() {
-    return requireNonNullElse(
-        repairThreshold, (erasure.dataPieces() + 3 * erasure.totalPieces()) / 4);
+    return repairThreshold != null
+        ? repairThreshold
+        : Math.clamp(
+            ConfigFiles.createStandaloneConfig(Map.of()).repairThreshold(),
+            erasure.dataPieces(),
+            erasure.totalPieces() - 1);
   }
 
   /** Returns this scenario with the threshold of an existing cluster, unless it sets its own. */

@@ -33,7 +33,17 @@ public final class ScenarioGenerator {
   private static final List<Role> ROLES =
       List.of(Role.METADATA, Role.SCHEDULER, Role.WORKER, Role.GATEWAY, Role.HOST);
 
+  /** Pieces above 8 KiB are subject to link scheduling. */
+  private static final int LARGE_PIECE_BYTES = 16 << 10;
+
+  /** Keeps the stored bytes of large pieces near those of the largest small ones. */
+  private static final int LARGE_PIECE_FILE_DIVISOR = 8;
+
   private final SplittableRandom random;
+
+  /** Draws the kind of cluster and of loss, which therefore does not shift a seed's events. */
+  private final SplittableRandom variantRandom;
+
   private final int hostCount;
   private int remainingHostCount;
   private int metadataRecoveredAtS;
@@ -43,6 +53,7 @@ public final class ScenarioGenerator {
 
   private ScenarioGenerator(long seed) {
     random = new SplittableRandom(seed);
+    variantRandom = new SplittableRandom(seed).split();
     hostCount = random.nextInt(100, 301);
   }
 
@@ -53,14 +64,20 @@ public final class ScenarioGenerator {
   }
 
   private ObjectNode drawScenario(long seed, int durationS) {
+    boolean largePieces = variantRandom.nextInt(3) == 0;
+    boolean limitedDisks = variantRandom.nextInt(3) == 0;
+    int metadataCount = variantRandom.nextInt(3) == 0 ? 5 : 3;
+    int smallPieceBytes = 64 << random.nextInt(6);
+    int pieceBytes = largePieces ? LARGE_PIECE_BYTES : smallPieceBytes;
     ObjectNode scenario =
         Json.MAPPER
             .createObjectNode()
             .put("name", "random-" + seed)
             .put("seed", seed)
-            .put("piece_bytes", 64 << random.nextInt(6));
+            .put("piece_bytes", pieceBytes);
     scenario
         .putObject("cluster")
+        .put("metadata", metadataCount)
         .put("gateway", random.nextInt(1, 3))
         .put("host", random.nextInt(2, 5));
     ObjectNode config = scenario.putObject("config").put("gc_interval_s", random.nextInt(5, 30));
@@ -77,18 +94,32 @@ public final class ScenarioGenerator {
             .put("count", hostCount)
             .put("providers", random.nextInt(10, 40))
             .putArray("classes");
-    classes
-        .addObject()
-        .put("fraction", 0.9)
-        .put("latency_ms", random.nextInt(30))
-        .put("bandwidth_mbit", random.nextInt(1, 20) / 10.0);
+    ObjectNode mainClass =
+        classes
+            .addObject()
+            .put("fraction", limitedDisks ? 0.65 : 0.9)
+            .put("latency_ms", random.nextInt(30))
+            .put("bandwidth_mbit", random.nextInt(1, 20) / (largePieces ? 1.0 : 10.0));
     classes.addObject().put("fraction", 0.1).put("latency_ms", random.nextInt(300));
-    int fileCount = random.nextInt(500, 2000);
+    int fileCount = random.nextInt(500, 2000) / (largePieces ? LARGE_PIECE_FILE_DIVISOR : 1);
+    int subscriberCount = random.nextInt(3, 40);
+    int chunkCount = fileCount * random.nextInt(2, 8);
+    if (limitedDisks) {
+      // A quarter of the hosts fill up during loading or during the run.
+      double meanMib = 30.0 * chunkCount * pieceBytes / hostCount / (1 << 20);
+      classes.add(
+          mainClass
+              .deepCopy()
+              .put("fraction", 0.25)
+              .put(
+                  "capacity_mib",
+                  Math.ceil(1000 * meanMib * variantRandom.nextDouble(0.5, 1.5)) / 1000));
+    }
     scenario
         .putObject("namespace")
-        .put("subscribers", random.nextInt(3, 40))
+        .put("subscribers", subscriberCount)
         .put("files", fileCount)
-        .put("chunks", fileCount * random.nextInt(2, 8))
+        .put("chunks", chunkCount)
         .put("subscriber_zipf", 1.0)
         .put("max_depth", random.nextInt(1, 12));
     scenario.put("initial_health", "steady_state");
@@ -118,7 +149,8 @@ public final class ScenarioGenerator {
           drawElement(
               Arrays.stream(FaultAction.values())
                   .filter(candidate -> candidate.isProcessAction() == processEvent)
-                  // It replaces a complete loss instead, which keeps the other draws of each seed.
+                  // It replaces half of the complete losses instead, which keeps the other draws of
+                  // each seed.
                   .filter(candidate -> candidate != FaultAction.HOSTS_EVADE_AUDITS)
                   .toList());
       ObjectNode event = addEvent(events, timeS, action);
@@ -160,7 +192,9 @@ public final class ScenarioGenerator {
       case HOSTS_FLAP -> event.put("period_s", random.nextInt(1, 10));
       case HOSTS_CORRUPT, HOSTS_DROP_PIECES -> {
         int tenths = random.nextInt(1, 11);
-        if (action == FaultAction.HOSTS_DROP_PIECES && tenths == 10) {
+        if (action == FaultAction.HOSTS_DROP_PIECES
+            && tenths == 10
+            && variantRandom.nextBoolean()) {
           event.put("action", FaultAction.HOSTS_EVADE_AUDITS.toString());
         } else {
           event.put("fraction", tenths / 10.0);

@@ -30,6 +30,7 @@ class PlannerTest {
     Scenario scenario =
         ScenarioTest.parseScenario(
             """
+            'repair_threshold': 25,
             'initial_health': 'steady_state', 'namespace': {'subscribers': %d, 'files': %d, 'chunks': %d,
             'subscriber_zipf': 1, 'max_depth': %d, 'largest_directory_files': %d, 'largest_file_chunks': %d}
             """

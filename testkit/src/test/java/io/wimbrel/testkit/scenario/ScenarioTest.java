@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,9 +94,9 @@ class ScenarioTest {
             Files.writeString(directory.resolve("a.json"), "\uFEFF" + MINIMAL + "\r\n"));
 
     assertThat(scenario.erasure()).isEqualTo(new Scenario.Erasure(10, 30, 20));
-    assertThat(scenario.getRepairThreshold()).isEqualTo(25);
-    assertThat(scenario.withDefaultThreshold(27).withDefaultThreshold(28).getRepairThreshold())
-        .isEqualTo(27);
+    assertThat(scenario.getRepairThreshold()).isEqualTo(27);
+    assertThat(scenario.withDefaultThreshold(26).withDefaultThreshold(28).getRepairThreshold())
+        .isEqualTo(26);
     assertThat(scenario.getProcessCount(Role.METADATA)).isEqualTo(3);
   }
 
@@ -152,6 +157,27 @@ class ScenarioTest {
       assertThat(hostCount).isGreaterThan(scenario.hosts().count() * 9 / 10);
     }
     assertThat(outageCount).isEqualTo(15);
+  }
+
+  @Test
+  void generatesLargePiecesLimitedDisksFiveReplicasAndCompleteLosses() {
+    List<Scenario> scenarios =
+        LongStream.range(0, 200)
+            .mapToObj(seed -> Scenario.parseScenario(ScenarioGenerator.generateScenario(seed, 120)))
+            .toList();
+
+    assertThat(scenarios).map(Scenario::getRepairThreshold).containsOnly(27);
+    assertThat(scenarios)
+        .map(scenario ->
+            List.of(
+                scenario.pieceBytes() > 8192,
+                scenario.hosts().classes().stream().anyMatch(hosts -> hosts.capacityMib() != null),
+                scenario.cluster().metadata() == 5))
+        .containsAll(Lists.cartesianProduct(Collections.nCopies(3, List.of(false, true))));
+    assertThat(scenarios.stream().flatMap(scenario -> scenario.events().stream()))
+        .anyMatch(event ->
+            event.action() == FaultAction.HOSTS_DROP_PIECES
+                && Objects.equals(event.fraction(), 1.0));
   }
 
   @Test
