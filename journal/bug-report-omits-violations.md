@@ -18,4 +18,4 @@ A failed run's report can grow by about 30 MB per kind of violation.
 
 ## Test
 
-`FindingsTest`. Both tests fail with the old limit of five.
+`FindingsTest`. It requires 1,000 violations of one kind in the list. It was not run against the old code.
