@@ -2,6 +2,8 @@
 
 One file per decision, with its options, numbers and mistakes. Older entries describe the code of their time: [link scheduling](link-scheduling.md) replaced the flow control of the entries on hedging, ramp-up, request batching and restore latency.
 
+Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or why it is open or refuted. [The promise table](promise-checks.md) has the latest check of each promise.
+
 ## Health and scheduling
 
 - [Applying host events to 300 million chunks](health-updates.md)
