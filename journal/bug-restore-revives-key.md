@@ -10,7 +10,16 @@ Stop one of three nodes, rotate a key, and restore on that node: the old key was
 
 ## Fix
 
-A restore or recovery asks every other member for its key records, and takes the newest of each subscriber. A restore creates its groups only once all nodes run, so all are asked. A revocation is acknowledged only after a majority has synced it.
+A restore or recovery asks every other member for its key records, and takes the newest of each subscriber. A restore creates its groups only once all nodes run, and waits, with an alert, until all have answered. A revocation is acknowledged only after a majority of the reachable nodes has synced it.
+
+## Mistakes in the first fix
+
+The tester of this fix (a model) found both.
+
+- It required a majority of all members. After a recovery from one node of three, `rotate-key` then revoked the key and returned none, which locked the subscriber out.
+- It went on when a node failed to send its records, which could revive a key that only that node knew.
+
+`stoppedNodesPreventRestoreButNoRevocation` covers both; it was written after their correction.
 
 ## Rejected
 
@@ -23,8 +32,8 @@ If every directory that holds a revocation is lost or unreachable, the remaining
 
 ## Cost
 
-A rotation reports an error if a majority of nodes cannot write to `backup_directory`; the key is revoked all the same. A recovery waits up to 10 s for a silent node.
+A rotation reports an error if half of the reachable nodes cannot write to `backup_directory`; the key is revoked all the same. A recovery waits up to 10 s for a silent node.
 
 ## Test
 
-`PrivateKeyDirectoriesTest`, on three real metadata nodes. Both tests failed without the fix: the first with the revoked key, the second with an acknowledgement.
+`PrivateKeyDirectoriesTest`, on three real metadata nodes. Its first two tests failed without the fix: the first with the revoked key, the second with an acknowledgement.

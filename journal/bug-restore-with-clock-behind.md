@@ -10,7 +10,9 @@ A restore set every log index to the wall-clock time. If the clock was behind an
 
 ## Fix
 
-The counters in `backup_directory/keys` include the higher of the cluster group's log index and the clock, rounded up to 10 s. The clock stands for the shards, whose indexes a recovery derives from it. `metadata restore` and `metadata recover` start above that. Refusing to restore with such a clock was rejected: after a clock that had been years ahead, no restore would be possible.
+The counters in `backup_directory/keys` include the higher of the cluster group's log index and the clock of 10 to 20 s ago. The clock stands for the shards, whose indexes a recovery derives from it. `metadata restore` and `metadata recover` start above that. Refusing to restore with such a clock was rejected: after a clock that had been years ahead, no restore would be possible.
+
+The first version rounded the clock up. Its tester (a model) saw from the code that a correct clock then looked as if it were behind, so a recovery could jump an hour ahead, and a later one without that record would rank below it.
 
 ## Test
 

@@ -42,8 +42,11 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The recorded log index is rounded up to this, which is 10 s of the clock. */
-  private static final long LOG_INDEX_STEP = 10_000_000;
+  /** The recorded log index is rounded up to this. */
+  private static final long LOG_INDEX_STEP = 100_000;
+
+  /** The recorded clock lags by one to two steps, so that a correct clock is never behind it. */
+  private static final long CLOCK_STEP_MICROS = 10_000_000;
 
   private final NodeContext context;
   private final AlertRegistry alerts;
@@ -61,27 +64,25 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   /**
    * Blocks until subscriber, whose previous key pair is revoked, is synced here and on every other
-   * member that can store it. Throws unless those are a majority. The members need not share their
-   * backup_directory.
+   * member that can store it. Throws unless those are a majority of the reachable ones. The members
+   * need not share their backup_directory.
    */
   public void recordRevocation(Subscriber subscriber) {
-    List<Endpoint> peers = listPeers();
-    int copyCount =
-        1
-            + NodeResponses.callNodes(
-                    context.transport(),
-                    peers,
-                    KeyBackupServiceGrpc.getWriteSubscriberMethod(),
-                    subscriber,
-                    PEER_TIMEOUT)
-                .responses()
-                .size();
+    NodeResponses<Empty> peers =
+        NodeResponses.callNodes(
+            context.transport(),
+            listPeers(),
+            KeyBackupServiceGrpc.getWriteSubscriberMethod(),
+            subscriber,
+            PEER_TIMEOUT);
     writeLocally(subscriber);
-    if (2 * copyCount <= peers.size() + 1) {
+    int copyCount = 1 + peers.responses().size();
+    int failureCount = peers.failedNodes().size();
+    if (copyCount <= failureCount) {
       throw createRevocationFailure(
           subscriber,
           "only %d of %d metadata nodes stored the revocation in backup_directory"
-              .formatted(copyCount, peers.size() + 1));
+              .formatted(copyCount, copyCount + failureCount));
     }
   }
 
@@ -113,15 +114,16 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   /**
    * Adds to the records of a restored or recovered cluster group the later revocations and ids that
-   * any reachable member has stored.
+   * any reachable member has stored. A restore, during which all members run, throws unless all
+   * answer.
    */
   public IssuedRecords addLostChanges(IssuedRecords issued) {
     long knownVersion = issued.counters().logIndex();
     KeyDirectory restored =
         MetadataRestore.getSeedKeys(context.dataDirectory(), context.credentials().getMasterKey());
+    boolean restoring = Files.exists(restored.getPath());
     List<KeyRecords> sources = new ArrayList<>();
-    sources.add(
-        (Files.exists(restored.getPath()) ? restored : directory).readRecords(knownVersion));
+    sources.add((restoring ? restored : directory).readRecords(knownVersion));
     List<Endpoint> peers = listPeers();
     Map<Endpoint, KeyRecords> responses =
         NodeResponses.callNodes(
@@ -131,6 +133,11 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
                 KeyRecordsRequest.newBuilder().setKnownVersion(knownVersion).build(),
                 READ_TIMEOUT)
             .responses();
+    if (restoring && responses.size() < peers.size()) {
+      throw new IllegalStateException(
+          "a restore needs the key records of all of %s, but only %s sent them; check that the others run this build and can read backup_directory"
+              .formatted(peers, responses.keySet()));
+    }
     LOGGER.info("Of the other nodes {}, {} sent their key records", peers, responses.keySet());
     sources.addAll(responses.values());
     return KeyDirectory.mergeRecords(issued, sources);
@@ -178,13 +185,14 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   /** The clock bounds the log indexes of the shards, which a recovery derives from it. */
   private void updateCounters(Counters issued) throws IOException {
-    long logIndex =
-        Math.max(issued.logIndex(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+    long clockIndex = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     var counters =
         new Counters(
             issued.nextHostId(),
             issued.nextSubscriberId(),
-            Math.ceilDiv(logIndex, LOG_INDEX_STEP) * LOG_INDEX_STEP);
+            Math.max(
+                Math.ceilDiv(issued.logIndex(), LOG_INDEX_STEP) * LOG_INDEX_STEP,
+                (clockIndex / CLOCK_STEP_MICROS - 1) * CLOCK_STEP_MICROS));
     if (!counters.equals(writtenCounters)) {
       directory.writeCounters(context.listenAddress().toString().replace(':', '-'), counters);
       writtenCounters = counters;

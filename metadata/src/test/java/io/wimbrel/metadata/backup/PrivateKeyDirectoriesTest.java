@@ -6,15 +6,18 @@ import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMe
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -72,6 +75,28 @@ class PrivateKeyDirectoriesTest {
     nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber("acme"));
 
     assertThatThrownBy(this::rotateKey).hasMessageContaining("only 1 of 3 metadata nodes");
+  }
+
+  @Test
+  void stoppedNodesPreventRestoreButNoRevocation() throws IOException {
+    try (NodeContext context = nodes.openContext(0, nodes.getClient().config())) {
+      var keys = new KeyBackup(context, new AlertRegistry());
+      Subscriber rotated = Secrets.generateSubscriber("acme").toBuilder().setVersion(2).build();
+      var issued =
+          new IssuedRecords(
+              List.of(rotated.toBuilder().setVersion(1).setAccessKeyId("revoked").build()),
+              IssuedRecords.Counters.ZERO);
+
+      keys.recordRevocation(rotated);
+
+      assertThat(keys.addLostChanges(issued).subscribers())
+          .extracting(Subscriber::getAccessKeyId)
+          .containsExactly(rotated.getAccessKeyId());
+      Files.createDirectories(
+          MetadataRestore.getSeedKeys(context.dataDirectory(), new byte[0]).getPath());
+      assertThatThrownBy(() -> keys.addLostChanges(issued))
+          .hasMessageContaining("a restore needs the key records of all");
+    }
   }
 
   private Subscriber rotateKey() {

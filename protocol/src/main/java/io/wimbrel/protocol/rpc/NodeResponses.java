@@ -22,9 +22,13 @@ import java.util.concurrent.CompletableFuture;
  * @param responses in the order in which the nodes were listed
  * @param timedOutNodes the nodes that neither answered nor refused the connection
  * @param refusingNodes the nodes whose machine refused the connection, because no process listens
+ * @param failedNodes the nodes that answered with an error other than UNAVAILABLE
  */
 public record NodeResponses<R>(
-    Map<Endpoint, R> responses, Set<Endpoint> timedOutNodes, Set<Endpoint> refusingNodes) {
+    Map<Endpoint, R> responses,
+    Set<Endpoint> timedOutNodes,
+    Set<Endpoint> refusingNodes,
+    Set<Endpoint> failedNodes) {
   /** Calls the nodes in parallel, and blocks until every call has ended. */
   public static <Q, R> NodeResponses<R> callNodes(
       RpcTransport transport,
@@ -49,7 +53,9 @@ public record NodeResponses<R>(
           Rpcs.callUnary(
               transport.getChannel(node, Role.METADATA), method, request, timeout, options));
     }
-    var result = new NodeResponses<R>(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
+    var result =
+        new NodeResponses<R>(
+            new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     calls.forEach((node, call) -> {
       try {
         result.responses.put(node, Rpcs.await(call));
@@ -59,6 +65,8 @@ public record NodeResponses<R>(
         } else if (e.getStatus().getCause() instanceof ConnectException cause
             && !(cause instanceof ConnectTimeoutException)) {
           result.refusingNodes.add(node);
+        } else if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+          result.failedNodes.add(node);
         }
       }
     });
