@@ -74,8 +74,7 @@ class ProbeTrackerTest {
 
   @Test
   void shortDelayBeforeAnOutageDoesNotPostponeItsDetection() {
-    // Only hosts that stay online are delayed, because a delay raises a host's suspicion time.
-    latencyMs = hostId -> hostId % 12 == 0 ? 20 : 400;
+    latencyMs = _ -> 400;
     advanceTime(100);
     latencyMs = _ -> 20;
     advanceTime(500);
