@@ -24,4 +24,4 @@ One unsynced write of 8 bytes per batch of entries, and one sync per truncation.
 
 ## Tests
 
-`RaftLogStorageTest.remembersLostEntriesUntilTheDamageIsCleared`, `GroupRecoveryTest.damagedLogsOfMajorityWaitForRecovery` and `RaftRuntimeTest.oneDamagedLogCatchesUp`.
+`RaftLogStorageTest.remembersLostEntriesUntilTheDamageIsCleared`, `GroupRecoveryTest.damagedLogsOfMajorityWaitForRecovery` and `RaftRuntimeTest.oneDamagedLogCatchesUp`. Each failed with the detection disabled. In the rerun on real processes, the shard waited until `metadata recover`. The five keys were still gone, because both of their copies were damaged.

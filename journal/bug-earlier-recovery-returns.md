@@ -28,4 +28,8 @@ An interrupted recovery must be repeated.
 
 ## Tests
 
-`GroupRecoveryTest`: `interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery` and `rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt`.
+`GroupRecoveryTest`: `interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery` and `rebuiltReplicaDoesNotOverwriteVotersThatWentOnWithoutIt`. Both failed with the fixes disabled. The original scripts were not rerun; the tester of the restore fixes (a model) saw a stale survivor rejoin without loss.
+
+## A fault in the first fix
+
+That tester also found that the outdated replica waited for a leader, while the later sole voter, if it restarted, waited for that replica. An open sole voter with a longer log now also causes the deletion. The first test's second case failed without that. `metadata status --wait-s` no longer ignores a retired replica, which may be about to rejoin; that has no test.

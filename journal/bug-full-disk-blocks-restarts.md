@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`RaftRuntimeTest.peerThatCannotStoreTheFenceDoesNotBlockRestarts`.
+`RaftRuntimeTest.peerThatCannotStoreTheFenceDoesNotBlockRestarts`. It failed without the fix. The tester's script was not rerun.

@@ -10,7 +10,7 @@ A restored or recovered group starts at the wall-clock time, in milliseconds as 
 
 ## Fix
 
-Term and index come from one time. If the clock is not ahead of every known value, that time is the highest known value plus an hour, which is 3.6 billion entries. The known values are the group's terms and indexes, and:
+Term and index come from one time. If the clock is behind a known value, that time is the highest known value plus an hour, which is 3.6 billion entries. The known values are the group's terms and indexes, and:
 
 - for a recovery, the positions and fences of all other groups and the placement version, because a survivor may have missed an earlier recovery;
 - for a restore, a floor that the command stores beside the seed.
@@ -23,4 +23,4 @@ None.
 
 ## Tests
 
-`GroupRebuilderTest`, and `GroupRecoveryTest.seededNodeCreatesGroupFromItsSnapshot`.
+`GroupRebuilderTest`, and `GroupRecoveryTest.seededNodeCreatesGroupFromItsSnapshot`. Both failed with the earlier formula. A floor up to 15 s ahead of the clock causes no jump, because the recorded floor is rounded up by 10 s; the tester of the restore fixes (a model) saw by reading that a needless jump could put a later recovery below an earlier one. No run set a real clock back.

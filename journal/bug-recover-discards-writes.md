@@ -27,4 +27,4 @@ Scripts that recover with stopped nodes need the option. An interrupted recovery
 
 ## Tests
 
-`GroupRecoveryTest`: `recoveryKeepsWritesOfFailedReplicas`, `replicasThatReturnAfterRecoveryDiscardDivergentEntries` and `recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor`.
+`GroupRecoveryTest`: `recoveryKeepsWritesOfFailedReplicas`, `replicasThatReturnAfterRecoveryDiscardDivergentEntries` and `recoveryFencesRunningReplicasBeforeItChoosesTheSurvivor`. Each failed with the fixes disabled. On real processes with two paused nodes, the previous build lost 5 of 5 PUTs; now the command refuses, and all 5 read back. The variant with failed replicas ran only as a test.

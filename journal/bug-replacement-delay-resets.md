@@ -18,4 +18,4 @@ One small request per follower and node every 10 s.
 
 ## Test
 
-`DeadNodeIT.replacementDelaySpansLeaderChanges`. `DeadNodeTrackerTest` lost its assertion that a leader change restarts the delay.
+`DeadNodeIT.replacementDelaySpansLeaderChanges`. `DeadNodeTrackerTest` lost its assertion that a leader change restarts the delay. The first version of the new test passed without the fix, because it could start from a placement of version 0. The corrected one failed without the fix.

@@ -22,4 +22,4 @@ An error that repeats is retried every 10 s, and each retry of a shard may rebui
 
 ## Tests
 
-`LocalGroupsIT`. `RaftRuntimeTest.uncheckedSnapshotErrorRequiresNewStateMachine` replaces a test that required the alert to ask for a restart.
+`LocalGroupsIT`. `RaftRuntimeTest.uncheckedSnapshotErrorRequiresNewStateMachine` replaces a test that required the alert to ask for a restart. Both failed with the reopening disabled. Filling a real disk during a backup hit only the error that was already retried, in both builds, so the permanent failure was shown by tests alone. The two smaller fixes have no test.

@@ -33,4 +33,4 @@ Two changes of voters per restart of a node in a group of three. If a removed no
 
 ## Tests
 
-`RaftRuntimeTest.twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk`, `DeadNodeIT` with three nodes, and `OldDiskModelTest`.
+`RaftRuntimeTest.twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk`, `DeadNodeIT` with three nodes, and `OldDiskModelTest`. The first two failed with the removal disabled. In the rerun on real processes, a GET succeeded 7.8 s after the restart.

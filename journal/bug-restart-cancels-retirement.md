@@ -24,4 +24,4 @@ A node that was added and retired by commands cannot be added again by an edit u
 
 ## Test
 
-`MembershipFileTest`.
+`MembershipFileTest`. Its two cases of recorded changes failed without the fix. The command's final check has no test, and the tester's script was not rerun.

@@ -18,4 +18,4 @@ None while leaders answer within 3.3 s.
 
 ## Test
 
-`MetadataClientTest.leaderThatIsSlowerThanTheFirstAttemptAnswersALaterOne`.
+`MetadataClientTest.leaderThatIsSlowerThanTheFirstAttemptAnswersALaterOne`. It failed without the fix. The overloaded soak was not rerun.

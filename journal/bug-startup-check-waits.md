@@ -18,4 +18,4 @@ A restarted replica that cannot reach a working leader stays `waiting`, with an 
 
 ## Tests
 
-`OldDiskModelTest.keepsEveryCommittedEntry` requires starts during a change. `RaftRuntimeTest.leaderThatMissesStartupCheckLeadsOnlyInLaterTerm` now requires that the leader stays, and then sends the suspensions itself. `replacesStoppedVoterWithAnotherNode` brings the replaced node back.
+`OldDiskModelTest.keepsEveryCommittedEntry` requires starts during a change. `RaftRuntimeTest.leaderThatMissesStartupCheckLeadsOnlyInLaterTerm` now requires that the leader stays, and then sends the suspensions itself. `replacesStoppedVoterWithAnotherNode` brings the replaced node back. Each failed with the fixes disabled. None of the three was rerun on real processes.

@@ -32,6 +32,9 @@ final class GroupRebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupRebuilder.class);
   private static final Duration MIN_INCREASE = Duration.ofSeconds(1);
 
+  /** A recorded floor is rounded up, so it may be ahead of a correct clock. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(15);
+
   /** As indexes, 3.6 billion entries that only lost logs may hold. */
   private static final Duration INCREASE_WITHOUT_CLOCK = Duration.ofHours(1);
 
@@ -45,8 +48,8 @@ final class GroupRebuilder {
   static LogPosition choosePosition(long knownTerm, long knownIndex, long nowMs) {
     long knownMs = Math.max(knownTerm, TimeUnit.MICROSECONDS.toMillis(knownIndex));
     long timeMs =
-        nowMs > knownMs + MIN_INCREASE.toMillis()
-            ? nowMs
+        nowMs + CLOCK_TOLERANCE.toMillis() > knownMs
+            ? Math.max(nowMs, knownMs + MIN_INCREASE.toMillis())
             : knownMs + INCREASE_WITHOUT_CLOCK.toMillis();
     return ReplicaStatuses.createPosition(timeMs, TimeUnit.MILLISECONDS.toMicros(timeMs));
   }

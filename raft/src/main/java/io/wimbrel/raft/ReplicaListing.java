@@ -83,7 +83,6 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
             .collect(Collectors.toSet());
     return unreachableNodes.isEmpty()
         && replicas.stream()
-            .filter(row -> !row.phase().equals("retired"))
             .allMatch(row ->
                 isActiveVoter(row)
                     && groupsWithLeader.contains(row.groupIndex())

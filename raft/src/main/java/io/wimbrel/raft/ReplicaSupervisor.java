@@ -123,7 +123,7 @@ final class ReplicaSupervisor<R> {
     } else if (outdatedStatus != null) {
       // It must not start again: each start extends its log, until that would seem current.
       if (StartupRules.isOutdatedSoleVoter(
-          outdatedStatus, queryNodes(listKnownNodes()).listLeaders())) {
+          outdatedStatus, StartupRules.listSuccessors(queryNodes(listKnownNodes())))) {
         retireReplica("is an outdated copy");
       }
       return group.settings().restartDelay();

@@ -164,6 +164,19 @@ final class StartupRules {
     return survey.listLeaders().stream().filter(leader -> leader.getTerm() < logTerm).findFirst();
   }
 
+  /**
+   * Returns the replicas that can refill an outdated one: leaders, and sole voters, whose startup
+   * check waits until the outdated replica is replaced.
+   */
+  static List<ReplicaStatus> listSuccessors(GroupSurvey survey) {
+    List<ReplicaStatus> leaders = survey.listLeaders();
+    return survey.listOpenReplicas().stream()
+        .filter(replica ->
+            leaders.contains(replica)
+                || replica.getVoterIdsList().equals(List.of(replica.getReplicaId())))
+        .toList();
+  }
+
   /** Returns whether replica takes itself for the only voter although a longer log has others. */
   static boolean isOutdatedSoleVoter(ReplicaStatus replica, Collection<ReplicaStatus> peers) {
     long lastIndex = replica.getLastPosition().getIndex();

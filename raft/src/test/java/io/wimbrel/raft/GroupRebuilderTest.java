@@ -15,6 +15,12 @@ class GroupRebuilderTest {
   }
 
   @Test
+  void floorThatWasRoundedUpKeepsThePositionNearTheClock() {
+    assertThat(GroupRebuilder.choosePosition(0, (NOW_MS + 10_000) * 1000, NOW_MS).getTerm())
+        .isEqualTo(NOW_MS + 11_000);
+  }
+
+  @Test
   void positionExceedsLostLogsWhileTheClockIsBehind() {
     LogPosition earlier = GroupRebuilder.choosePosition(0, 0, NOW_MS);
     // A backup holds an index but no term.

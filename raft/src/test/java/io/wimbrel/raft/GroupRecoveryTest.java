@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupRecoveryTest extends GroupTestBase {
   @Test
@@ -146,8 +148,9 @@ class GroupRecoveryTest extends GroupTestBase {
     assertThat(group.awaitConvergence()).containsExactly("first");
   }
 
-  @Test
-  void interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedRebuildOfSoleSurvivorYieldsToLaterRecovery(boolean laterSurvivorRestarts) {
     startGroup();
     ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
     group.stopNodes(0, 1, 2);
@@ -162,6 +165,10 @@ class GroupRecoveryTest extends GroupTestBase {
     group.startNodes(0);
     waitUntilAsserted(() -> assertThat(recoverGroup(0, true).outcome()).isEqualTo(Outcome.REBUILT));
     group.writeValue("second");
+    if (laterSurvivorRestarts) {
+      group.stopNodes(0);
+      group.startNodes(0);
+    }
     group.startNodes(2);
     waitUntilAsserted(() -> assertThat(group.getMember(2).runtime().isRetired(0)).isTrue());
     group.stopNodes(2);

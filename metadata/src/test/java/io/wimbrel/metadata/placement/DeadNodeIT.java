@@ -72,7 +72,15 @@ class DeadNodeIT {
       NodeContext client = nodes.getClient();
       awaitVoters(client, 3, 3);
       Endpoint deadNode = client.config().metadataNodes().get(1);
-      PlacementRecord placement = client.metadata().getPlacement().toRecord();
+      // With version 0, the balancer below would copy the plan of the nodes' own balancer.
+      PlacementRecord placement =
+          await()
+              .dontCatchUncaughtExceptions()
+              .atMost(Duration.ofMinutes(2))
+              .until(
+                  client.metadata().getPlacementCache()::refreshPlacement,
+                  current -> current.version() > 0)
+              .toRecord();
       nodes.stopNode(1);
 
       // A second balancer, whose replica loses the leadership after every step.
