@@ -27,6 +27,10 @@ Let A and C fail together, and C return. B cannot distinguish that from a histor
 
 A marker in `/dev/shm` could prove that a disk is current after a process restart. It was rejected: it does not survive a reboot, and a stale marker vouches for an old disk when a node returns to an earlier machine.
 
+## A fault in the first fix
+
+`MetadataMembershipIT` failed once. It restarts each node as soon as every replica is `active`, and then stops a fourth for good. A restarted replica was active but not yet a voter again, so its group depended on the stopped node. An active replica that does not vote is now listed as `changing`.
+
 ## Cost
 
 Two changes of voters per restart of a node in a group of three. If a removed node returns and another fails before it has been added again, the group waits for that other node.

@@ -94,6 +94,14 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     return row.phase().equals("active") && !row.role().equals("non-voter");
   }
 
+  /** A replica that is being added does not count until that change has ended. */
+  private static boolean isVoter(ReplicaStatus source, String replicaId) {
+    return (source.getOldVoterIdsCount() > 0
+            ? source.getOldVoterIdsList()
+            : source.getVoterIdsList())
+        .contains(replicaId);
+  }
+
   private static Row createRow(Endpoint node, ReplicaStatus status, ReplicaStatus mostAdvanced) {
     String role = "unknown";
     if (status.getLeader()) {
@@ -101,10 +109,14 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     } else if (ReplicaStatuses.isLogOpen(status)) {
       boolean voter =
           Stream.of(status, mostAdvanced)
-              .allMatch(source -> source.getVoterIdsList().contains(status.getReplicaId()));
+              .allMatch(source -> isVoter(source, status.getReplicaId()));
       role = voter ? "follower" : "non-voter";
     }
-    String phase = status.getPhase().name().toLowerCase(Locale.ROOT);
+    // Scripts restart the next node once every replica is active, which must imply that it votes.
+    String phase =
+        status.getPhase() == ReplicaStatus.Phase.ACTIVE && role.equals("non-voter")
+            ? "changing"
+            : status.getPhase().name().toLowerCase(Locale.ROOT);
     return new Row(
         status.getGroupIndex(),
         status.getGroupName(),

@@ -335,7 +335,13 @@ class RaftRuntimeTest extends GroupTestBase {
     group.startNodes(1);
     group.writeValue("after the restart");
 
+    group.isolateNode(0);
     group.startNodes(0);
+    waitUntilAsserted(() ->
+        assertThat(ReplicaListing.queryReplicas(group.getMember(1).context()).replicas())
+            .extracting(ReplicaListing.Row::phase)
+            .containsExactly("changing", "active", "active"));
+    group.reconnectNode(0);
     assertThat(group.awaitConvergence())
         .containsExactly("first", "without node 0", "after the restart");
   }
