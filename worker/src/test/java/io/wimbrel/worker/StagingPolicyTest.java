@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.transfer.Staging;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StagingPolicyTest {
   private static final int ACTIVE_COUNT = 100;
@@ -44,6 +46,20 @@ class StagingPolicyTest {
   @CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})
   void stagesRepairsAndLeavesMetadataReadsForFaults(
       double backlogProbability, double failureProbability) {
+    runRepairs(backlogProbability, failureProbability);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The read budget keeps more slack for faults, so fewer repairs are staged",
+      withExceptions = AssertionError.class)
+  void spendsThreeReadsPerRepairOnStaging() {
+    assertThat(List.of(runRepairs(0, 0), runRepairs(0.5, 0), runRepairs(1, 0), runRepairs(1, 0.3)))
+        .allMatch(readCount -> readCount >= 3000);
+  }
+
+  /** Checks the bounds during 1,000 repairs, and returns their reads. */
+  private static int runRepairs(double backlogProbability, double failureProbability) {
     var reads = new ReadBudget();
     var policy = new StagingPolicy(reads);
     var random = new Random(1);
@@ -67,5 +83,6 @@ class StagingPolicyTest {
       }
     }
     assertThat(stagedCount).isGreaterThanOrEqualTo(300);
+    return readCount;
   }
 }

@@ -3,12 +3,12 @@ package io.wimbrel.admin.control;
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.admin.query.ImpactQuery;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -152,7 +152,8 @@ public final class HostControl {
                   .formatted(impact.pieces(), impact.certainty().formatReasons()))
           .asRuntimeException();
     }
-    if (impact.pieces() > 0) {
+    if (impact.pieces() > 0
+        && access.getLastSnapshot().getFeatureLevel() >= FeatureLevels.LEVEL_3) {
       requireVerifiedRemainder(access, hostIds);
     }
   }
@@ -160,19 +161,12 @@ public final class HostControl {
   /** Throws if the chunks would stay safe without hostIds only thanks to unverified hosts. */
   private static void requireVerifiedRemainder(ClusterAccess access, Set<Integer> hostIds) {
     Set<Integer> excludedIds = new TreeSet<>(hostIds);
-    try {
-      access
-          .callAllShards(
-              MaintenanceServiceGrpc.getListUnverifiedHostsMethod(),
-              ClusterAccess::createShardRequest,
-              QUERY_TIMEOUT)
-          .forEach(hosts -> excludedIds.addAll(hosts.getHostIdsList()));
-    } catch (StatusRuntimeException e) {
-      // During a rolling upgrade a leader may not offer the call.
-      if (e.getStatus().getCode() != Status.Code.UNIMPLEMENTED) {
-        throw e;
-      }
-    }
+    access
+        .callAllShards(
+            MaintenanceServiceGrpc.getListUnverifiedHostsMethod(),
+            ClusterAccess::createShardRequest,
+            QUERY_TIMEOUT)
+        .forEach(hosts -> excludedIds.addAll(hosts.getHostIdsList()));
     if (excludedIds.equals(hostIds)) {
       return;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LinkSimulationTest {
   @TempDir Path directory;
@@ -19,6 +20,16 @@ class LinkSimulationTest {
     // New workers have earned no metadata reads, so they begin with a few repairs each.
     assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 2.5 * result.limitS());
     assertThat(result.readP99S()).isLessThan(withoutPriority.readP99S());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "New workers have earned no metadata reads, so they begin with a few repairs each",
+      withExceptions = AssertionError.class)
+  void newWorkersSaturateTheLinks() {
+    LinkSimulationResult result = runOutage(Ablation.NONE, "first");
+
+    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
   }
 
   @Test
