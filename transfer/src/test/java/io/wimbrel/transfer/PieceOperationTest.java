@@ -33,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs operations directly, on the system clock plus an offset. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -60,6 +61,30 @@ class PieceOperationTest implements TaskTimer {
     assertThat(download.join().sufficient()).isFalse();
     assertThat(download.join().transportErrorMask()).isOne();
     assertThat(fixture.hosts.pendingTransfers).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A source without an alternative is awaited for 5 minutes plus 1 s per kB",
+      withExceptions = AssertionError.class)
+  void failsWithinTwoMinutesIfARequiredSourceDeliversOneByte() {
+    ChunkRecord record = fixture.writeChunk(TransferFixture.createPlaintext(2_000_000));
+    fixture.injectFault(record, 0, 1, Fault.STALLED);
+    fixture.injectFault(record, 10, 30, Fault.MISSING);
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = 1;
+    CompletableFuture<PieceDownload.Result> download = startDownload(record, 10);
+
+    clockOffsetSeconds = 120;
+
+    try {
+      assertThat(download).as("download after 120 s").succeedsWithin(Duration.ofSeconds(2));
+    } finally {
+      // The total timeout ends the download and its timer.
+      clockOffsetSeconds = 301;
+      download.join();
+    }
+    assertThat(download.join().sufficient()).isFalse();
   }
 
   @Test
