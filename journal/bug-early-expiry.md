@@ -1,6 +1,6 @@
 # Early expiry deleted a chunk's only pieces, and those of backups and downloads
 
-Status: fixed
+Status: open where space cannot hold both the trash and the repairs of chunks at risk (expected failure `BackupTrashRetentionTest`), and otherwise fixed
 
 Found by reviews of the journal and of the code (models). Each case was reproduced with a real shard and real hosts in one process.
 

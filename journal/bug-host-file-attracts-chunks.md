@@ -1,6 +1,6 @@
 # One machine could attract whole chunks through its own host list
 
-Status: fixed
+Status: open where a machine has many addresses (expected failure `MultiAddressPlacementTest`), and otherwise fixed
 
 Found by a review of the code (a model).
 

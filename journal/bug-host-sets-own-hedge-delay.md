@@ -1,6 +1,6 @@
 # A host decided how long a transfer waited for it
 
-Status: fixed
+Status: open where the transfer needs that one host (expected failure `PieceOperationTest.failsWithinTwoMinutesIfARequiredSourceDeliversOneByte`), and otherwise fixed
 
 Found by a review of the code (a model).
 

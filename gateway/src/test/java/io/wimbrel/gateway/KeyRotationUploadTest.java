@@ -11,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The subscriber's key is rotated between the two chunks of a PUT. */
 class KeyRotationUploadTest {
@@ -37,9 +36,6 @@ class KeyRotationUploadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The check of the rotated key also rejects the abort of the hidden upload",
-      withExceptions = AssertionError.class)
   void abortsTheHiddenUploadOfTheFailedPut() {
     assertThat(gateway.namespace.getOpenUploadCount())
         .as("open uploads after the calls %s", gateway.namespace.getCalledMethods())

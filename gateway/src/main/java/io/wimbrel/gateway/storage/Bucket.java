@@ -42,7 +42,10 @@ public final class Bucket {
   private final Subscriber subscriber;
   private final Consumer<Subscriber> keyCheck;
 
-  /** keyCheck precedes every write, because a client can delay its body beyond a revocation. */
+  /**
+   * keyCheck precedes every write that saves data, because a client can delay its body beyond a
+   * revocation.
+   */
   public Bucket(
       ShardCaller shards,
       WriteEpochCache epochs,
@@ -186,8 +189,15 @@ public final class Bucket {
             .build());
   }
 
+  /** Skips keyCheck, so that a PUT that a revocation ended can remove its hidden upload. */
   public void abortUpload(String key, String uploadId) {
-    callShard(NamespaceServiceGrpc.getAbortUploadMethod(), createUploadRequest(key, uploadId));
+    callShard(
+        NamespaceServiceGrpc.getAbortUploadMethod(),
+        UploadRequest.newBuilder()
+            .setHeader(createIdentifiedHeader(getWriteEpoch()))
+            .setKey(key)
+            .setUploadId(uploadId)
+            .build());
   }
 
   private UploadRequest createUploadRequest(String key, String uploadId) {
@@ -207,6 +217,10 @@ public final class Bucket {
   private RequestHeader.Builder createWriteHeader() {
     WriteEpoch epoch = getWriteEpoch();
     keyCheck.accept(subscriber);
+    return createIdentifiedHeader(epoch);
+  }
+
+  private RequestHeader.Builder createIdentifiedHeader(WriteEpoch epoch) {
     RequestHeader.Builder header = createReadHeader().setRequestId(Rpcs.newRequestId());
     return epoch.hasRequestCount()
         ? header.setObservedRequestCount(epoch.getRequestCount())
