@@ -4,7 +4,9 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 
 | Promise | Latest check | Build | Result |
 | --- | --- | --- | --- |
-| Durable uploads, exact and linearizable reads | Client record: 41,645 requests, two gateways, 14 kinds of fault | 905709d | Held, except for self-copies |
+| Durable uploads, exact and linearizable reads | Client record: 250 s, two gateways, 11 kinds of fault, 373 self-copies | 1571e581 | Held |
+| Rolling upgrade from 905709d; its backup restores | Tester: two upgrades under load with host kills, 11,050 requests; one restore | 1571e581 | Held; [`host remove` failed meanwhile](bug-host-remove-during-upgrade.md) |
+| No running host is marked offline | `scenarios/collapsed-links.json` | 1571e581 | Held |
 | Self-copies, listings' memory, repeated completions, XML errors | Tester's scripts | 9de10286 | Held |
 | Saved files stay readable | One-hour soak | 905709d | [Broken](bug-soak-reads-fail.md); also [under overload](bug-downloads-wait-under-overload.md) |
 | Safe replacement, priority order, queue bound | One-hour soak | 905709d | Held |
@@ -20,4 +22,4 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | `explain`, backups beside a paused node, `gc` without a shard | Tester | 905709d | Broken; regression tests |
 | `safe` with unchecked hosts; import of removed hosts | Tester | f3a5cd16 | Held |
 
-No tester has checked: the client record on the fixed code; the fixes of repair scheduling, compaction, hedging, link windows and early expiry; old metadata disks; pieces on the hosts after collection under kills; the dashboard; TLS; an upgrade between two real builds; memory bounds; 1,000 machines.
+No tester has checked: the fixes of repair scheduling, compaction, hedging, link windows and early expiry; old metadata disks; pieces on the hosts after collection under kills; the dashboard; TLS; snapshots between two builds; memory bounds; 1,000 machines.
