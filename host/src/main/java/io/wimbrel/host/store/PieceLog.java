@@ -107,7 +107,7 @@ final class PieceLog implements AutoCloseable {
   void commitBatch() throws IOException {
     buffer.writeBytes();
     if (buffer.getEndOffset() > active.length) {
-      active.getChannel().force(false);
+      syncBatch();
     }
     active.length = buffer.getEndOffset();
     rollbackNeeded = false;
@@ -144,6 +144,19 @@ final class PieceLog implements AutoCloseable {
     buffer.close();
     segments.values().forEach(Segment::release);
     segments.clear();
+  }
+
+  /**
+   * After a failed sync, the page cache keeps records that no later sync writes. They are removed
+   * at once, because a start would verify them there, and let them replace durable ones.
+   */
+  private void syncBatch() throws IOException {
+    try {
+      active.getChannel().force(false);
+    } catch (IOException e) {
+      discardBatch();
+      throw e;
+    }
   }
 
   /** If the truncation fails, the sealed length in the index excludes the torn records. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import io.wimbrel.host.store.DiskAccess;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,7 +16,7 @@ import java.util.function.Predicate;
 final class FaultyDisk implements DiskAccess, DiskObserver {
   final Map<Path, Range<Long>> unreadableRanges = new ConcurrentHashMap<>();
   final Set<Path> readFiles = ConcurrentHashMap.newKeySet();
-  final Map<Path, Long> syncedLengths = new ConcurrentHashMap<>();
+  final PageCacheModel pageCache = new PageCacheModel();
   final AtomicInteger failedWriteCount = new AtomicInteger();
   final AtomicInteger syncCount = new AtomicInteger();
   volatile Predicate<Path> unwritableFiles = _ -> false;
@@ -44,14 +43,24 @@ final class FaultyDisk implements DiskAccess, DiskObserver {
       if (unreadable != null && unreadable.isConnected(Range.closed(offset, offset + length - 1))) {
         throw new IOException("Input/output error");
       }
-    } else if ((operation == Operation.WRITE && unwritableFiles.test(path))
-        || (operation == Operation.SYNC && unsyncableFiles.test(path))) {
-      failedWriteCount.incrementAndGet();
-      throw new IOException("Input/output error");
+    } else if (operation == Operation.WRITE) {
+      if (unwritableFiles.test(path)) {
+        throw countWriteError();
+      }
+      pageCache.recordWrite(path, offset, length);
     } else if (operation == Operation.SYNC) {
+      if (unsyncableFiles.test(path)) {
+        pageCache.recordSync(path, false);
+        throw countWriteError();
+      }
       syncListener.run();
       syncCount.incrementAndGet();
-      syncedLengths.put(path, Files.size(path));
+      pageCache.recordSync(path, true);
     }
+  }
+
+  private IOException countWriteError() {
+    failedWriteCount.incrementAndGet();
+    return new IOException("Input/output error");
   }
 }
