@@ -1,7 +1,6 @@
 package io.wimbrel.host.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import io.netty.buffer.ByteBuf;
@@ -79,17 +78,20 @@ class PieceServiceTest implements FrameCodec.Listener {
 
   @Test
   void readsEvictedPagesOutsideTheEventLoop() throws IOException {
-    assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs");
+    // Other file systems may reject a direct write, or pass it through the page cache.
+    boolean canEvict = Files.getFileStore(directory).type().matches("ext4|xfs");
 
     // A miss starts read-ahead, which can finish within the same system call.
     int deferredCount = 0;
     for (int round = 0; round < 20; round++) {
       assertThat(isReadDeferred()).as("cached read is deferred").isFalse();
-      evictBlock(BLOCK_BYTES);
+      if (canEvict) {
+        evictBlock(BLOCK_BYTES);
+      }
       deferredCount += isReadDeferred() ? 1 : 0;
     }
 
-    assertThat(deferredCount).isPositive();
+    assertThat(deferredCount > 0).as("a read was deferred").isEqualTo(canEvict);
   }
 
   /** Verifies a read, and returns whether a probe overtook it while the read threads were busy. */

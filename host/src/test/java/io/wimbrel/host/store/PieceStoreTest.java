@@ -3,9 +3,7 @@ package io.wimbrel.host.store;
 import static io.wimbrel.host.store.StoreFixture.createPiece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
@@ -89,9 +87,10 @@ class PieceStoreTest {
 
   @Test
   void reportsAnUncachedWriteAsCachedOnlyAfterALoad() throws IOException {
-    assumeThat(Files.getFileStore(directory).type()).isIn("ext4", "xfs");
     fixture.writePiece(1, 1, new byte[200_000], true).join();
-    assertThat(loadSmallRange(1)).isFalse();
+    if (hasCacheControl()) {
+      assertThat(loadSmallRange(1)).isFalse();
+    }
     // Enough reads to reach the permanent mapping. The kernel may evict a page between two of them.
     int cachedCount = 0;
     for (int count = 0; count < 1000; count++) {
@@ -122,11 +121,28 @@ class PieceStoreTest {
       for (int attempt = 0; attempt < 100 && content == null; attempt++) {
         content = range.tryReadCachedBytes();
       }
-      assumeTrue(content != null, "the file system has no RWF_NOWAIT");
-      assertThat(content).isEqualTo(Arrays.copyOfRange(piece, 100, 600));
+      if (content != null || hasCacheControl()) {
+        assertThat(content).isEqualTo(Arrays.copyOfRange(piece, 100, 600));
+      }
     } finally {
       range.release();
     }
+  }
+
+  @Test
+  void reportsACachedWriteAsCached() throws IOException {
+    // The kernel may evict a page at any time.
+    int cachedCount = 0;
+    for (int chunkId = 1; chunkId <= 10; chunkId++) {
+      fixture.writePiece(chunkId, 1, new byte[200_000], false).join();
+      cachedCount += loadSmallRange(chunkId) ? 1 : 0;
+    }
+    assertThat(cachedCount).isGreaterThan(5);
+  }
+
+  /** Returns whether the file system is known to implement direct I/O and RWF_NOWAIT. */
+  private boolean hasCacheControl() throws IOException {
+    return Files.getFileStore(directory).type().matches("ext4|xfs");
   }
 
   /** Returns whether the range was expected in the page cache before it was loaded. */
