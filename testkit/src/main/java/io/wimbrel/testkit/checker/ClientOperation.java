@@ -5,6 +5,9 @@ import io.wimbrel.protocol.v1.ClientInvoked;
 
 /** An S3 request of the runner. */
 final class ClientOperation {
+  /** The time within which a fault can still fail a request: three timeouts of a metadata call. */
+  private static final long MAX_FAILURE_DELAY_NANOS = 60 * Times.SECOND;
+
   final ClientInvoked request;
   final ObjectKey key;
   final long invocationTime;
@@ -20,6 +23,11 @@ final class ClientOperation {
 
   boolean isRead() {
     return request.getOperation() == ClientInvoked.Operation.GET;
+  }
+
+  /** Returns the start of the interval in which a fault can explain a failure at failureTime. */
+  long getEarliestCauseTime(long failureTime) {
+    return Math.max(invocationTime, failureTime - MAX_FAILURE_DELAY_NANOS);
   }
 
   /** Returns the content hash that the operation wrote or read, or {@link FileVersions#ABSENT}. */

@@ -34,10 +34,11 @@ final class FailedWriteCheck implements ClientOperations.Listener {
     String gateway = operation.request.getGatewayName();
     if (operation.isRead()
         || response.getOutcome() != ClientCompleted.Outcome.FAILED
-        || !reachability.canServeReads(gateway, operation.invocationTime, time)) {
+        || reachability.explainsFailure(operation, time)) {
       return;
     }
-    long hostCount = countWritableHosts(operation.invocationTime - RECOVERY_NANOS, time);
+    long hostCount =
+        countWritableHosts(operation.getEarliestCauseTime(time) - RECOVERY_NANOS, time);
     if (operation.request.getOperation() == ClientInvoked.Operation.DELETE
         || hostCount >= model.parameters.getTotalPieces()) {
       findings.addViolation(

@@ -17,18 +17,12 @@ record InterruptedWrites(ClusterModel model, RunOutline outline) implements Even
       ChunkModel chunk = shard.chunksById.get(proposal.getChunkId());
       if (chunk != null
           && !chunk.copies.hasCopy(proposal.getHostId(), proposal.getPieceIndex())
-          && wasKilled(
-              model.getHost(proposal.getHostId()), chunk.firstWriteTime, event.timeNanos())) {
+          && outline.wasKilled(
+              model.getHost(proposal.getHostId()).processName,
+              chunk.firstWriteTime,
+              event.timeNanos())) {
         chunk.copies.addCopy(proposal.getHostId(), proposal.getPieceIndex(), 0, true);
       }
     }
-  }
-
-  private boolean wasKilled(HostModel host, long from, long to) {
-    return outline.processFaults.values().stream()
-        .anyMatch(fault ->
-            fault.description.getAction().equals("process_kill")
-                && fault.description.getProcessNamesList().contains(host.processName)
-                && fault.overlapsInterval(from, to));
   }
 }

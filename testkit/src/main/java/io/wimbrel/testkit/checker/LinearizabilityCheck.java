@@ -112,11 +112,10 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
   }
 
   private boolean wasReadable(ClientOperation read, long completionTime) {
-    return reachability.canServeReads(
-            read.request.getGatewayName(), read.invocationTime, completionTime)
+    return !reachability.explainsFailure(read, completionTime)
         && versions.listVersionsSince(read.key, read.invocationTime).stream()
             .flatMap(version -> version.chunks().stream())
-            .allMatch(chunk -> chunk.unreadableUntil < read.invocationTime);
+            .allMatch(chunk -> chunk.unreadableUntil < read.getEarliestCauseTime(completionTime));
   }
 
   private List<ClientOperation> listUnmatched(Write write) {

@@ -41,6 +41,7 @@ final class PriorityCheck implements EventHandler {
   private final Findings findings;
   private final Map<Integer, ShardContact> contacts = new HashMap<>();
   private Set<Integer> excludedShardIds = Set.of();
+  private String leadingScheduler = "";
   private long maxInversionNanos;
   private String maxInversionDescription = "";
 
@@ -66,10 +67,12 @@ final class PriorityCheck implements EventHandler {
     long time = event.timeNanos();
     long term = grants.getCurrentTerm();
     switch (event.message()) {
-      case TermStartedEvent started when started.getTerm() == term ->
-          model.listShards().forEach(shard -> getContact(shard.id).beginSilence(time));
+      case TermStartedEvent started when started.getTerm() == term -> {
+        leadingScheduler = event.process();
+        model.listShards().forEach(shard -> beginSilence(shard.id, time));
+      }
       case ShardSilentEvent silent when silent.getTerm() == term ->
-          getContact(silent.getShardId()).beginSilence(time);
+          beginSilence(silent.getShardId(), time);
       case ShardReportedEvent reported when reported.getTerm() == term -> {
         getContact(reported.getShardId()).acceptReport(reported.getReport(), time);
         checkReport(model.getShard(reported.getShardId()), reported.getReport(), time);
@@ -87,6 +90,18 @@ final class PriorityCheck implements EventHandler {
         }
       }
       default -> {}
+    }
+  }
+
+  @Override
+  public void sampleState(long time) {
+    boolean hasFault = reachability.hasControlPlaneFault(leadingScheduler, time, time);
+    contacts.values().forEach(contact -> contact.updateExcuse(hasFault, time));
+  }
+
+  private void beginSilence(int shardId, long time) {
+    if (reachability.hasControlPlaneFault(leadingScheduler, time, time)) {
+      getContact(shardId).beginSilence();
     }
   }
 
@@ -164,7 +179,7 @@ final class PriorityCheck implements EventHandler {
     for (int health = 0; health < healthLimit; health++) {
       // A shard postpones moves before the failed grants that cause it have ended.
       WaitingIndex.Entry entry = shard.waitingIndex.findRequiredRepair(health, cutoff);
-      if (entry != null && !reachability.hasControlPlaneFault(cutoff, time)) {
+      if (entry != null && !reachability.hasControlPlaneFault(leadingScheduler, cutoff, time)) {
         findings.addViolation(
             Rule.CONSISTENT_HISTORY,
             "the reported overall_minimum is %d, but %s has had health %d or lower for %s s",
@@ -178,6 +193,6 @@ final class PriorityCheck implements EventHandler {
   }
 
   private ShardContact getContact(int shardId) {
-    return contacts.computeIfAbsent(shardId, _ -> new ShardContact(reachability));
+    return contacts.computeIfAbsent(shardId, _ -> new ShardContact());
   }
 }

@@ -1,7 +1,6 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.ScenarioProcessFault;
-import io.wimbrel.testkit.history.LogMerger;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +24,13 @@ final class Reachability {
   private static final String GATEWAY = "gateway";
   private static final String HOST = "host";
 
+  private final RunOutline outline;
   private final Collection<Fault<ScenarioProcessFault>> faults;
   private final Set<String> processes;
   private final ReplicaGrowth replicas;
 
   Reachability(RunOutline outline, ReplicaGrowth replicas) {
+    this.outline = outline;
     this.replicas = replicas;
     faults = outline.processFaults.values();
     processes = outline.incarnationCounts.keySet();
@@ -40,9 +41,16 @@ final class Reachability {
     return separatesFrom(fault, GATEWAY);
   }
 
-  /** Returns whether gateway was up and could reach the metadata throughout the interval. */
-  boolean canServeReads(String gateway, long from, long to) {
-    return isConnected(gateway, from, to, METADATA, HOST) && isMetadataReachable(from, to, GATEWAY);
+  /**
+   * Returns whether the operation's gateway was killed at any time during it, or shortly before
+   * failureTime was paused, or could not reach the metadata or the hosts.
+   */
+  boolean explainsFailure(ClientOperation operation, long failureTime) {
+    String gateway = operation.request.getGatewayName();
+    long from = operation.getEarliestCauseTime(failureTime);
+    return outline.wasKilled(gateway, operation.invocationTime, failureTime)
+        || !isConnected(gateway, from, failureTime, METADATA, HOST)
+        || !isMetadataReachable(from, failureTime, GATEWAY);
   }
 
   /** Returns whether every shard, a scheduler and a worker were reachable at time. */
@@ -58,21 +66,25 @@ final class Reachability {
     return isConnected(hostProcess, time, time, WORKER);
   }
 
-  /** Returns whether a fault can have delayed shard reports during the interval. */
-  boolean hasControlPlaneFault(long from, long to) {
+  /** Returns whether a fault can have delayed shard reports to scheduler during the interval. */
+  boolean hasControlPlaneFault(String scheduler, long from, long to) {
     return faults.stream()
         .filter(fault -> fault.start <= to && from < getRecoveryTime(fault))
-        .filter(fault -> !hasFailedOver(fault, from, to))
+        .filter(fault -> !hasFailedOver(fault, scheduler, from, to))
         .flatMap(fault -> fault.description.getProcessNamesList().stream())
         .anyMatch(name -> name.startsWith(METADATA) || name.startsWith(SCHEDULER));
   }
 
-  /** A lost machine never recovers, but delays reports only until the others have taken over. */
-  private boolean hasFailedOver(Fault<ScenarioProcessFault> fault, long from, long to) {
-    return fault.description.getAction().equals(LogMerger.LOSS_ACTION)
-        && from >= fault.start + FAILOVER_NANOS
+  /**
+   * The fault of another scheduler, or of a minority of the metadata nodes, delays reports only
+   * until the others have taken over, and again when its processes return.
+   */
+  private boolean hasFailedOver(
+      Fault<ScenarioProcessFault> fault, String scheduler, long from, long to) {
+    return from >= fault.start + FAILOVER_NANOS
+        && to < fault.end - RECOVERY_NANOS
         && isMetadataReachable(from, to, SCHEDULER)
-        && listProcesses(SCHEDULER).anyMatch(name -> isConnected(name, from, to, METADATA));
+        && isConnected(scheduler, from, to, METADATA);
   }
 
   private boolean isConnected(String process, long from, long to, String... peerRoles) {

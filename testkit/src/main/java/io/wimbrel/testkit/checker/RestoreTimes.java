@@ -66,8 +66,7 @@ final class RestoreTimes implements ClientOperations.Listener {
     if (response.getOutcome() == ClientCompleted.Outcome.FAILED
         && response.getReceivedBytes() > 0) {
       abortedCount++;
-      if (reachability.canServeReads(
-          operation.request.getGatewayName(), operation.invocationTime, time)) {
+      if (!reachability.explainsFailure(operation, time)) {
         abortedWithoutFaultCount++;
       }
     }

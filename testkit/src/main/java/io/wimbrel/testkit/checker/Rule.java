@@ -8,8 +8,8 @@ enum Rule {
    * Violated by a saved chunk with too few confirmed distinct hosts, a recorded piece that no host
    * confirmed, a successful write without a commit during the request, a commit without a request
    * of its own, the removal of a saved file's chunk, or a read error while enough valid pieces, the
-   * gateway and the metadata were reachable throughout. Checked per saved chunk, loaded file and
-   * request.
+   * gateway and the metadata were reachable throughout its last 60 s. Checked per saved chunk,
+   * loaded file and request.
    */
   DURABLE_UPLOAD,
   /**
@@ -47,8 +47,8 @@ enum Rule {
    */
   NO_STALL,
   /**
-   * Violated by a failed PUT or DELETE while the gateway and the metadata were reachable
-   * throughout, and for a PUT total_pieces hosts had space and no fault. Checked per write.
+   * Violated by a failed PUT or DELETE while the gateway and the metadata were reachable throughout
+   * its last 60 s, and for a PUT total_pieces hosts had space and no fault. Checked per write.
    */
   WRITE_AVAILABILITY,
   /**
@@ -61,8 +61,8 @@ enum Rule {
   COMPLETE_HISTORY,
   /**
    * Replicas applied the same entries; the scheduler, the worker and the shard all show each grant,
-   * outcome and commit; and without a process fault, no shard report misses a commit older than 10
-   * s.
+   * outcome and commit; and unless a fault can delay it, no shard report misses a commit older than
+   * 10 s.
    *
    * <p>A report may omit a chunk that only awaits a move, because no event shows its postponement.
    */

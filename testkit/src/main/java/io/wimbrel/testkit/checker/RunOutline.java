@@ -60,6 +60,15 @@ final class RunOutline {
     return loadingEnd <= time && time <= runEnd;
   }
 
+  /** Returns whether a kill of process overlaps the interval. */
+  boolean wasKilled(String process, long from, long to) {
+    return processFaults.values().stream()
+        .anyMatch(fault ->
+            fault.description.getAction().equals("process_kill")
+                && fault.description.getProcessNamesList().contains(process)
+                && fault.overlapsInterval(from, to));
+  }
+
   private void handleEvent(HistoryEvent event) {
     long time = event.timeNanos();
     switch (event.message()) {

@@ -7,10 +7,10 @@ import java.util.TreeMap;
 
 /**
  * Tracks when the scheduler could not reach one shard. A change that was committed meanwhile is
- * known from the shard's next report. A silence that no injected fault explains excuses nothing.
+ * known from the shard's next report. A silence excuses that only while an injected fault explains
+ * it.
  */
 final class ShardContact {
-  private final Reachability reachability;
 
   /** The end of each past silence, by the time of the last report before it. */
   private final NavigableMap<Long, Long> silenceEnds = new TreeMap<>();
@@ -18,19 +18,24 @@ final class ShardContact {
   private long reportTime = Times.ORIGIN;
   private int reportedMinimum = Integer.MAX_VALUE;
   private boolean silent;
+  private boolean excused;
 
-  ShardContact(Reachability reachability) {
-    this.reachability = reachability;
+  /** Call only if a fault explains the silence. */
+  void beginSilence() {
+    silent = true;
+    excused = true;
   }
 
-  void beginSilence(long time) {
-    silent |= reachability.hasControlPlaneFault(time, time);
+  /** Changes are known from the time at which no fault explains the silence any longer. */
+  void updateExcuse(boolean hasFault, long time) {
+    if (excused && !hasFault) {
+      silenceEnds.put(reportTime, time);
+    }
+    excused = silent && hasFault;
   }
 
   void acceptReport(ShardReport report, long time) {
-    if (silent) {
-      silenceEnds.put(reportTime, time);
-    }
+    updateExcuse(false, time);
     silent = false;
     reportTime = time;
     reportedMinimum = Math.min(report.getSchedulableMinimum(), report.getBlockedMinimum());
@@ -38,7 +43,7 @@ final class ShardContact {
 
   /** Returns the time since which the change committed at commitTime has been known. */
   long getKnownTime(long commitTime) {
-    if (silent && commitTime > reportTime) {
+    if (excused && commitTime > reportTime) {
       return Times.NEVER;
     }
     Map.Entry<Long, Long> silence = silenceEnds.lowerEntry(commitTime);

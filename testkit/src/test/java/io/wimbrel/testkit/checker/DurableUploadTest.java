@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid and invalid histories for durable_upload. */
 final class DurableUploadTest {
@@ -224,6 +226,36 @@ final class DurableUploadTest {
     history.startHostFault("hosts_offline", 1, 20);
     history.completeOperation(readId, ClientCompleted.Outcome.FAILED, "");
     history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host-0", "metadata-1,metadata-2"})
+  void rejectsReadThatFailsLongAfterOutage(String processes) {
+    failReadAfterKill(71, processes.split(","));
+
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @Test
+  void acceptsReadThatFailsSoonAfterOutage() {
+    failReadAfterKill(59, "host-0");
+
+    history.assertViolations();
+  }
+
+  @Test
+  void acceptsLateTimeoutOfReadWhoseGatewayWasKilled() {
+    failReadAfterKill(300, "gateway-0");
+
+    history.assertViolations();
+  }
+
+  private void failReadAfterKill(int delaySeconds, String... processes) {
+    saveFile(30);
+    int readId = history.invokeOperation(ClientInvoked.Operation.GET, "");
+    history.killProcesses("same", processes).run();
+    history.advanceTime(delaySeconds);
+    history.completeOperation(readId, ClientCompleted.Outcome.FAILED, "");
   }
 
   private int deleteFileDuringRead() {

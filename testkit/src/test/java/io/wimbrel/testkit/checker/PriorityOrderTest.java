@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid and invalid histories for priority_order. Most of them also stall. */
 final class PriorityOrderTest {
@@ -119,7 +121,7 @@ final class PriorityOrderTest {
 
   @Test
   void countsChangeOnUnreachableShardFromItsNextReport() {
-    history.killProcesses("same", "metadata-1");
+    history.killProcesses("same", "metadata-1", "metadata-2");
     silenceShard(255);
     addChunks();
     history.advanceTime(61);
@@ -179,6 +181,38 @@ final class PriorityOrderTest {
     history.advanceTime(11);
     history.reportShard(24, List.of());
     history.assertViolations(Rule.CONSISTENT_HISTORY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata-1", "scheduler-1"})
+  void rejectsSilenceThatOutlastsFailover(String process) {
+    grantAfterLongSilence(process);
+
+    assertInversion(60.75, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata-1,metadata-2", "scheduler-0"})
+  void acceptsSilenceWhileSchedulerCannotReachMajority(String processes) {
+    grantAfterLongSilence(processes.split(","));
+
+    assertInversion(0, 0);
+  }
+
+  @Test
+  void rejectsStaleShardReportAfterFailover() {
+    history.killProcesses("same", "metadata-1");
+    history.advanceTime(20);
+
+    rejectsStaleShardReport();
+  }
+
+  private void grantAfterLongSilence(String... killedProcesses) {
+    history.killProcesses("same", killedProcesses);
+    silenceShard(255);
+    addChunks();
+    history.advanceTime(81);
+    history.grantChunk(2, 24);
   }
 
   private void addChunks() {

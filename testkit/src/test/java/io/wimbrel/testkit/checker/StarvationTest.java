@@ -65,17 +65,26 @@ final class StarvationTest {
 
   @Test
   void rejectsShardThatIsNeverServed() {
-    addChunkToSecondShard();
+    addChunkToSecondShard(25);
     repairOtherChunks(61, () -> {});
     assertStarvation("the shard of the worst chunk, chunk 1 of shard 1");
   }
 
   @Test
   void acceptsShardThatWaitsForEquallyHealthyChunks() {
-    addChunkToSecondShard();
+    addChunkToSecondShard(25);
     history.addChunk(1, 25);
     repairOtherChunks(70, () -> {});
     history.assertViolations();
+  }
+
+  @Test
+  void rejectsTwoShardsThatAreStarvedAtEqualHealth() {
+    addChunkToSecondShard(24);
+    history.addChunk(1, 24);
+    repairOtherChunks(61, () -> {});
+
+    history.assertViolations(Rule.PRIORITY_ORDER);
   }
 
   /** Each second, runs action, and adds and repairs a chunk of health 25 in shard 0. */
@@ -91,13 +100,13 @@ final class StarvationTest {
     }
   }
 
-  private void addChunkToSecondShard() {
+  private void addChunkToSecondShard(int health) {
     var statuses = HostStatusesApplied.newBuilder();
     for (int hostId : TestHistory.listRange(1, TestHistory.HOST_COUNT)) {
       statuses.addStatuses(HostStatus.newBuilder().setHostId(hostId).setOnline(true));
     }
     var stored = HostPiecesChanged.newBuilder().setChange(HostPiecesChanged.Change.STORED);
-    for (int piece = 0; piece < 25; piece++) {
+    for (int piece = 0; piece < health; piece++) {
       stored.addDiskIds(piece + 1).addShardIds(1).addChunkIds(1).addPieceIndexes(piece);
     }
     history.addEvent("host-0", stored);
@@ -105,8 +114,8 @@ final class StarvationTest {
         ChunksAdded.newBuilder()
             .addChunkIds(1)
             .addChunkIndexes(1)
-            .addAllHostIds(TestHistory.listRange(1, 25))
-            .addAllHostIds(Collections.nCopies(5, 0));
+            .addAllHostIds(TestHistory.listRange(1, health))
+            .addAllHostIds(Collections.nCopies(30 - health, 0));
     history.addEvent(
         "metadata-0",
         ShardEntryApplied.newBuilder()

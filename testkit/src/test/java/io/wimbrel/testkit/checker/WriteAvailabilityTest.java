@@ -6,6 +6,8 @@ import io.wimbrel.protocol.v1.HostStatus;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteAvailabilityTest {
   private final TestHistory history;
@@ -58,6 +60,17 @@ final class WriteAvailabilityTest {
     failOperation(ClientInvoked.Operation.PUT);
     failOperation(ClientInvoked.Operation.DELETE);
     history.assertViolations();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"host-0", "metadata-1,metadata-2"})
+  void rejectsUploadThatFailsLongAfterOutage(String processes) {
+    int uploadId = history.invokeOperation(ClientInvoked.Operation.PUT, "");
+    history.killProcesses("same", processes.split(",")).run();
+    history.advanceTime(71);
+    history.completeOperation(uploadId, ClientCompleted.Outcome.FAILED, "");
+
+    history.assertViolations(Rule.WRITE_AVAILABILITY);
   }
 
   private void failOperation(ClientInvoked.Operation operation) {
