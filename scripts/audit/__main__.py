@@ -6,9 +6,10 @@ import sys
 import time
 
 from assertions import record_failure
+from availability import find_unexplained_failures
 from checks import CHECKS
 from cluster import Cluster, collect_garbage
-from phases import PHASES, PHASES_WITH_ERRORS
+from phases import PHASES
 from record import check_record, save_record
 from workload import Workload
 
@@ -33,10 +34,13 @@ def run_phases(cluster, workload, arguments):
     ):
         time.sleep(PHASE_INTERVAL_S)
         for name in arguments.phases:
-            with workload.report_requests(name, allow_errors=name in PHASES_WITH_ERRORS):
+            with workload.report_requests(name):
                 with record_failure(name, workload):
                     PHASES[name](cluster, workload)
                 time.sleep(PHASE_INTERVAL_S)
+    for request in find_unexplained_failures(workload.requests, workload.outages):
+        workload.violations.append(f"no outage explains {request}")
+        print(workload.violations[-1], flush=True)
 
 
 def run_checks(cluster, workload, names):

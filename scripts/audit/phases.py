@@ -8,14 +8,14 @@ import signal
 import time
 
 from cluster import is_ready, wait_until
-from outages import select_hosts
+from outages import select_hosts, take_hosts_offline
 
 
 def leave_ten_pieces(cluster, workload):
     """A chunk is readable at 10 pieces, is repaired, and is then readable from rebuilt pieces alone.
 
-    Hosts that are detected after its repair began can leave it between the threshold and 30. The check
-    complete_chunk excludes that race, and requires 30.
+    The first repair races with the detection, and need not replace the pieces of hosts that were marked offline
+    after it could begin. The second one begins after the detection, and must reach 30 pieces.
     """
     threshold = cluster.read_config()["repair_threshold"]
     key = "saved/ten-pieces"
@@ -24,12 +24,22 @@ def leave_ten_pieces(cluster, workload):
     def list_holders():
         return cluster.query_json("health", f"{workload.bucket}/{key}")["chunks"][0]["hosts"]
 
+    def wait_for_pieces(offline_ids, count):
+        wait_until(f"{key} has {count} pieces", lambda: len(set(list_holders()) - set(offline_ids)) >= count)
+
     workload.put_object(workload.clients[0], key, generator, size=workload.chunk_bytes)
     holders = list_holders()
-    for host_ids in (holders[10:], holders[:10]):
-        cluster.run_command("fault", "hosts_offline", select_hosts(host_ids))
+    cluster.run_command("fault", "hosts_offline", select_hosts(holders[10:]))
+    workload.read_object(workload.clients[0], key, generator)
+    wait_for_pieces(holders[10:], threshold + 1)
+    cluster.run_command("repair", "pause")
+    try:
+        wait_until("no repair runs", lambda: not cluster.query_json("status")["started_chunks"])
+        take_hosts_offline(cluster, holders[:10])
         workload.read_object(workload.clients[0], key, generator)
-        wait_until(f"{key} is repaired", lambda: len(set(list_holders()) - set(host_ids)) > threshold)
+    finally:
+        cluster.run_command("repair", "resume")
+    wait_for_pieces(holders, 30)
     cluster.run_command("fault", "hosts_recover")
 
 
@@ -54,21 +64,26 @@ def drain_hosts(cluster, workload):
     cluster.run_command("host", "remove", *host_ids)
 
 
-def pause_roles(cluster, _):
+def pause_roles(cluster, workload):
     cluster.run_command("fault", "hosts_offline", "--count", 14, "--duration-s", 40)
-    for names in (["metadata-0", "worker-0"], ["metadata-1", "scheduler-0"], ["gateway-0"], ["host-0"]):
+    for names in (["metadata-0", "worker-0"], ["metadata-1", "scheduler-0"], ["gateway-0"]):
         cluster.pause_processes(7, *names)
         time.sleep(2)
+    # This process serves every host.
+    with workload.record_outage():
+        cluster.pause_processes(7, "host-0")
+    time.sleep(2)
 
 
-def kill_all_processes(cluster, _):
+def kill_all_processes(cluster, workload):
     cluster.run_command("fault", "hosts_wipe", "--count", 10)
     time.sleep(2)
-    cluster.send_signal(signal.SIGKILL, *cluster.list_pids())
-    cluster.start_processes()
+    with workload.record_outage():
+        cluster.send_signal(signal.SIGKILL, *cluster.list_pids())
+        cluster.start_processes()
 
 
-def replace_metadata_disks(cluster, _):
+def replace_metadata_disks(cluster, workload):
     """Restarts a node on an old disk while another lags, and then one on an empty disk."""
     disk = cluster.directory / "nodes/metadata-1"
     old_disk = cluster.directory / "old-disk"
@@ -78,11 +93,13 @@ def replace_metadata_disks(cluster, _):
     time.sleep(3)
     cluster.send_signal(signal.SIGKILL, "metadata-2")
     time.sleep(6)
-    cluster.send_signal(signal.SIGKILL, "metadata-1")
-    shutil.rmtree(disk)
-    old_disk.rename(disk)
-    cluster.start_processes()
-    wait_for_replicas(cluster)
+    # Only this step stops a majority of the metadata nodes.
+    with workload.record_outage():
+        cluster.send_signal(signal.SIGKILL, "metadata-1")
+        shutil.rmtree(disk)
+        old_disk.rename(disk)
+        cluster.start_processes()
+        wait_for_replicas(cluster)
     cluster.send_signal(signal.SIGKILL, "metadata-0")
     shutil.rmtree(cluster.directory / "nodes/metadata-0")
     cluster.start_processes()
@@ -189,6 +206,3 @@ PHASES = {
         restart_in_turn,
     )
 }
-
-# These stop all gateways, all hosts or a majority of the metadata nodes.
-PHASES_WITH_ERRORS = {phase.__name__ for phase in (pause_roles, kill_all_processes, replace_metadata_disks)}

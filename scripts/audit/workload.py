@@ -16,16 +16,13 @@ import urllib.parse
 import boto3
 import botocore.config
 import botocore.exceptions
-from cluster import COLLECTION_GRACE_S
+from availability import Outage, Request
 from linearizability import ABSENT, Operation
 
 CLIENT_COUNT = 8
 CONTENDED_KEYS = [f"contended/{index:02}" for index in range(12)]
 MIN_PART_BYTES = 5 << 20
 REQUEST_ERRORS = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError, OSError)
-
-# error_code and error_message are None after a success.
-Request = collections.namedtuple("Request", "start end action error_code error_message")
 
 
 class Workload:
@@ -44,6 +41,7 @@ class Workload:
         self.saved_keys = []
         self.operations = []
         self.requests = []
+        self.outages = []
         self.violations = []
 
     @contextlib.contextmanager
@@ -63,20 +61,22 @@ class Workload:
                 future.result()
 
     @contextlib.contextmanager
-    def report_requests(self, label, allow_errors=True):
+    def report_requests(self, label):
         """Prints the count and the errors of the actions that end during the block."""
         start, first_index = time.monotonic(), len(self.requests)
         yield
         requests = self.requests[first_index:]
         failures = [request for request in requests if request.error_code]
         errors = collections.Counter(f"{request.action} {request.error_code}" for request in failures)
-        print(f"{label}: {time.monotonic() - start:.0f} s, {len(requests)} actions, {dict(errors)}", flush=True)
-        if not allow_errors:
-            self.violations += [
-                f"{label}: {request.action} failed after {request.end - request.start:.2f} s: {request.error_message}"
-                for request in failures
-                if not is_documented_failure(request)
-            ]
+        print(f"{label}: {start:.0f} to {time.monotonic():.0f} s, {len(requests)} actions, {dict(errors)}", flush=True)
+
+    @contextlib.contextmanager
+    def record_outage(self):
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            self.outages.append(Outage(start, time.monotonic()))
 
     def run_client(self, seed, stop_event):
         generator = random.Random(seed)
@@ -86,7 +86,8 @@ class Workload:
             self.upload_parts: 1,
             self.abandon_upload: 2,
             self.delete_object: 5,
-            self.copy_object: 4,
+            self.copy_object: 2.8,
+            self.copy_onto_source: 1.2,
             self.read_object: 30,
             self.read_range: 20,
             self.abandon_download: 5,
@@ -125,7 +126,7 @@ class Workload:
             self.violations.append(f"{key}: {error}")
         except REQUEST_ERRORS as error:
             error_code, error_message = get_error_code(error), str(error)
-        self.requests.append(Request(start, time.monotonic(), action.__name__, error_code, error_message))
+        self.requests.append(Request(start, time.monotonic(), action.__name__, key, error_code, error_message))
         return error_code
 
     def draw_content(self, generator, size=None):
@@ -224,9 +225,12 @@ class Workload:
     def delete_object(self, client, key, _):
         self.record_write(key, ABSENT, lambda: client.delete_object(Bucket=self.bucket, Key=key))
 
-    def copy_object(self, client, key, generator):
-        """A copy onto its source replaces only metadata, so it must not undo a concurrent write."""
-        target_key = key if generator.random() < 0.3 else f"copies/{next(self.sequence)}"
+    def copy_onto_source(self, client, key, generator):
+        """Replaces only metadata, so it must not undo a concurrent write."""
+        self.copy_object(client, key, generator, target_key=key)
+
+    def copy_object(self, client, key, _, target_key=None):
+        target_key = target_key or f"copies/{next(self.sequence)}"
         request = {"Bucket": self.bucket, "Key": target_key, "CopySource": f"{self.bucket}/{key}"}
         start = time.monotonic()
         try:
@@ -297,13 +301,6 @@ class Workload:
             self.violations.append(f"a listing is unsorted or repeats a key: {entries}")
         for key in CONTENDED_KEYS:
             self.record_read(key, start, etags.get(key, ABSENT))
-
-
-def is_documented_failure(request):
-    """Collection rejects a write that outlasts its grace period, and a copy fails if its source changes."""
-    if "the write epoch must be" in request.error_message:
-        return request.end - request.start > COLLECTION_GRACE_S
-    return request.action == "copy_object" and "was overwritten or deleted" in request.error_message
 
 
 def create_client(environment, endpoint):
