@@ -4,7 +4,7 @@ Status: fixed
 
 ## Symptom
 
-Found by the tester who checks a record of requests (a model). One DeleteObjects of 1,000 valid keys with 1,019 slashes each made the shard answer 503 for over 200 s, and every replica repeated the work after a restart. With the fix, the deletion took 66 s and four attempts on a busy machine. Meanwhile all 1,013 requests of three other subscribers, one on the same shard, succeeded within 0.9 s.
+Found by the tester who checks a record of requests (a model). One DeleteObjects of 1,000 valid keys with 1,019 slashes each made the shard answer 503 for over 200 s, and every replica repeated the work after a restart. After a first fix, other subscribers were served within 0.9 s, but the deletion still took 66 s and four attempts. It now takes one attempt and 7.7 s, in one run on real processes at a load average of about 50.
 
 ## Cause
 
@@ -16,14 +16,16 @@ Those reads were also slow. With long keys, the index of a RocksDB table exceede
 
 `CommandCosts` estimates the directory rows of a command. The leader splits deletions and limits log entries by it, and a replica that catches up commits in steps of that size. Subscribers take turns in the queue of commands. Tables have a partitioned index.
 
+From feature level 3, a new file node hangs below at most 32 directories, so such a key has 32 instead of 1,019. Only the order of repair uses those directories; listings do not. A removal looks up the stored parent of a deep file, so old and new nodes coexist without a migration.
+
 ## Rejected options and wrong guesses
 
-The limits alone were not enough: with them, a read of the same bucket still got 503 over 40 s after the deletion had timed out, and for over 200 s in a tester's run of a build without the partitioned index. Limiting the depth of the health tree would remove the cost, but changes stored rows.
+The limits alone were not enough: with them, a read of the same bucket still got 503 over 40 s after the deletion had timed out, and for over 200 s in a tester's run of a build without the partitioned index. The depth limit was first rejected, in the belief that it needs a change of the stored rows.
 
 ## Cost
 
-Such a deletion still outlasts the 20 s of a metadata call, so its client must retry. A read from a table has one more level of index.
+Deep keys that were saved below level 3 keep their directories, so deleting a thousand of those still needs retries. Removing a deep file takes two more reads. A read from a table has one more level of index.
 
 ## Test
 
-`FileCommandsTest.deletesDeepKeysInBoundedStepsThatRetryDoesNotRepeat`, `ProposalBatcherTest.limitsDeepKeysPerEntryAndLetsSubscribersTakeTurns` and `DatabaseTest` failed with the fix disabled.
+`FileCommandsTest.deletesDeepKeysInBoundedStepsThatRetryDoesNotRepeat` and `boundsDirectoriesOfDeepKeysAndRemovesThoseOfEarlierLevels`, `ProposalBatcherTest.limitsDeepKeysPerEntryAndLetsSubscribersTakeTurns` and `DatabaseTest` failed with the fix disabled.

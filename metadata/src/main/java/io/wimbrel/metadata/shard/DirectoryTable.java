@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.NameRow;
+import io.wimbrel.protocol.config.FeatureLevels;
 import java.util.ArrayDeque;
 
 /**
@@ -11,6 +12,9 @@ import java.util.ArrayDeque;
  * separate tables, so the keys "a", "a/" and "a//b" coexist.
  */
 final class DirectoryTable {
+  /** From feature level 3, a deeper file is an entry of its ancestor at this depth. */
+  private static final int MAX_DEPTH = 32;
+
   private final ApplyContext context;
   private final IndexAllocator fileIndexes;
   private final IndexAllocator directoryIndexes;
@@ -38,7 +42,12 @@ final class DirectoryTable {
 
   /** Adds a file node without chunks, and its missing ancestors. Returns the file index. */
   int addFileNode(int subscriberId, String key) {
-    int directoryIndex = addEntry(subscriberId, getDirectoryOfKey(key));
+    int directoryIndex =
+        addEntry(
+            subscriberId,
+            context.getFeatureLevel() >= FeatureLevels.LEVEL_3
+                ? getBoundedDirectory(key)
+                : getDirectoryOfKey(key));
     int fileIndex = fileIndexes.allocateExtent(1);
     putName(
         ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex), subscriberId, key, directoryIndex);
@@ -48,13 +57,36 @@ final class DirectoryTable {
 
   /** Removes a file node that has no chunks, and the ancestors that become empty. */
   void removeFileNode(int subscriberId, String key, int fileIndex) {
+    String path = findDirectoryOfFile(key, fileIndex);
     context.deferHealthUpdate(health -> health.removeFile(fileIndex));
     context.batch.deleteKey(ShardKeys.encodeKey(ShardKeys.FILE_NAMES, fileIndex));
     fileIndexes.freeExtent(fileIndex, 1);
-    String path = getDirectoryOfKey(key);
     while (removeEntry(subscriberId, path) && !path.isEmpty()) {
       path = getParentDirectory(path);
     }
+  }
+
+  /** Returns the directory of key, or its ancestor at MAX_DEPTH. */
+  private static String getBoundedDirectory(String key) {
+    int length = 0;
+    for (int depth = 0; depth < MAX_DEPTH && key.indexOf('/', length) >= 0; depth++) {
+      length = key.indexOf('/', length) + 1;
+    }
+    return key.substring(0, length);
+  }
+
+  /** The directory of a deep file depends on the feature level at which its node was added. */
+  private String findDirectoryOfFile(String key, int fileIndex) {
+    String path = getDirectoryOfKey(key);
+    if (path.equals(getBoundedDirectory(key))) {
+      return path;
+    }
+    int directoryIndex = getName(ShardKeys.FILE_NAMES, fileIndex).getParentIndex();
+    return getName(ShardKeys.DIRECTORY_NAMES, directoryIndex).getPath();
+  }
+
+  private NameRow getName(byte[] table, int index) {
+    return context.rows.getRow(ShardKeys.encodeKey(table, index), NameRow.parser());
   }
 
   /** Counts one more entry in the directory at path, and returns its index. */

@@ -461,4 +461,28 @@ class FileCommandsTest extends ShardFixture {
       assertThat(follower.dumpRows()).isEqualTo(shard.dumpRows());
     }
   }
+
+  @Test
+  void boundsDirectoriesOfDeepKeysAndRemovesThoseOfEarlierLevels(@TempDir Path oldDirectory) {
+    List<String> keys =
+        IntStream.range(0, 4).mapToObj(index -> index + "/".repeat(1022) + "f").toList();
+    try (var upgraded = TestShard.createLeader(oldDirectory, FeatureLevels.LEVEL_2)) {
+      upgraded.putFile(keys.get(0));
+      upgraded.putFile(keys.get(1));
+      assertThat(upgraded.assertConsistent().getDirectoryCount()).isEqualTo(1 + 2 * 1022);
+      upgraded.clusterFeatureLevel = FeatureLevels.LEVEL_3;
+      upgraded.updateHosts(status -> status);
+
+      keys.subList(1, 4).forEach(key -> upgraded.putFile(key));
+
+      assertThat(upgraded.assertConsistent().getDirectoryCount()).isEqualTo(1 + 1022 + 3 * 32);
+      Rpcs.await(
+          upgraded.replica.deleteFiles(
+              DeleteFilesRequest.newBuilder()
+                  .setHeader(TestShard.createHeader())
+                  .addAllKeys(keys)
+                  .build()));
+      assertThat(upgraded.assertConsistent().getDirectoryCount()).isZero();
+    }
+  }
 }
