@@ -66,8 +66,8 @@ class DownloadTest {
 
   @Test
   void waitsForSlowTransfersBeyondAdmissionTimeout() throws IOException {
-    // The working memory suffices for two reads.
-    startGateway(8, SHORT_TIMEOUT, LONG_TIMEOUT);
+    // One subscriber's share of the working memory suffices for two reads.
+    startGateway(15, SHORT_TIMEOUT, LONG_TIMEOUT);
     String content = putText("key", 2 * CHUNK_BYTES);
     String otherContent = putText("other", CHUNK_BYTES);
     gateway.chunks.readBarrier = new CompletableFuture<>();

@@ -53,7 +53,10 @@ final class GatewayFixture implements AutoCloseable {
       Map.of(
           BUCKET, Secrets.generateSubscriber(BUCKET).toBuilder().setSubscriberId(1).build(),
           OTHER_BUCKET,
-              Secrets.generateSubscriber(OTHER_BUCKET).toBuilder().setSubscriberId(2).build());
+              Secrets.generateSubscriber(OTHER_BUCKET).toBuilder()
+                  .setSubscriberId(2)
+                  .setShardId(1)
+                  .build());
 
   final InMemoryChunks chunks = new InMemoryChunks();
   final InMemoryNamespace namespace = new InMemoryNamespace();

@@ -46,11 +46,13 @@ final class InMemoryChunks implements ChunkReader, ChunkWriter {
     Objects.checkFromIndexSize(offset, length, record.getLength());
     CompletableFuture<?> memory =
         degraded ? reconstructionMemory.get() : CompletableFuture.completedFuture(null);
+    // A test may replace the barrier as soon as startedReadCount has risen.
+    CompletableFuture<Void> barrier = readBarrier;
     CompletableFuture<byte[]> read =
         memory
             .thenRun(startedReadCount::incrementAndGet)
             .thenCombineAsync(
-                readBarrier,
+                barrier,
                 (_, _) -> {
                   System.arraycopy(
                       plaintextById.get(record.getChunkId()), offset, output, 0, length);

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -152,7 +151,7 @@ class LimitsTest {
 
     assertConcurrentRangeReads(20);
     gateway.chunks.degraded = true;
-    assertConcurrentRangeReads(4);
+    assertConcurrentRangeReads(3);
   }
 
   @Test
@@ -212,31 +211,6 @@ class LimitsTest {
 
     for (RawRequest listing : listings) {
       assertThat(listing.readResponse()).contains("<Key>key-9</Key>", "<IsTruncated>false");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "slow transfers of other files hold all working memory, and downloads wait for it without a bound",
-      withExceptions = AssertionError.class)
-  void startsDownloadWhileSlowTransfersHoldAllMemory() throws IOException {
-    startGateway(GatewayLimits.DEFAULT);
-    gateway.putObject("slow", createContent(4 * CHUNK_BYTES));
-    gateway.putObject("fast", createContent(CHUNK_BYTES));
-    var slowHosts = new CompletableFuture<Void>();
-    gateway.chunks.readBarrier = slowHosts;
-    sendHeaders("GET", BUCKET, "slow", 0);
-    await().until(() -> gateway.chunks.startedReadCount.get() == 4);
-    gateway.chunks.readBarrier = CompletableFuture.completedFuture(null);
-
-    try {
-      assertThat(
-              CompletableFuture.supplyAsync(
-                  () -> gateway.getContent("fast"), Thread::startVirtualThread))
-          .succeedsWithin(Duration.ofSeconds(2));
-    } finally {
-      slowHosts.complete(null);
     }
   }
 

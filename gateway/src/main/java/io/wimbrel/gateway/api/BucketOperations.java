@@ -8,6 +8,7 @@ import io.wimbrel.gateway.storage.Bucket;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Operations on the bucket itself, which exists exactly as long as its subscriber. */
 final class BucketOperations {
@@ -55,7 +56,8 @@ final class BucketOperations {
             ? exchange.readDocument(
                 "CreateBucketConfiguration",
                 exchange.body().getChecksumAlgorithm(),
-                XmlElement::children)
+                XmlElement::children,
+                Function.identity())
             : List.of();
     for (XmlElement setting : settings) {
       if (!setting.name().equals("LocationConstraint")

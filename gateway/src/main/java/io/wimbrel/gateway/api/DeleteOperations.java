@@ -28,7 +28,8 @@ final class DeleteOperations {
         exchange.readDocument(
             "Delete",
             exchange.body().getChecksumAlgorithm(),
-            root -> deleteBatch(exchange, parseBatch(root))));
+            DeleteOperations::parseBatch,
+            batch -> deleteBatch(exchange, batch)));
   }
 
   /** Reserves the response first, so that SlowDown means that nothing has changed. */

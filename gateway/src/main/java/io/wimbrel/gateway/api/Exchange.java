@@ -25,6 +25,11 @@ record Exchange(
     ObjectStore store) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
+  /** These cover a parsed document's keys or parts, their stored forms and the shard request. */
+  private static final long RETAINED_BYTES_PER_BYTE = 4;
+
+  private static final long RETAINED_BYTES_PER_ENTRY = 640;
+
   Bucket getBucket() {
     return requester.bucket();
   }
@@ -63,9 +68,15 @@ record Exchange(
     }
   }
 
-  /** Verifies and parses the XML body under the memory budget, and returns converter's result. */
-  <T> T readDocument(
-      String rootName, @Nullable ChecksumAlgorithm algorithm, Function<XmlElement, T> converter)
+  /**
+   * Verifies and parses the XML body under the memory budget, and returns what action makes of
+   * converter's result. The action may wait for a shard, so only that result stays reserved.
+   */
+  <T, R> R readDocument(
+      String rootName,
+      @Nullable ChecksumAlgorithm algorithm,
+      Function<XmlElement, T> converter,
+      Function<T, R> action)
       throws IOException {
     long length = body.getLength();
     if (length > MAX_DOCUMENT_BYTES) {
@@ -74,18 +85,32 @@ record Exchange(
               .formatted(rootName, MAX_DOCUMENT_BYTES, length));
     }
     try (var memory = store.reserveBuffer(requester, XmlElement.estimateMemoryBytes(length))) {
-      byte[] document =
-          body.readFully(
-              algorithm,
-              () -> {
-                if (memory.shouldYield()) {
-                  throw S3Error.SLOW_DOWN.createException(
-                      "the "
-                          + rootName
-                          + " document arrived slowly while other subscribers waited for memory");
-                }
-              });
-      return converter.apply(XmlElement.parseDocument(document, rootName));
+      return action.apply(convertDocument(rootName, algorithm, converter, memory));
     }
+  }
+
+  private <T> T convertDocument(
+      String rootName,
+      @Nullable ChecksumAlgorithm algorithm,
+      Function<XmlElement, T> converter,
+      MemoryBudget.Reservation memory)
+      throws IOException {
+    byte[] document =
+        body.readFully(
+            algorithm,
+            () -> {
+              if (memory.shouldYield()) {
+                throw S3Error.SLOW_DOWN.createException(
+                    "the "
+                        + rootName
+                        + " document arrived slowly while other subscribers waited for memory");
+              }
+            });
+    XmlElement root = XmlElement.parseDocument(document, rootName);
+    T result = converter.apply(root);
+    memory.reduceBytes(
+        RETAINED_BYTES_PER_BYTE * document.length
+            + RETAINED_BYTES_PER_ENTRY * root.children().size());
+    return result;
   }
 }

@@ -81,7 +81,8 @@ final class MultipartOperations {
         exchange.readDocument(
             "CompleteMultipartUpload",
             null,
-            root -> commitParts(exchange, PartAssembly.parseParts(root), condition));
+            PartAssembly::parseParts,
+            parts -> commitParts(exchange, parts, condition));
 
     XmlWriter document =
         startDocument("CompleteMultipartUploadResult", exchange)
@@ -95,9 +96,9 @@ final class MultipartOperations {
   private static FileInfo commitParts(
       Exchange exchange, List<PartInfo> declaredParts, WriteCondition condition) {
     Bucket bucket = exchange.getBucket();
-    try (PageReader pages = exchange.store().openPageReader(exchange.requester())) {
-      UploadInfo upload = pages.getUpload(exchange.getKey(), exchange.getUploadId());
-      List<PartInfo> parts = PartAssembly.selectParts(upload, declaredParts);
+    try {
+      UploadInfo upload = fetchDeclaredParts(exchange, declaredParts);
+      List<PartInfo> parts = upload.getPartsList();
       FileInfo file = PartAssembly.createFileInfo(exchange.request(), upload, parts);
       bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
       return file;
@@ -110,6 +111,17 @@ final class MultipartOperations {
         }
       }
       throw e;
+    }
+  }
+
+  /** Returns the upload with only the parts that the request's own memory covers. */
+  private static UploadInfo fetchDeclaredParts(Exchange exchange, List<PartInfo> declaredParts) {
+    try (PageReader pages = exchange.store().openPageReader(exchange.requester())) {
+      UploadInfo upload = pages.getUpload(exchange.getKey(), exchange.getUploadId());
+      return upload.toBuilder()
+          .clearParts()
+          .addAllParts(PartAssembly.selectParts(upload, declaredParts))
+          .build();
     }
   }
 

@@ -86,9 +86,8 @@ public final class S3Handler extends Handler.Abstract {
       if (operation.reportsEncryption()) {
         response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
       }
-      admitRequest(
-          operation,
-          new Exchange(request, caller.body(), response, new Requester(bucket, connection), store));
+      var requester = new Requester(bucket, connection, operation == Operation.GET_OBJECT);
+      admitRequest(operation, new Exchange(request, caller.body(), response, requester, store));
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
     } finally {

@@ -22,6 +22,10 @@ final class BacklogLimit {
     finishedBytes = new DecayingSum((double) TIME_CONSTANT.toNanos(), clock.read());
   }
 
+  static BacklogLimit createUnlimited() {
+    return new BacklogLimit(1L << 60, Ticker.systemTicker());
+  }
+
   void recordFinishedBytes(long bytes) {
     finishedBytes.addValue((double) bytes, clock.read());
   }

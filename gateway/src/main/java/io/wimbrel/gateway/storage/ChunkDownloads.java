@@ -83,6 +83,12 @@ final class ChunkDownloads {
         + (isShortRange(chunk.getRecord(), length) ? range.length() + MAX_FRAME_PADDING_BYTES : 0);
   }
 
+  /** Returns whether prefetching chunk leaves working memory for the chunks that others await. */
+  boolean mayPrefetch(Requester requester, FileChunk chunk) {
+    return workingMemory.hasSpareBytes(
+        requester, reader.estimateReadMemoryBytes(chunk.getRecord().getLength()));
+  }
+
   /** Joins or starts a download. The range is relative to the file, and lies within chunk. */
   Download openDownload(Requester requester, FileChunk chunk, ByteRange range) {
     int offset = Math.toIntExact(range.offset() - chunk.getFileOffset());

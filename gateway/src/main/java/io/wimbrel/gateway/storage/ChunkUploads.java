@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /**
  * Starts chunk writes once their working memory is reserved. That memory is released when the hosts
- * have answered, so it never waits for an S3 client.
+ * have answered, so it never waits for an S3 client or a shard.
  */
 final class ChunkUploads {
 
@@ -47,11 +47,12 @@ final class ChunkUploads {
   CompletableFuture<NewChunk> startWrite(
       Requester requester, byte[] plaintext, int length, Consumer<EpochHolds.Hold> holdOwner) {
     Bucket bucket = requester.bucket();
+    // Both steps may wait for the shard.
+    long epoch = bucket.getWriteEpoch().getEpoch();
+    holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
     MemoryBudget.Reservation reservation =
         workingMemory.reserveBytes(requester, writer.estimateWriteMemoryBytes(length), false);
     try {
-      long epoch = bucket.getWriteEpoch().getEpoch();
-      holdOwner.accept(epochHolds.holdEpoch(bucket.getShardId(), epoch));
       CompletableFuture<NewChunk> transfer =
           writer.writeChunk(bucket.getShardId(), epoch, plaintext, length);
       var _ = transfer.whenComplete((_, _) -> reservation.close());

@@ -1,23 +1,28 @@
 package io.wimbrel.gateway.storage;
 
-import com.google.common.base.Ticker;
 import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.S3Error;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
  * first; its started requests precede its new ones, each in arrival order. A reservation larger
  * than the budget takes all of it, so any chunk size makes progress.
+ *
+ * <p>With a {@link Grouping}, those rules apply within each group, and no group takes all memory.
  */
 public final class MemoryBudget {
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
@@ -41,10 +46,36 @@ public final class MemoryBudget {
     CLUSTER
   }
 
+  /**
+   * Separates requests by the resource that they wait for, so that a slow one delays only its own.
+   *
+   * @param classifier returns one of a bounded number of keys
+   * @param shareFactor a group may hold this multiple of the memory that stays free
+   */
+  record Grouping(
+      Function<Requester, Object> classifier,
+      int shareFactor,
+      Supplier<BacklogLimit> backlogLimitFactory) {
+    Grouping(Function<Requester, Object> classifier, int shareFactor) {
+      this(classifier, shareFactor, BacklogLimit::createUnlimited);
+    }
+  }
+
+  private static final class Group {
+    final BacklogLimit backlogLimit;
+    final Map<String, Long> reservedBytesByBucket = new HashMap<>();
+    long reservedBytes;
+
+    Group(BacklogLimit backlogLimit) {
+      this.backlogLimit = backlogLimit;
+    }
+  }
+
   /** Requested or reserved memory. Closing is idempotent and safe on any thread. */
   public final class Reservation implements AutoCloseable {
     private final Requester requester;
-    private final long bytes;
+    private final Group group;
+    private volatile long bytes;
     private final boolean started;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
@@ -54,6 +85,7 @@ public final class MemoryBudget {
     private Reservation(Requester requester, long bytes, boolean started) {
       this.started = started;
       this.requester = requester;
+      group = getGroup(requester);
       this.bytes = Math.min(bytes, capacityBytes);
     }
 
@@ -80,6 +112,12 @@ public final class MemoryBudget {
       return hasWaiterBelow(this);
     }
 
+    /** Releases all but maxBytes. */
+    public void reduceBytes(long maxBytes) {
+      reduceMemory(this, maxBytes);
+      notifyWaiters();
+    }
+
     boolean coversBytes(long requiredBytes) {
       return bytes >= Math.min(requiredBytes, capacityBytes);
     }
@@ -93,24 +131,24 @@ public final class MemoryBudget {
   }
 
   private final long capacityBytes;
-  private final BacklogLimit backlogLimit;
+  private final @Nullable Grouping grouping;
   private final Holder holder;
   private final Duration waitTimeout;
   private final Set<Reservation> waiters = new LinkedHashSet<>();
   private final Set<Reservation> reservations = new LinkedHashSet<>();
-  private final Map<String, Long> reservedBytesByBucket = new HashMap<>();
+  private final Map<Object, Group> groupsByKey = new HashMap<>();
+  private final Group defaultGroup = new Group(BacklogLimit.createUnlimited());
   private final Comparator<Reservation> waiterOrder =
       Comparator.comparingLong(this::getSubscriberBytes).thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
-    this(
-        capacityBytes, holder, waitTimeout, new BacklogLimit(capacityBytes, Ticker.systemTicker()));
+    this(capacityBytes, holder, waitTimeout, null);
   }
 
-  /** Only small reservations may exceed backlogLimit. */
-  MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout, BacklogLimit backlogLimit) {
-    this.backlogLimit = backlogLimit;
+  MemoryBudget(
+      long capacityBytes, Holder holder, Duration waitTimeout, @Nullable Grouping grouping) {
+    this.grouping = grouping;
     this.capacityBytes = capacityBytes;
     this.holder = holder;
     this.waitTimeout = waitTimeout;
@@ -163,6 +201,13 @@ public final class MemoryBudget {
     return waiters.isEmpty() && tryGrantMemory(reservation, capacityBytes / 2) ? reservation : null;
   }
 
+  /** Returns whether optional work of bytes would leave a quarter of its group's limit unused. */
+  synchronized boolean hasSpareBytes(Requester requester, long bytes) {
+    Group group = getGroup(requester);
+    return group.reservedBytes + bytes <= computeGroupLimitBytes(group, false) / 4 * 3
+        && waiters.stream().noneMatch(waiter -> waiter.group == group);
+  }
+
   /** Reserves bytes if they are free and within the subscriber's share. */
   @Nullable Reservation tryReserveBytes(Requester requester, long bytes) {
     var reservation = new Reservation(requester, bytes, false);
@@ -177,13 +222,20 @@ public final class MemoryBudget {
     return capacityBytes - reservedBytes;
   }
 
+  private synchronized Group getGroup(Requester requester) {
+    if (grouping == null) {
+      return defaultGroup;
+    }
+    Supplier<BacklogLimit> factory = grouping.backlogLimitFactory();
+    return groupsByKey.computeIfAbsent(
+        grouping.classifier().apply(requester), _ -> new Group(factory.get()));
+  }
+
   private Reservation requestMemory(Reservation reservation) {
-    long smallBytes =
-        Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
     synchronized (this) {
-      if (reservation.bytes <= smallBytes
-          ? tryGrantMemory(reservation, capacityBytes)
-          : (waiters.isEmpty() && tryGrantWithinBacklog(reservation))) {
+      if ((isSmall(reservation) || waiters.isEmpty())
+          && fitsGroup(reservation)
+          && tryGrantMemory(reservation, capacityBytes)) {
         reservation.granted.complete(true);
         return reservation;
       }
@@ -204,9 +256,31 @@ public final class MemoryBudget {
     return tryGrantMemory(reservation, mayUseReserve ? capacityBytes : capacityBytes / 4 * 3);
   }
 
-  private boolean tryGrantWithinBacklog(Reservation reservation) {
-    return tryGrantMemory(
-        reservation, Math.clamp(backlogLimit.getLimitBytes(), reservation.bytes, capacityBytes));
+  private boolean isSmall(Reservation reservation) {
+    return reservation.bytes
+        <= Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
+  }
+
+  private boolean fitsGroup(Reservation reservation) {
+    Group group = reservation.group;
+    boolean preferred = isSmall(reservation) || getSubscriberBytes(reservation) == 0;
+    return group.reservedBytes == 0
+        || group.reservedBytes + reservation.bytes <= computeGroupLimitBytes(group, preferred);
+  }
+
+  /**
+   * A preferred reservation may double the backlog, and halve the memory that the group leaves
+   * free. So it need not wait for the slow transfers of a few subscribers.
+   */
+  private long computeGroupLimitBytes(Group group, boolean preferred) {
+    if (grouping == null) {
+      return capacityBytes;
+    }
+    long factor = preferred ? 2 : 1;
+    long availableBytes = group.reservedBytes + getFreeBytes();
+    return Math.min(
+        factor * group.backlogLimit.getLimitBytes(),
+        availableBytes - availableBytes / (factor * (grouping.shareFactor() + 1)));
   }
 
   /** Grants reservation if it fits its subscriber's share and keeps the total within limitBytes. */
@@ -223,7 +297,13 @@ public final class MemoryBudget {
   private synchronized boolean hasWaiterBelow(Reservation reservation) {
     long heldBytes = getSubscriberBytes(reservation);
     return waiters.stream()
-        .anyMatch(waiter -> getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
+        .anyMatch(waiter ->
+            mayDelay(reservation, waiter) && getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
+  }
+
+  /** A group takes no memory from one that holds less. */
+  private static boolean mayDelay(Reservation reservation, Reservation waiter) {
+    return reservation.group.reservedBytes >= waiter.group.reservedBytes;
   }
 
   private void reclaimStalledMemory(Reservation waiter) {
@@ -257,6 +337,7 @@ public final class MemoryBudget {
   /** A subscriber cannot reclaim memory from one that holds less. */
   private synchronized List<Reservation> listRevocableReservations(Reservation waiter) {
     return reservations.stream()
+        .filter(reservation -> mayDelay(reservation, waiter))
         .filter(reservation -> getSubscriberBytes(reservation) >= getSubscriberBytes(waiter))
         .toList();
   }
@@ -268,14 +349,17 @@ public final class MemoryBudget {
     }
   }
 
+  /** Only a group's first waiter is a candidate, so that smaller ones cannot starve it. */
   private synchronized @Nullable Reservation grantNextWaiter() {
-    Reservation next = null;
+    Map<Group, Reservation> candidatesByGroup = new LinkedHashMap<>();
     for (Reservation waiter : waiters) {
-      if (fitsShare(waiter) && (next == null || waiterOrder.compare(waiter, next) < 0)) {
-        next = waiter;
+      if (fitsShare(waiter)) {
+        candidatesByGroup.merge(waiter.group, waiter, BinaryOperator.minBy(waiterOrder));
       }
     }
-    return next != null && tryGrantWithinBacklog(next) ? next : null;
+    Reservation next =
+        candidatesByGroup.values().stream().filter(this::fitsGroup).min(waiterOrder).orElse(null);
+    return next != null && tryGrantMemory(next, capacityBytes) ? next : null;
   }
 
   private boolean fitsShare(Reservation reservation) {
@@ -287,21 +371,30 @@ public final class MemoryBudget {
   }
 
   private long getSubscriberBytes(Reservation reservation) {
-    return reservedBytesByBucket.getOrDefault(reservation.requester.bucket().getName(), 0L);
+    return reservation.group.reservedBytesByBucket.getOrDefault(
+        reservation.requester.bucket().getName(), 0L);
+  }
+
+  private synchronized void reduceMemory(Reservation reservation, long maxBytes) {
+    if (reservations.contains(reservation) && maxBytes < reservation.bytes) {
+      addReservedBytes(reservation, maxBytes - reservation.bytes);
+      reservation.bytes = maxBytes;
+    }
   }
 
   private synchronized void releaseMemory(Reservation reservation) {
     waiters.remove(reservation);
     if (reservations.remove(reservation)) {
       addReservedBytes(reservation, -reservation.bytes);
-      backlogLimit.recordFinishedBytes(reservation.bytes);
+      reservation.group.backlogLimit.recordFinishedBytes(reservation.bytes);
     }
   }
 
   private void addReservedBytes(Reservation reservation, long bytes) {
     reservedBytes += bytes;
+    reservation.group.reservedBytes += bytes;
     String bucketName = reservation.requester.bucket().getName();
-    reservedBytesByBucket.merge(bucketName, bytes, Long::sum);
-    reservedBytesByBucket.remove(bucketName, 0L);
+    reservation.group.reservedBytesByBucket.merge(bucketName, bytes, Long::sum);
+    reservation.group.reservedBytesByBucket.remove(bucketName, 0L);
   }
 }

@@ -28,6 +28,11 @@ public final class ObjectStore {
 
   private static final long MIN_BACKLOG_BYTES = 64 << 20;
 
+  /** Links are full duplex, so uploads and downloads are overloaded independently. */
+  private static final int DIRECTION_SHARE_FACTOR = 3;
+
+  private static final int SHARD_SHARE_FACTOR = 1;
+
   private final MemoryBudget clientMemory;
   private final PlaintextBuffers buffers;
   private final Duration memoryTimeout;
@@ -51,18 +56,31 @@ public final class ObjectStore {
     this.chunkBytes = chunkBytes;
     this.epochHolds = epochHolds;
     this.memoryTimeout = memoryTimeout;
-    clientMemory = new MemoryBudget(memoryBytes / 2, MemoryBudget.Holder.CLIENT, memoryTimeout);
+    clientMemory =
+        new MemoryBudget(
+            memoryBytes / 2,
+            MemoryBudget.Holder.CLIENT,
+            memoryTimeout,
+            new MemoryBudget.Grouping(Requester::download, DIRECTION_SHARE_FACTOR));
     buffers = new PlaintextBuffers(clientMemory, chunkBytes);
+    long minBacklogBytes = Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes);
     workingMemory =
         new MemoryBudget(
             memoryBytes / 2,
             MemoryBudget.Holder.CLUSTER,
             memoryTimeout,
-            new BacklogLimit(
-                Math.max(MIN_BACKLOG_BYTES, MIN_BACKLOG_CHUNKS * chunkBytes),
-                Ticker.systemTicker()));
+            new MemoryBudget.Grouping(
+                Requester::download,
+                DIRECTION_SHARE_FACTOR,
+                () -> new BacklogLimit(minBacklogBytes, Ticker.systemTicker())));
     metadataMemory = new MemoryBudget(memoryBytes / 12, MemoryBudget.Holder.CLIENT, memoryTimeout);
-    pageMemory = new MemoryBudget(memoryBytes / 20, MemoryBudget.Holder.CLUSTER, memoryTimeout);
+    pageMemory =
+        new MemoryBudget(
+            memoryBytes / 20,
+            MemoryBudget.Holder.CLUSTER,
+            memoryTimeout,
+            new MemoryBudget.Grouping(
+                requester -> requester.bucket().getShardId(), SHARD_SHARE_FACTOR));
     spoolSpace = new MemoryBudget(memoryBytes, MemoryBudget.Holder.CLIENT, memoryTimeout);
     uploads = new ChunkUploads(writer, workingMemory, buffers, epochHolds, chunkBytes);
     var cache = new ChunkCache(memoryBytes / 32, Ticker.systemTicker());

@@ -178,6 +178,8 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
       MemoryBudget.Reservation prefetchMemory = null;
       if (reads.isEmpty()) {
         reserveHeadMemory(offset < range.getEnd() ? Math.max(bytes, context.chunkBytes()) : bytes);
+      } else if (!context.downloads().mayPrefetch(requester, chunk)) {
+        return;
       } else {
         prefetchMemory = budget.tryReserveSpareBytes(requester, bytes);
         if (prefetchMemory == null) {

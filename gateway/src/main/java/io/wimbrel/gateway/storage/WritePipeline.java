@@ -76,6 +76,8 @@ final class WritePipeline implements AutoCloseable {
    * themselves and their pieces are collected.
    */
   Result storePayload() throws IOException {
+    // If the shard does not answer, the request waits here, before it holds memory.
+    requester.bucket().getWriteEpoch();
     Thread.startVirtualThread(this::commitPeriodically);
     long length = payload.getLength();
     long offset = 0;

@@ -31,9 +31,10 @@ class BacklogLimitTest {
             1L << 40,
             MemoryBudget.Holder.CLUSTER,
             Duration.ZERO,
-            new BacklogLimit(TRANSFER_BYTES, clock));
+            new MemoryBudget.Grouping(
+                Requester::download, 3, () -> new BacklogLimit(TRANSFER_BYTES, clock)));
     var requester =
-        new Requester(new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}), null);
+        new Requester(new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}), null, true);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();

@@ -1,0 +1,236 @@
+package io.wimbrel.gateway;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static io.wimbrel.gateway.GatewayFixture.BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.OTHER_BUCKET;
+import static io.wimbrel.gateway.GatewayFixture.createContent;
+import static io.wimbrel.gateway.GatewayFixture.getCredentials;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wimbrel.protocol.v1.CompleteUploadRequest;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.ListFilesRequest;
+import io.wimbrel.protocol.v1.ShardRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+
+/** Requests wait at a barrier until a test ends, and those that need other resources must not. */
+class OverloadIsolationTest {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final byte[] CONTENT = createContent(CHUNK_BYTES);
+
+  /** Below the socket timeout of the clients, whose disconnection would release memory. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  @AutoClose
+  private final GatewayFixture gateway = new GatewayFixture(CHUNK_BYTES, 16 * CHUNK_BYTES, null);
+
+  @AutoClose
+  private final S3Client otherClient =
+      gateway.createClientBuilder(getCredentials(OTHER_BUCKET)).build();
+
+  private final CompletableFuture<Void> barrier = new CompletableFuture<>();
+  private final List<CompletableFuture<?>> blockedRequests = new ArrayList<>();
+  private final AtomicInteger blockedCallCount = new AtomicInteger();
+
+  @AfterEach
+  void finishBlockedRequests() {
+    barrier.complete(null);
+    blockedRequests.forEach(request -> assertThat(request).succeedsWithin(TIMEOUT));
+  }
+
+  @Test
+  void startsDownloadWhileSlowDownloadPrefetches() {
+    gateway.putObject("slow", createContent(4 * CHUNK_BYTES));
+    gateway.putObject("fast", CONTENT);
+    gateway.chunks.readBarrier = barrier;
+    startBlockedRequests(1, _ -> gateway.getContent("slow"));
+    await().until(() -> gateway.chunks.startedReadCount.get() > 1);
+    gateway.chunks.readBarrier = CompletableFuture.completedFuture(null);
+
+    assertFinishes(() -> assertThat(gateway.getContent("fast")).isEqualTo(CONTENT));
+  }
+
+  @Test
+  void servesDownloadsWhileUploadsAreOverloaded() {
+    gateway.putObject("saved", CONTENT);
+    gateway.chunks.writeBarrier = barrier;
+    startBlockedRequests(12, index -> gateway.putObject("key-" + index, CONTENT));
+
+    assertFinishes(() -> assertThat(gateway.getContent("saved")).isEqualTo(CONTENT));
+  }
+
+  @Test
+  void servesUploadsWhileDownloadsAreOverloaded() {
+    startSlowDownloads();
+
+    assertFinishes(() -> gateway.putObject("new", new byte[CHUNK_BYTES / 2]));
+  }
+
+  @Test
+  void servesDownloadWhileThoseOfAnotherSubscriberAreSlow() {
+    putOtherObject("fast", new byte[CHUNK_BYTES / 2]);
+    startSlowDownloads();
+
+    assertFinishes(
+        () -> otherClient.getObjectAsBytes(request -> request.bucket(OTHER_BUCKET).key("fast")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Slow downloads keep their working memory, and further ones wait for it",
+      withExceptions = AssertionError.class)
+  void startsDownloadWhileManySlowDownloadsOfItsSubscriberRun() {
+    gateway.putObject("fast", CONTENT);
+    startSlowDownloads();
+
+    CompletableFuture<?> download = startRequest(() -> gateway.getContent("fast"));
+    blockedRequests.add(download);
+
+    assertThat(download).succeedsWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void holdsNoMemoryForUploadsThatAwaitTheirEpoch() {
+    blockCalls(message -> message instanceof ShardRequest request && request.getShardId() == 0);
+    startBlockedRequests(4, index -> gateway.putObject("key-" + index, CONTENT));
+
+    assertThat(gateway.store.getReservedBytes()).isZero();
+    assertFinishes(() -> putOtherObject("key", CONTENT));
+  }
+
+  @Test
+  void listsWhileCompletionOfManyPartsAwaitsItsShard() {
+    IntStream.range(0, 40).forEach(index -> putOtherObject("key-" + index, new byte[0]));
+    String uploadId =
+        gateway
+            .client
+            .createMultipartUpload(request -> request.bucket(BUCKET).key("key"))
+            .uploadId();
+    List<CompletedPart> parts =
+        IntStream.rangeClosed(1, 128).mapToObj(number -> uploadPart(uploadId, number)).toList();
+    blockCalls(CompleteUploadRequest.class::isInstance);
+    startBlockedRequests(
+        1,
+        _ ->
+            gateway.client.completeMultipartUpload(request ->
+                request
+                    .bucket(BUCKET)
+                    .key("key")
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts.getFirst()))));
+    await().until(() -> blockedCallCount.get() > 0);
+
+    assertOtherListingFinishes(1000);
+  }
+
+  @Test
+  void listsWhileListingsAwaitAnotherShard() {
+    for (int index = 0; index < 40; index++) {
+      gateway.putObject("key-" + index, new byte[0]);
+      putOtherObject("key-" + index, new byte[0]);
+    }
+    blockCalls(message ->
+        message instanceof ListFilesRequest request
+            && request.getHeader().getShardId() == 0
+            && request.getMaxEntries() == 50);
+    startBlockedRequests(
+        10, _ -> gateway.client.listObjectsV2(request -> request.bucket(BUCKET).maxKeys(50)));
+
+    assertOtherListingFinishes(50);
+  }
+
+  @Test
+  void uploadsWhileDeletionAwaitsAnotherShard() {
+    List<ObjectIdentifier> objects =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> ObjectIdentifier.builder().key("k".repeat(100) + index).build())
+            .toList();
+    blockCalls(DeleteFilesRequest.class::isInstance);
+    startBlockedRequests(
+        1,
+        _ ->
+            gateway.client.deleteObjects(
+                request -> request.bucket(BUCKET).delete(delete -> delete.objects(objects))));
+    await().until(() -> blockedCallCount.get() > 0);
+
+    assertFinishes(() -> putOtherObject("key", CONTENT));
+  }
+
+  private void startSlowDownloads() {
+    IntStream.range(0, 8).forEach(index -> gateway.putObject("key-" + index, CONTENT));
+    gateway.chunks.readBarrier = barrier;
+    startBlockedRequests(8, index -> gateway.getContent("key-" + index));
+    await().until(() -> gateway.chunks.startedReadCount.get() > 2);
+    gateway.chunks.readBarrier = CompletableFuture.completedFuture(null);
+  }
+
+  private void blockCalls(Predicate<Object> filter) {
+    gateway.namespace.requestInterceptor =
+        message -> {
+          if (filter.test(message)) {
+            blockedCallCount.incrementAndGet();
+            barrier.join();
+          }
+        };
+  }
+
+  private void startBlockedRequests(int count, IntConsumer sender) {
+    IntStream.range(0, count)
+        .forEach(index -> blockedRequests.add(startRequest(() -> sender.accept(index))));
+    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+    await()
+        .atMost(TIMEOUT)
+        .during(Duration.ofMillis(300))
+        .until(() -> activeRequests.value() == count);
+  }
+
+  private void assertOtherListingFinishes(int maxKeys) {
+    assertFinishes(() ->
+        assertThat(
+                otherClient
+                    .listObjectsV2(request -> request.bucket(OTHER_BUCKET).maxKeys(maxKeys))
+                    .contents())
+            .hasSize(40));
+  }
+
+  private void assertFinishes(Runnable sender) {
+    assertThat(startRequest(sender)).succeedsWithin(TIMEOUT);
+    assertThat(blockedRequests).noneMatch(CompletableFuture::isDone);
+  }
+
+  private static CompletableFuture<?> startRequest(Runnable sender) {
+    return CompletableFuture.runAsync(sender, Thread::startVirtualThread);
+  }
+
+  private void putOtherObject(String key, byte[] content) {
+    otherClient.putObject(
+        request -> request.bucket(OTHER_BUCKET).key(key), RequestBody.fromBytes(content));
+  }
+
+  private CompletedPart uploadPart(String uploadId, int partNumber) {
+    String etag =
+        gateway
+            .client
+            .uploadPart(
+                request ->
+                    request.bucket(BUCKET).key("key").uploadId(uploadId).partNumber(partNumber),
+                RequestBody.empty())
+            .eTag();
+    return CompletedPart.builder().partNumber(partNumber).eTag(etag).build();
+  }
+}
