@@ -1,6 +1,5 @@
 package io.wimbrel.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.wimbrel.gateway.GatewayFixture.BUCKET;
 import static io.wimbrel.gateway.GatewayFixture.OTHER_BUCKET;
 import static io.wimbrel.gateway.GatewayFixture.createContent;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;

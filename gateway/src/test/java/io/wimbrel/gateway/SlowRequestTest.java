@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that wait long for their client or for the cluster. */
 class SlowRequestTest {
@@ -90,6 +92,30 @@ class SlowRequestTest {
     assertThat(leasesAtCommit).isNotEmpty().containsOnly(List.of(1L));
     assertThat(renewLeases()).containsExactly(0L);
     assertThat(renewLeases()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsDelayedUploadOnlyIfItsClientStillWaits(boolean halfClosed) throws Exception {
+    gateway.putObject("key", new byte[2]);
+    gateway.chunks.writeBarrier = new CompletableFuture<>();
+    sendPut(OTHER_BUCKET, CHUNK_BYTES).sendBody(new byte[CHUNK_BYTES]);
+    await().atMost(TIMEOUT).until(() -> gateway.store.getReservedBytes() == 2L * CHUNK_BYTES);
+    RawRequest upload = sendPut(BUCKET, 1);
+    upload.sendBody(new byte[1]);
+    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+    await().atMost(TIMEOUT).until(() -> activeRequests.value() == 2);
+    if (halfClosed) {
+      upload.closeOutput();
+    } else {
+      upload.close();
+    }
+    Thread.sleep(STALL_TIMEOUT);
+
+    gateway.chunks.writeBarrier.complete(null);
+
+    await().atMost(TIMEOUT).until(() -> activeRequests.value() == 0);
+    assertThat(gateway.getContent("key")).hasSize(halfClosed ? 1 : 2);
   }
 
   @Test

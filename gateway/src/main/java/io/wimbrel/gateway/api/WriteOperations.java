@@ -161,6 +161,7 @@ final class WriteOperations {
             .clearAttributes()
             .putAllAttributes(attributes)
             .build();
+    exchange.requester().connection().verifyConnected();
     exchange.getBucket().updateAttributes(source, file);
     sendCopyResult(exchange, "CopyObjectResult", file);
   }

@@ -60,6 +60,7 @@ public final class ClientConnection {
   /** The end of the input says nothing: the client has half-closed, or sent its next request. */
   private boolean inputIgnored;
 
+  private boolean bodyPending;
   private boolean inputEndedEarly;
   private int probeCount;
   private long lastProbeNanos;
@@ -73,6 +74,8 @@ public final class ClientConnection {
     this.response = response;
     this.request = request;
     this.stallTimeout = stallTimeout;
+    bodyPending =
+        request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
     endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
   }
 
@@ -99,6 +102,7 @@ public final class ClientConnection {
         beginWait();
         try {
           count = body.read(buffer, offset, length);
+          bodyPending &= count >= 0;
           return count;
         } finally {
           endWait(Math.max(0, count));
@@ -168,16 +172,34 @@ public final class ClientConnection {
   }
 
   /**
+   * Throws if the client of a late request has left. Call it before a commit, which could otherwise
+   * revert what that client has written since its timeout.
+   */
+  public void verifyConnected() {
+    checkConnected(false);
+    if (probeCount == 1) {
+      awaitDelay(DISCONNECT_CHECK_INTERVAL);
+      checkConnected(false);
+    }
+  }
+
+  /** As {@link #awaitResult}, for a fixed time. */
+  public void awaitDelay(Duration delay) {
+    awaitResult(
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, delay.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  /**
    * The end of the input is either a disconnection or a half-close, and only a write tells which.
    * Nothing can be inserted into a started response. There, a client has left if its input ends
-   * late and during a wait, since a half-close follows the request at once. A request with a body
-   * detects a disconnection when it reads that body.
+   * late and during a wait, since a half-close follows the request at once. Until the body has been
+   * read, the end of the input is behind it.
    */
   private void checkConnected(boolean duringWait) {
     long ageNanos = System.nanoTime() - request.getHeadersNanoTime();
     if (ageNanos < Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
-        || request.getLength() > 0
-        || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)
+        || bodyPending
         || inputIgnored
         || !isInputClosed()) {
       return;

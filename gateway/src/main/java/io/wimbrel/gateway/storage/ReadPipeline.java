@@ -10,8 +10,6 @@ import io.wimbrel.transfer.TransferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,11 +239,7 @@ public final class ReadPipeline implements ResponseBody, AutoCloseable {
     if (!retryTime.isRunning()) {
       retryTime.start();
     }
-    requester
-        .connection()
-        .awaitResult(
-            new CompletableFuture<Boolean>()
-                .completeOnTimeout(true, policy.delay().toNanos(), TimeUnit.NANOSECONDS));
+    requester.connection().awaitDelay(policy.delay());
   }
 
   @Override

@@ -1,0 +1,23 @@
+# An abandoned write reverted a later, acknowledged one
+
+Status: fixed
+
+## Symptom
+
+Found by a review of the code (a model), and then shown on real processes. Stalled uploads held a subscriber's share of the memory. A client sent a PUT of 600 kB, gave up and closed its connection. Its next PUT of that key got 200, but reads then returned the abandoned content.
+
+## Cause
+
+A gateway looked for a disconnection only in requests without a body, assuming that reading a body would reveal it. But a body that fits into the socket buffers, or was read before the wait, arrives whole. Such a request could wait for 10 minutes and then commit. An SDK hides its timed-out attempts, so its user sees only successes.
+
+## Fix
+
+The check now also runs once a body has been read, and before the commit of a PUT, part, completion, deletion or metadata update. If the request is at least 10 s old and its input has ended, two interim responses tell a closed connection from a half-closed one.
+
+## Cost and limits
+
+A client that half-closes a long write waits one more second. A write can still take effect after its client has given up: if it is younger than 10 s, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
+
+## Test
+
+`SlowRequestTest.commitsDelayedUploadOnlyIfItsClientStillWaits` failed without the fix, for the closed connection.
