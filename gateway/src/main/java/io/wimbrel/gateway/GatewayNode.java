@@ -70,9 +70,10 @@ public final class GatewayNode implements Node {
             computeMemoryBytes(config.gatewayMemoryMib(), Runtime.getRuntime().maxMemory()),
             GatewayLimits.DEFAULT.admissionTimeout(),
             ReadRetryPolicy.createDefault(config.dataPieces()));
+    var subscribers = new ClusterSubscriberDirectory(view);
     var handler =
         new S3Handler(
-            new ClusterSubscriberDirectory(view),
+            subscribers,
             context.metadata()::awaitShardCall,
             store,
             GatewayLimits.DEFAULT,
@@ -80,13 +81,16 @@ public final class GatewayNode implements Node {
     Endpoint address = context.listenAddress();
     if (config.s3CertificateFile().isEmpty()) {
       startServer(
-          context, address.isLoopback() ? null : context.credentials().createSslContext(), handler);
+          context,
+          address.isLoopback() ? null : context.credentials().createSslContext(),
+          handler,
+          subscribers);
       return;
     }
     var reloader =
         new CertificateReloader(
             Path.of(config.s3CertificateFile()), Path.of(config.s3PrivateKeyFile()));
-    GatewayServer server = startServer(context, reloader.getSslContext(), handler);
+    GatewayServer server = startServer(context, reloader.getSslContext(), handler, subscribers);
     resources.addResource(
         PeriodicTask.start(
             "s3-certificate",
@@ -99,12 +103,16 @@ public final class GatewayNode implements Node {
   }
 
   private GatewayServer startServer(
-      NodeContext context, @Nullable SSLContext sslContext, S3Handler handler) {
+      NodeContext context,
+      @Nullable SSLContext sslContext,
+      S3Handler handler,
+      ClusterSubscriberDirectory subscribers) {
     return resources.addResource(
         new GatewayServer(
             context.listenAddress().toBindAddress(),
             sslContext,
             handler,
+            subscribers::isLeaderReachable,
             Duration.ofSeconds(context.config().gatewayDrainS())));
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -39,11 +40,12 @@ final class GatewayServer implements AutoCloseable {
   private final GracefulHandler requests;
   private final Duration drainTime;
 
-  /** Starts listening; with TLS unless sslContext is null. */
+  /** Starts listening; with TLS unless sslContext is null. It is ready while leaderCheck holds. */
   GatewayServer(
       InetSocketAddress address,
       @Nullable SSLContext sslContext,
       S3Handler handler,
+      BooleanSupplier leaderCheck,
       Duration drainTime) {
     this.drainTime = drainTime;
     var threads = new QueuedThreadPool();
@@ -77,7 +79,7 @@ final class GatewayServer implements AutoCloseable {
     // Jetty's default of 1 s would fail transfers whose clients pause during a shutdown.
     connector.setShutdownIdleTimeout(IDLE_TIMEOUT.toMillis());
     server.addConnector(connector);
-    readiness = new ReadinessHandler(handler);
+    readiness = new ReadinessHandler(handler, leaderCheck);
     requests = new GracefulHandler(readiness);
     server.setHandler(requests);
     try {

@@ -2,6 +2,7 @@ package io.wimbrel.gateway;
 
 import io.wimbrel.gateway.http.OpaqueTargetConnectionFactory;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -15,11 +16,13 @@ final class ReadinessHandler extends Handler.Wrapper {
 
   private static final Duration MAX_PROBE_INTERVAL = Duration.ofMinutes(1);
 
+  private final BooleanSupplier leaderCheck;
   private volatile long lastProbeNanos = System.nanoTime() - MAX_PROBE_INTERVAL.toNanos();
   private volatile boolean draining;
 
-  ReadinessHandler(Handler handler) {
+  ReadinessHandler(Handler handler, BooleanSupplier leaderCheck) {
     super(handler);
+    this.leaderCheck = leaderCheck;
   }
 
   /** Fails probes but serves requests for drainTime. Returns at once if nothing sends probes. */
@@ -32,16 +35,17 @@ final class ReadinessHandler extends Handler.Wrapper {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) throws Exception {
-    boolean ready = !draining;
-    if (!ready) {
+    if (draining) {
       response.getHeaders().put("Connection", "close");
     }
     if (!OpaqueTargetConnectionFactory.getTarget(request).equals(READINESS_PATH)) {
       return super.handle(request, response, callback);
     }
     lastProbeNanos = System.nanoTime();
+    boolean ready = !draining && leaderCheck.getAsBoolean();
+    String problem = draining ? "shutting down\n" : "the cluster group has no reachable leader\n";
     response.setStatus(ready ? 200 : 503);
-    Content.Sink.write(response, true, ready ? "ready\n" : "shutting down\n", callback);
+    Content.Sink.write(response, true, ready ? "ready\n" : problem, callback);
     return true;
   }
 }

@@ -242,6 +242,15 @@ class FailureHandlingTest {
     shutdown.get();
   }
 
+  @Test
+  void failsReadinessWhileClusterGroupIsUnreachable() throws Exception {
+    gateway.leaderReachable = false;
+    assertThat(probeReadiness()).isEqualTo(503);
+
+    gateway.leaderReachable = true;
+    assertThat(probeReadiness()).isEqualTo(200);
+  }
+
   private int probeReadiness() throws IOException, InterruptedException {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client

@@ -69,6 +69,7 @@ final class GatewayFixture implements AutoCloseable {
   final URI endpoint;
   final S3Client client;
   final ObjectStore store;
+  volatile boolean leaderReachable = true;
 
   private final class FixedSubscribers implements SubscriberDirectory {
     @Override
@@ -107,6 +108,7 @@ final class GatewayFixture implements AutoCloseable {
             new InetSocketAddress("127.0.0.1", 0),
             sslContext,
             new S3Handler(new FixedSubscribers(), namespace, store, limits, metrics),
+            () -> leaderReachable,
             Duration.ofSeconds(3));
     endpoint =
         URI.create((sslContext == null ? "http" : "https") + "://127.0.0.1:" + server.getPort());

@@ -23,6 +23,8 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   /** Outlasts elections and restarts in the cluster group. */
   static final Duration MAX_SNAPSHOT_AGE = Duration.ofSeconds(60);
 
+  private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(4);
+
   private final Supplier<ClusterSnapshot> snapshot;
   private final Supplier<Duration> snapshotAge;
   private final Supplier<CompletableFuture<?>> refresher;
@@ -57,6 +59,14 @@ public final class ClusterSubscriberDirectory implements SubscriberDirectory {
   @Override
   public boolean containsBucket(String bucket) {
     return snapshot.get().findSubscriber(bucket) != null;
+  }
+
+  /** Waits for the next shared refresh, so anonymous probes cannot overload the cluster group. */
+  public boolean isLeaderReachable() {
+    return Rpcs.await(
+        scheduleRefresh()
+            .handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, READINESS_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   private Optional<Subscriber> findInSnapshot(String accessKeyId) {
