@@ -17,7 +17,7 @@ A call to a shard can take 20 s, and four kinds of request held shared memory me
 
 ## Fix
 
-A completion keeps only its declared parts, and a document's reservation shrinks after parsing. An upload asks for its epoch before it reserves memory. Page memory is [grouped](bug-downloads-wait-under-overload.md) by shard, and a shard takes at most half of what the others leave, or three quarters for many subscribers.
+A completion keeps only its declared parts, and the parser's memory is released after parsing. An upload asks for its epoch before it reserves memory. Page memory is [grouped](bug-downloads-wait-under-overload.md) by shard, and a shard takes at most half of what the others leave, or three quarters for many subscribers.
 
 Asking for the epoch again after the wait for memory was rejected: every queued upload would still hold that memory for 20 s.
 

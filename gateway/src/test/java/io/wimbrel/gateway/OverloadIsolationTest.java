@@ -7,13 +7,16 @@ import static io.wimbrel.gateway.GatewayFixture.getCredentials;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.ListFilesRequest;
 import io.wimbrel.protocol.v1.ShardRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -111,6 +114,30 @@ class OverloadIsolationTest {
 
     assertThat(gateway.store.getReservedBytes()).isZero();
     assertFinishes(() -> putOtherObject("key", CONTENT));
+  }
+
+  @Test
+  void startsDownloadWhileLargestDocumentIsWithheld() throws IOException {
+    try (var large =
+        new GatewayFixture(
+            CHUNK_BYTES,
+            128 << 20,
+            null,
+            new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofHours(1)))) {
+      large.putObject("saved", CONTENT);
+      await().until(() -> large.store.getReservedBytes() == 0);
+      try (var _ =
+          new RawRequest(
+              large.endpoint,
+              "POST",
+              OTHER_BUCKET,
+              "?delete",
+              Map.of("Content-Length", "8388608"))) {
+        await().until(() -> large.store.getReservedBytes() > 0);
+
+        assertFinishes(() -> assertThat(large.getContent("saved")).isEqualTo(CONTENT));
+      }
+    }
   }
 
   @Test

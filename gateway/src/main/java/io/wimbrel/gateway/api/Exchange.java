@@ -25,10 +25,13 @@ record Exchange(
     ObjectStore store) {
   private static final int MAX_DOCUMENT_BYTES = 8 << 20;
 
-  /** These cover a parsed document's keys or parts, their stored forms and the shard request. */
-  private static final long RETAINED_BYTES_PER_BYTE = 4;
+  /** Covers a document, and later its text as strings and in the shard request. */
+  private static final long RETAINED_BYTES_PER_BYTE = 2;
 
-  private static final long RETAINED_BYTES_PER_ENTRY = 640;
+  /** Covers the objects of the keys or parts, and the stored form of each part. */
+  private static final long ENTRY_BYTES_PER_BYTE = 10;
+
+  private static final long MAX_ENTRY_BYTES = 8 << 20;
 
   Bucket getBucket() {
     return requester.bucket();
@@ -69,8 +72,9 @@ record Exchange(
   }
 
   /**
-   * Verifies and parses the XML body under the memory budget, and returns what action makes of
-   * converter's result. The action may wait for a shard, so only that result stays reserved.
+   * Verifies and parses the XML body, and returns what action makes of converter's result. The
+   * parser's far larger memory is reserved only after the client has sent the body, and released
+   * before action, which may wait for a shard.
    */
   <T, R> R readDocument(
       String rootName,
@@ -84,33 +88,34 @@ record Exchange(
           "%s document must be at most %d bytes, but was %d"
               .formatted(rootName, MAX_DOCUMENT_BYTES, length));
     }
-    try (var memory = store.reserveBuffer(requester, XmlElement.estimateMemoryBytes(length))) {
-      return action.apply(convertDocument(rootName, algorithm, converter, memory));
+    long retainedBytes =
+        RETAINED_BYTES_PER_BYTE * length + Math.min(ENTRY_BYTES_PER_BYTE * length, MAX_ENTRY_BYTES);
+    try (var memory = store.reserveBuffer(requester, retainedBytes)) {
+      return action.apply(
+          convertDocument(receiveDocument(rootName, algorithm, memory), rootName, converter));
     }
   }
 
-  private <T> T convertDocument(
-      String rootName,
-      @Nullable ChecksumAlgorithm algorithm,
-      Function<XmlElement, T> converter,
-      MemoryBudget.Reservation memory)
+  private byte[] receiveDocument(
+      String rootName, @Nullable ChecksumAlgorithm algorithm, MemoryBudget.Reservation memory)
       throws IOException {
-    byte[] document =
-        body.readFully(
-            algorithm,
-            () -> {
-              if (memory.shouldYield()) {
-                throw S3Error.SLOW_DOWN.createException(
-                    "the "
-                        + rootName
-                        + " document arrived slowly while other subscribers waited for memory");
-              }
-            });
-    XmlElement root = XmlElement.parseDocument(document, rootName);
-    T result = converter.apply(root);
-    memory.reduceBytes(
-        RETAINED_BYTES_PER_BYTE * document.length
-            + RETAINED_BYTES_PER_ENTRY * root.children().size());
-    return result;
+    return body.readFully(
+        algorithm,
+        () -> {
+          if (memory.shouldYield()) {
+            throw S3Error.SLOW_DOWN.createException(
+                "the "
+                    + rootName
+                    + " document arrived slowly while other subscribers waited for memory");
+          }
+        });
+  }
+
+  private <T> T convertDocument(
+      byte[] document, String rootName, Function<XmlElement, T> converter) {
+    try (var _ =
+        store.reserveWorkingMemory(requester, XmlElement.estimateMemoryBytes(document.length))) {
+      return converter.apply(XmlElement.parseDocument(document, rootName));
+    }
   }
 }

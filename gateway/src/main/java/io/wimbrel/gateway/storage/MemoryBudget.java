@@ -15,12 +15,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
- * first; its started requests precede its new ones, each in arrival order. A reservation larger
- * than the budget takes all of it, so any chunk size makes progress.
+ * first, and equal ones take turns. Its started requests precede its new ones, each in arrival
+ * order. A reservation larger than the budget takes all of it, so any chunk size makes progress.
  *
  * <p>With a {@link Grouping}, those rules apply within each group, and no group takes all memory.
  */
@@ -75,9 +76,12 @@ public final class MemoryBudget {
   public final class Reservation implements AutoCloseable {
     private final Requester requester;
     private final Group group;
-    private volatile long bytes;
+    private final long bytes;
     private final boolean started;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
+
+    /** The subscriber's position among the waiting ones of the group. Guarded by the budget. */
+    private long turnNumber;
 
     /** The client's total wait at the last check for a yield; negative before the first. */
     private long checkedWaitNanos = -1;
@@ -112,12 +116,6 @@ public final class MemoryBudget {
       return hasWaiterBelow(this);
     }
 
-    /** Releases all but maxBytes. */
-    public void reduceBytes(long maxBytes) {
-      reduceMemory(this, maxBytes);
-      notifyWaiters();
-    }
-
     boolean coversBytes(long requiredBytes) {
       return bytes >= Math.min(requiredBytes, capacityBytes);
     }
@@ -139,8 +137,11 @@ public final class MemoryBudget {
   private final Map<Object, Group> groupsByKey = new HashMap<>();
   private final Group defaultGroup = new Group(BacklogLimit.createUnlimited());
   private final Comparator<Reservation> waiterOrder =
-      Comparator.comparingLong(this::getSubscriberBytes).thenComparing(waiter -> !waiter.started);
+      Comparator.comparingLong(this::getSubscriberBytes)
+          .thenComparingLong(waiter -> waiter.turnNumber)
+          .thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
+  private long turnCount;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
     this(capacityBytes, holder, waitTimeout, null);
@@ -239,6 +240,11 @@ public final class MemoryBudget {
         reservation.granted.complete(true);
         return reservation;
       }
+      reservation.turnNumber =
+          streamSubscriberWaiters(reservation)
+              .mapToLong(waiter -> waiter.turnNumber)
+              .findFirst()
+              .orElseGet(() -> ++turnCount);
       waiters.add(reservation);
     }
     notifyWaiters();
@@ -359,7 +365,20 @@ public final class MemoryBudget {
     }
     Reservation next =
         candidatesByGroup.values().stream().filter(this::fitsGroup).min(waiterOrder).orElse(null);
-    return next != null && tryGrantMemory(next, capacityBytes) ? next : null;
+    if (next == null || !tryGrantMemory(next, capacityBytes)) {
+      return null;
+    }
+    turnCount++;
+    streamSubscriberWaiters(next).forEach(waiter -> waiter.turnNumber = turnCount);
+    return next;
+  }
+
+  private Stream<Reservation> streamSubscriberWaiters(Reservation reservation) {
+    String bucketName = reservation.requester.bucket().getName();
+    return waiters.stream()
+        .filter(waiter ->
+            waiter.group == reservation.group
+                && waiter.requester.bucket().getName().equals(bucketName));
   }
 
   private boolean fitsShare(Reservation reservation) {
@@ -373,13 +392,6 @@ public final class MemoryBudget {
   private long getSubscriberBytes(Reservation reservation) {
     return reservation.group.reservedBytesByBucket.getOrDefault(
         reservation.requester.bucket().getName(), 0L);
-  }
-
-  private synchronized void reduceMemory(Reservation reservation, long maxBytes) {
-    if (reservations.contains(reservation) && maxBytes < reservation.bytes) {
-      addReservedBytes(reservation, maxBytes - reservation.bytes);
-      reservation.bytes = maxBytes;
-    }
   }
 
   private synchronized void releaseMemory(Reservation reservation) {

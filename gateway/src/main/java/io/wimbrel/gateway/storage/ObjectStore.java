@@ -112,6 +112,11 @@ public final class ObjectStore {
     return reservation;
   }
 
+  /** Reserves memory for a computation that waits for neither a client nor a shard. */
+  public MemoryBudget.Reservation reserveWorkingMemory(Requester requester, long bytes) {
+    return workingMemory.reserveBytes(requester, bytes, true);
+  }
+
   public PageReader openPageReader(Requester requester) {
     return new PageReader(pageMemory, requester);
   }
