@@ -9,6 +9,7 @@ import io.wimbrel.admin.query.ImpactQuery;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -31,8 +32,6 @@ import java.util.stream.Collectors;
 public final class HostControl {
   /** Longer than a transfer that chose its hosts before the drain normally takes to commit. */
   private static final int DRAIN_CONFIRMATION_SECONDS = 3;
-
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(20);
 
   private HostControl() {}
 
@@ -165,7 +164,7 @@ public final class HostControl {
         .callAllShards(
             MaintenanceServiceGrpc.getListUnverifiedHostsMethod(),
             ClusterAccess::createShardRequest,
-            QUERY_TIMEOUT)
+            MetadataClient.DEFAULT_TIMEOUT)
         .forEach(hosts -> excludedIds.addAll(hosts.getHostIdsList()));
     if (excludedIds.equals(hostIds)) {
       return;

@@ -31,12 +31,13 @@ public final class RepairControl {
   public static void setShardExcluded(ClusterAccess access, int shardId, boolean excluded) {
 
     checkRange("shard", shardId, 0, access.getConfig().shardCount() - 1);
+    if (fetchExcludedShards(access).contains(shardId) == excluded) {
+      return;
+    }
     updateSettings(
         access,
         () -> {
-          Set<Integer> shardIds =
-              new TreeSet<>(
-                  access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
+          Set<Integer> shardIds = fetchExcludedShards(access);
           if (excluded) {
             shardIds.add(shardId);
           } else {
@@ -46,6 +47,11 @@ public final class RepairControl {
               .setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds));
         },
         (excluded ? "exclude-shard " : "include-shard ") + shardId);
+  }
+
+  private static Set<Integer> fetchExcludedShards(ClusterAccess access) {
+    return new TreeSet<>(
+        access.fetchSnapshot().getSettings().getExcludedShards().getShardIdsList());
   }
 
   private static void updateSettings(

@@ -5,21 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.config.Endpoint;
-import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,18 +40,7 @@ class ClusterAccessTest {
 
   @Test
   void jobFailsWhenItsShardFailsAfterItsStart(@TempDir Path directory) throws IOException {
-    Credentials.createCredentials(directory.resolve("credentials"), List.of());
-    Endpoint address;
-    try (var socket = new ServerSocket(0)) {
-      address = new Endpoint("127.0.0.1", socket.getLocalPort());
-    }
-    Map<String, Object> settings =
-        Map.of(
-            "metadata_nodes", List.of(address),
-            "shard_count", 1,
-            "credentials_directory", directory.resolve("credentials").toString());
-    try (var context = NodeContext.openClient(ConfigFiles.createConfig(settings))) {
-      context.transport().startServer(address, List.of(new FailingShard()));
+    try (var context = FakeCluster.startCluster(directory, new FailingShard())) {
       var access = new ClusterAccess(context);
 
       assertTimeoutPreemptively(
