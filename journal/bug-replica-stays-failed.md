@@ -14,7 +14,7 @@ After 10 s, and once 128 MiB is free, the node closes the group's services, repl
 
 Two smaller faults of a full node were fixed with it. A moved replica deletes its log before it records its retirement, so that the record has space. A failure to save the placement is retried after 10 s instead of four times per second.
 
-A node still counts its outgoing replicas as space about to be freed. Otherwise one low disk would evict every replica before the first move had finished. If the disk does fill, its replicas now stop, are replaced and are deleted without an operator. That was not run with 300 million chunks.
+If a disk fills, its replicas stop, are replaced and are deleted without an operator. That was not run with 300 million chunks.
 
 ## Cost
 

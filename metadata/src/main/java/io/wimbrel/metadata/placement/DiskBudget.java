@@ -5,7 +5,6 @@ import io.wimbrel.protocol.v1.DiskUsage;
 import io.wimbrel.raft.ClusterSurvey;
 import io.wimbrel.raft.DiskUsages;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -34,14 +33,22 @@ record DiskBudget(ClusterSurvey survey, List<List<Endpoint>> groups) {
     return computeFreeBytes(node) - replicaBytes >= TARGET_RESERVE_COUNT * reserveBytes;
   }
 
-  /** Returns whether node lacks its reserve even after it has deleted its outgoing replicas. */
-  boolean lacksReserve(Endpoint node) {
-    long outgoingBytes =
-        survey.getDiskUsage(node).getReplicaBytesMap().entrySet().stream()
-            .filter(entry -> !groups.get(entry.getKey()).contains(node))
-            .mapToLong(Map.Entry::getValue)
-            .sum();
-    return computeFreeBytes(node) + outgoingBytes < computeReserveBytes(node);
+  /**
+   * Returns whether node would lack its reserve by the time that the group's replica could have
+   * left it. An outgoing replica of more than twice that size is still on the disk then.
+   */
+  boolean lacksReserve(Endpoint node, int groupIndex) {
+    long freeBytes = computeFreeBytes(node);
+    long reserveBytes = computeReserveBytes(node);
+    for (var replica : survey.getDiskUsage(node).getReplicaBytesMap().entrySet()) {
+      long replicaBytes = getReplicaBytes(replica.getKey());
+      if (replicaBytes > 2 * getReplicaBytes(groupIndex)) {
+        reserveBytes = Math.max(reserveBytes, replicaBytes);
+      } else if (!groups.get(replica.getKey()).contains(node)) {
+        freeBytes += replica.getValue();
+      }
+    }
+    return freeBytes < reserveBytes;
   }
 
   /** Returns whether the group's replica on node has failed, and lacks the space to catch up. */

@@ -185,7 +185,7 @@ final class PlacementPlanner {
     for (int groupIndex : listGroupsByWeight().reversed()) {
       if (groups.get(groupIndex).contains(source)
           && isMovable(groupIndex)
-          && disks.lacksReserve(source)) {
+          && disks.lacksReserve(source, groupIndex)) {
         evictReplica(groupIndex, source);
       }
     }

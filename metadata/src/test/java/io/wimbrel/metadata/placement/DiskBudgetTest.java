@@ -23,6 +23,12 @@ class DiskBudgetTest {
   }
 
   @Test
+  void smallReplicaLeavesBeforeLargeOutgoingReplicaFillsDisk() {
+    assertThat(createBudget(99).lacksReserve(SOURCE, SMALL_GROUP)).isTrue();
+    assertThat(createBudget(100).lacksReserve(SOURCE, SMALL_GROUP)).isFalse();
+  }
+
+  @Test
   void targetNeedsSpaceForRemainderOfIncomingReplica() {
     assertThat(createBudget(69).fitsReplica(TARGET, SMALL_GROUP)).isFalse();
     assertThat(createBudget(70).fitsReplica(TARGET, SMALL_GROUP)).isTrue();
