@@ -21,6 +21,8 @@ The tester of this fix (a model) found both.
 
 `stoppedNodesPreventRestoreButNoRevocation` covers both; it was written after their correction.
 
+A review of the code (a model) found a third. A node recognized a restore by the copied `keys` directory, so a restore with `--allow-revoked-keys` and no such directory did not wait for the other nodes' records. It now recognizes the restored snapshot itself. The same test failed without that correction.
+
 ## Rejected
 
 - Requiring every node for a revocation: no key could be issued while one node is down.

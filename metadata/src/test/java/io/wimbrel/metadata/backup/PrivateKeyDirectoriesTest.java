@@ -11,9 +11,11 @@ import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +95,8 @@ class PrivateKeyDirectoriesTest {
           .extracting(Subscriber::getAccessKeyId)
           .containsExactly(rotated.getAccessKeyId());
       Files.createDirectories(
-          MetadataRestore.getSeedKeys(context.dataDirectory(), new byte[0]).getPath());
+          RaftRuntime.getSeedDirectory(
+              context.dataDirectory(), MetadataGroups.CLUSTER_GROUP_INDEX));
       assertThatThrownBy(() -> keys.addLostChanges(issued))
           .hasMessageContaining("a restore needs the key records of all");
     }
