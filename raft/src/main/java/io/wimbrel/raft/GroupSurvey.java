@@ -96,10 +96,27 @@ record GroupSurvey(
 
   /** Returns the nodes of the voters that the most advanced log names. */
   List<Endpoint> listVoterNodes() {
+    return listVoterIds().stream().map(ReplicaStatuses::getAddress).distinct().toList();
+  }
+
+  /** Returns the active voters of the most advanced log whose state is not corrupt. */
+  List<ReplicaStatus> listIntactVoters() {
+    List<String> voterIds = listVoterIds();
+    return replicas.values().stream()
+        .filter(replica ->
+            replica.getPhase() == ReplicaStatus.Phase.ACTIVE
+                && !replica.getStateCorrupt()
+                && voterIds.contains(replica.getReplicaId()))
+        .toList();
+  }
+
+  boolean hasIntactMajority() {
+    return 2 * listIntactVoters().size() > listVoterIds().size();
+  }
+
+  private List<String> listVoterIds() {
     return ReplicaStatuses.findMostAdvanced(listOpenReplicas()).stream()
         .flatMap(replica -> replica.getVoterIdsList().stream())
-        .map(ReplicaStatuses::getAddress)
-        .distinct()
         .toList();
   }
 

@@ -62,6 +62,7 @@ final class MembershipManager {
     recordSilentVoters(voterIds, responsiveNodes);
     boolean preferred = placement.getFirst().equals(group.context().listenAddress());
     if (preferred
+        && !node.isStateCorrupt()
         && voterIds.size() == placement.size()
         && responsiveNodes.containsAll(placement)) {
       return;
@@ -76,6 +77,12 @@ final class MembershipManager {
             ReplicaStatuses.getAddress(leader.getReplicaId())
                 .equals(group.context().listenAddress()))
         .isPresent()) {
+      return;
+    }
+    if (node.isStateCorrupt()) {
+      // It can send no snapshot, so it adds no voter.
+      ReplicaStatuses.findMostAdvanced(survey.listIntactVoters())
+          .ifPresent(voter -> node.transferLeadership(voter.getReplicaId()));
       return;
     }
     List<String> chosenIds = chooseVoters(voterIds, survey, placement);
@@ -150,6 +157,7 @@ final class MembershipManager {
     ReplicaStatus preferred = survey.replicas().get(group.getPlacement().getFirst());
     long nowNanos = System.nanoTime();
     if (preferred == null
+        || preferred.getStateCorrupt()
         || preferred.getLeaderId().isEmpty()
         || preferred.getAppliedIndex() < previousAppliedIndex) {
       caughtUpSinceNanos = nowNanos;

@@ -9,6 +9,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -42,6 +44,7 @@ final class RaftNode<R> {
   private final NodeImpl node;
   private final RaftLogStorage logStorage;
   private final LogManager logManager;
+  private final SnapshotVerifier verifier;
   private volatile long lastLeaderMessageNanos;
 
   RaftNode(RaftGroup group, ReplicaFile replicaFile, StateMachineDriver<R> driver)
@@ -79,10 +82,19 @@ final class RaftNode<R> {
     }
     driver.setNodeInitialized(true);
     logManager = NodeInternals.getLogManager(node);
+    verifier = new SnapshotVerifier(driver.getStateMachine(), this::openSnapshot);
   }
 
   boolean isLogDamaged() {
     return logStorage.isDamaged();
+  }
+
+  boolean isStateCorrupt() {
+    return driver.getStateMachine().findCorruption().isPresent();
+  }
+
+  SnapshotVerifier getVerifier() {
+    return verifier;
   }
 
   void activateNode() {
@@ -243,7 +255,8 @@ final class RaftNode<R> {
         .setAppliedIndex(node.getLastAppliedLogIndex())
         .addAllVoterIds(listVoterIds(configuration))
         .setJointConfiguration(!configuration.isStable())
-        .setLogDamaged(isLogDamaged());
+        .setLogDamaged(isLogDamaged())
+        .setStateCorrupt(isStateCorrupt());
     if (!configuration.isStable()) {
       status
           .addAllOldVoterIds(formatVoterIds(configuration.getOldConf().getPeers()))
@@ -253,6 +266,14 @@ final class RaftNode<R> {
 
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
+    if (request instanceof GetFileRequest file && !verifier.awaitVerification(file.getReaderId())) {
+      // The receiver repeats a request without limit after EAGAIN.
+      responder.accept(
+          RaftMessages.createError("the snapshot is being verified").toBuilder()
+              .setErrorCode(RaftError.EAGAIN.getNumber())
+              .build());
+      return;
+    }
     if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) {
       lastLeaderMessageNanos = System.nanoTime();
     }

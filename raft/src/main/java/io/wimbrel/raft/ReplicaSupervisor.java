@@ -130,6 +130,8 @@ final class ReplicaSupervisor<R> {
     } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
       retireReplica("has moved to " + group.getPlacement());
       return group.settings().restartDelay();
+    } else if (stopCorruptReplica()) {
+      return group.settings().electionTimeout();
     } else if (node == null) {
       if (replica.getStatus(false).getPhase() == Phase.FAILED
           && !DiskUsages.hasRestartSpace(context.dataDirectory())) {
@@ -149,6 +151,28 @@ final class ReplicaSupervisor<R> {
       runStartupCheck(node);
     }
     return STEP_INTERVAL;
+  }
+
+  /**
+   * Reports corrupt state, and returns whether the replica is stopped for it. It runs while its
+   * group needs its vote, because most of its records are still readable.
+   */
+  private boolean stopCorruptReplica() {
+    Optional<String> corruption = stateMachine.findCorruption();
+    if (corruption.isEmpty()) {
+      return false;
+    }
+    alerts.raiseAlert(
+        FAILED_ALERT,
+        group.name(),
+        "The replica of %s on %s has a damaged file: %s."
+            .formatted(group.name(), context.name(), corruption.get()));
+    if (!queryNodes(listKnownNodes()).hasIntactMajority()) {
+      return false;
+    }
+    replica.setFailed(true);
+    stopNode();
+    return true;
   }
 
   private void startNode() throws IOException {
@@ -231,12 +255,22 @@ final class ReplicaSupervisor<R> {
     return survey;
   }
 
+  /**
+   * Returns whether the placed replicas supersede this one. A log of a later term than theirs was
+   * rebuilt without them, which a replica knows only once it has opened that log.
+   */
   private boolean hasGroupMoved() {
     List<Endpoint> placement = group.getPlacement();
-    return !placement.contains(context.listenAddress())
+    if (placement.contains(context.listenAddress())) {
+      return false;
+    }
+    ReplicaStatus status = replica.getStatus(false);
+    return status.getPhase() != Phase.STARTING
         && group
             .queryPlacedNodes(placement)
             .filter(survey -> StartupRules.isPlacementComplete(survey, placement))
+            .flatMap(GroupSurvey::findLeader)
+            .filter(leader -> leader.getTerm() >= status.getLastPosition().getTerm())
             .isPresent();
   }
 
@@ -306,7 +340,10 @@ final class ReplicaSupervisor<R> {
   private void clearAlerts() {
     lastLeaderNanos = System.nanoTime();
     alerts.clearAlert(WAITING_ALERT, group.name());
-    alerts.clearAlert(FAILED_ALERT, group.name());
+    if (stateMachine.findCorruption().isEmpty()
+        || replica.getStatus(false).getPhase() == Phase.RETIRED) {
+      alerts.clearAlert(FAILED_ALERT, group.name());
+    }
   }
 
   /** Asks the placed nodes, this replica's voters, and any voters that their answers add. */

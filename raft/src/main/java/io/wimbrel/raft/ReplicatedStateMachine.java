@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Deterministic state behind a {@link ReplicatedLog}. Calls never overlap. Any exception stops the
- * replica.
+ * Deterministic state behind a {@link ReplicatedLog}. Unless a method says otherwise, calls never
+ * overlap, and any exception stops the replica.
  *
  * @param <R> the result of a command, delivered to its proposer
  */
@@ -29,6 +30,15 @@ public interface ReplicatedStateMachine<R> {
 
   /** Replaces the state with a snapshot that is ahead of the applied index. */
   void loadSnapshot(Path directory) throws IOException;
+
+  /**
+   * Checks every checksum in a saved snapshot. It may overlap other calls, and its exception stops
+   * only the snapshot's transfer.
+   */
+  void verifySnapshot(Path directory) throws IOException;
+
+  /** Describes a checksum mismatch that any read has found. It may overlap other calls. */
+  Optional<String> findCorruption();
 
   /**
    * Called on one replica when the group restarts from a backup or from a survivor, and so may have

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** Streams a new snapshot of a leader, at the rate at which the receiver reads it. */
 final class SnapshotExporter {
@@ -22,17 +23,19 @@ final class SnapshotExporter {
 
   private SnapshotExporter() {}
 
-  /** Blocks until the last block is sent. */
+  /** Blocks until the last block is sent, and then throws if the snapshot is corrupt. */
   static void exportSnapshot(
       RaftReplica<?> replica, ServerCallStreamObserver<SnapshotBlock> observer) throws IOException {
     Rpcs.await(replica.awaitReadIndex());
     RaftNode<?> node = replica.getActiveNode();
     Rpcs.await(node.saveSnapshot());
     try (SnapshotReader reader = node.openSnapshot()) {
+      CompletableFuture<Void> verification = node.getVerifier().startVerification();
       for (Path file :
           DurableFiles.listDirectory(Path.of(reader.getPath(), SnapshotFiles.STATE_DIRECTORY))) {
         sendFile(file, observer);
       }
+      Rpcs.await(verification);
     }
   }
 

@@ -82,7 +82,8 @@ final class StartupRules {
   /**
    * Returns the voter without which the check may proceed. Every majority of four or more voters
    * has a member that is neither this voter nor the starting replica. During a change, that must
-   * hold for each configuration that contains the voter.
+   * hold for each configuration that contains the voter. Empty logs suspend no voter, because it
+   * may hold a restored backup, which no majority has yet.
    */
   static Optional<String> chooseVoterToSuspend(GroupSurvey survey, List<Endpoint> missingNodes) {
     ReplicaStatus mostAdvanced = getMostAdvanced(survey);
@@ -92,6 +93,7 @@ final class StartupRules {
             .toList();
     boolean tolerated =
         missingIds.size() == 1
+            && mostAdvanced.getLastPosition().getIndex() > 0
             && ReplicaStatuses.listConfigurations(mostAdvanced).stream()
                 .allMatch(voterIds ->
                     voterIds.size() >= 4

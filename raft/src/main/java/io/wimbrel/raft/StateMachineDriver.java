@@ -68,6 +68,10 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
     return snapshotIndex;
   }
 
+  ReplicatedStateMachine<R> getStateMachine() {
+    return stateMachine;
+  }
+
   long getBytesSinceSnapshot() {
     return bytesSinceSnapshot.get();
   }

@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,12 +108,7 @@ class GroupRecoveryTest extends GroupTestBase {
 
   @Test
   void seededNodeCreatesGroupFromItsSnapshot() throws IOException {
-    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(3), 0);
-    Files.createDirectories(seed.getParent());
-    try (var source = new ListStateMachine(directory.resolve("source"))) {
-      source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
-      source.saveSnapshot(seed);
-    }
+    writeSeed(3);
     // An earlier restore ran while the clock was a day ahead.
     long earlierMs = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
     RaftRuntime.writeSeedIndexFloor(group.getDataDirectory(3), 0, earlierMs * 1000);
@@ -122,6 +119,28 @@ class GroupRecoveryTest extends GroupTestBase {
     assertThat(group.awaitConvergence()).containsExactly("restored");
     assertThat(group.writeValue("second")).isGreaterThan(earlierMs * 1000);
     assertThat(group.getMember(0).getStatus().getTerm()).isGreaterThan(earlierMs);
+  }
+
+  @Test
+  void emptyReplicasWaitForSeededReplicaThatIsStillRebuilding() throws IOException {
+    writeSeed(3);
+    group.configureNodes(0, 1, 2, 3);
+    group.startNodes(3);
+    var rebuildAllowed = new CompletableFuture<Void>();
+    group.getMember(3).state().restoreAction = rebuildAllowed::join;
+    try {
+      group.startNodes(0, 1, 2);
+      waitUntilAsserted(() ->
+          assertThat(List.of(0, 1, 2))
+              .allMatch(index -> ReplicaStatuses.isLogOpen(group.getMember(index).getStatus())));
+      Awaitility.await()
+          .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+          .until(() -> group.getMember(0).getStatus().getPhase() == Phase.WAITING);
+    } finally {
+      rebuildAllowed.complete(null);
+    }
+    group.configureNodes(0, 1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("restored");
   }
 
   @Test
@@ -191,6 +210,37 @@ class GroupRecoveryTest extends GroupTestBase {
     group.writeValue("third");
     waitUntilAsserted(
         () -> assertThat(group.getMember(0).state().listValues()).contains("second", "third"));
+  }
+
+  @Test
+  void rebuiltReplicaOutsidePlacementOutlivesVotersThatWentOnWithoutIt() {
+    startGroup();
+    ReplicaFile file = group.getMember(2).runtime().getReplica(0).getFile();
+    group.stopNodes(2);
+    storeSoleRebuild(file);
+    String otherVoterId = file.getRecord().getReplicaId().replaceFirst("\\d+$", "1");
+    file.updateRecord(record ->
+        record.setPendingRebuild(record.getPendingRebuild().toBuilder().addVoterIds(otherVoterId)));
+    group.placeGroup(0, 1);
+    group.awaitVoters();
+
+    group.startNodes(2);
+    waitUntilAsserted(() ->
+        assertThat(group.getMember(2).alerts().listAlerts())
+            .anyMatch(alert -> alert.getMessage().contains("went on without that recovery")));
+    group.placeGroup(0, 1);
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(4))
+        .until(() -> !group.getMember(2).runtime().isRetired(0));
+  }
+
+  private void writeSeed(int nodeIndex) throws IOException {
+    Path seed = RaftRuntime.getSeedDirectory(group.getDataDirectory(nodeIndex), 0);
+    Files.createDirectories(seed.getParent());
+    try (var source = new ListStateMachine(directory.resolve("source"))) {
+      source.applyEntries(List.of(new ReplicatedStateMachine.Entry(7, UTF_8.encode("restored"))));
+      source.saveSnapshot(seed);
+    }
   }
 
   private static void storeSoleRebuild(ReplicaFile file) {

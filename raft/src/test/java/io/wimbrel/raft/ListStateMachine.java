@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,11 @@ final class ListStateMachine implements ReplicatedStateMachine<Long>, AutoClosea
   private static final String FILE_NAME = "MANIFEST";
 
   final AtomicInteger loadedSnapshotCount = new AtomicInteger();
+  volatile Runnable restoreAction = () -> {};
   volatile boolean applyFails;
+  volatile boolean snapshotCorrupt;
+  volatile boolean corruptionFound;
+  volatile Duration verificationDelay = Duration.ZERO;
   volatile @Nullable Exception snapshotError;
   private final Path stateDirectory;
   private final List<String> values = new ArrayList<>();
@@ -78,7 +85,22 @@ final class ListStateMachine implements ReplicatedStateMachine<Long>, AutoClosea
   }
 
   @Override
+  public void verifySnapshot(Path directory) throws IOException {
+    Uninterruptibles.sleepUninterruptibly(verificationDelay);
+    if (snapshotCorrupt) {
+      corruptionFound = true;
+      throw new IOException("injected corruption");
+    }
+  }
+
+  @Override
+  public Optional<String> findCorruption() {
+    return corruptionFound ? Optional.of("injected corruption") : Optional.empty();
+  }
+
+  @Override
   public void markRestored(long logIndex) {
+    restoreAction.run();
     appliedIndex = logIndex;
   }
 

@@ -3,24 +3,38 @@ package io.wimbrel.raft;
 import static io.wimbrel.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.util.ThreadId;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import io.wimbrel.protocol.v1.SuspendVoterRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
@@ -59,18 +73,7 @@ class RaftRuntimeTest extends GroupTestBase {
     startGroup();
     String oldId = group.getMember(2).getStatus().getReplicaId();
     eraseNodes(2);
-    // The second snapshot truncates the log.
-    for (int count = 0; count < 2; count++) {
-      long logIndex = writeLargeValue();
-      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
-        Path snapshots =
-            ReplicaPaths.resolvePaths(group.getDataDirectory(nodeIndex), 0).snapshots();
-        waitUntilAsserted(() ->
-            assertThat(snapshots.toFile().list())
-                .anyMatch(name ->
-                    name.startsWith("snapshot_") && Long.parseLong(name.substring(9)) >= logIndex));
-      }
-    }
+    truncateLogs();
     group.startNodes(2);
     assertThat(group.awaitConvergence()).containsExactly("first", "large");
     assertThat(group.getMember(2).state().loadedSnapshotCount).hasPositiveValue();
@@ -130,6 +133,45 @@ class RaftRuntimeTest extends GroupTestBase {
     group.getMember(1).state().snapshotError = null;
     assertThat(group.awaitConvergence()).containsExactly("first", "large");
     waitUntilAsserted(() -> assertThat(group.getMember(1).alerts().listAlerts()).isEmpty());
+  }
+
+  @Test
+  void emptyReplicaReceivesSnapshotOfIntactVoterInsteadOfCorruptLeader() throws IOException {
+    startGroup();
+    eraseNodes(2);
+    truncateLogs();
+    group.getMember(0).state().snapshotCorrupt = true;
+    try (var snapshot = group.getMember(0).runtime().getReplica(0).getActiveNode().openSnapshot()) {
+      Path file = Path.of(snapshot.getPath(), "state/MANIFEST");
+      Files.writeString(file, Files.readString(file).replace("first", "wrong"));
+    }
+    group.getMember(1).state().verificationDelay = Duration.ofSeconds(4);
+    group.startNodes(2);
+    waitUntilAsserted(() -> assertThat(group.getMember(2).state().listValues()).contains("large"));
+    assertThat(group.getMember(2).state().listValues()).contains("first");
+  }
+
+  @Test
+  void corruptSnapshotFailsItsExportAndStopsOnlyAReplicaThatIsNotNeeded() {
+    startGroup();
+    group.getMember(0).state().snapshotCorrupt = true;
+    NodeContext context = group.getMember(0).context();
+    var stub =
+        RaftServiceGrpc.newBlockingStub(
+            context.transport().getChannel(context.listenAddress(), Role.METADATA));
+    waitUntilAsserted(() ->
+        assertThatThrownBy(() ->
+                stub.exportSnapshot(ExportSnapshotRequest.getDefaultInstance())
+                    .forEachRemaining(_ -> {}))
+            .hasMessageContaining("injected corruption"));
+    group.configureNodes(1, 2);
+    group.awaitVoters();
+    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.FAILED);
+
+    group.getMember(1).state().corruptionFound = true;
+    group.awaitAlert(1, "metadata_replica_failed");
+    waitUntilAsserted(() -> assertThat(group.listLeaders()).containsExactly(2));
+    group.writeValue("second");
   }
 
   @Test
@@ -322,6 +364,60 @@ class RaftRuntimeTest extends GroupTestBase {
   }
 
   @Test
+  void startupCheckSuspendsUnreachableFollowerOnEveryOtherVoter() {
+    startGroup();
+    growGroupToFive();
+    group.stopNodes(1);
+    ReplicaStatus unreachable = group.getMember(4).getStatus();
+    long term = unreachable.getTerm();
+    IntPredicate allowsRequest =
+        index ->
+            group
+                .getMember(index)
+                .runtime()
+                .getReplica(0)
+                .getSuspendedVoters()
+                .allowsRequest(unreachable.getReplicaId(), term);
+    group.disconnectPair(1, 4);
+    group.startNodes(1);
+
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(1).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    assertThat(IntStream.range(0, 4).filter(allowsRequest)).isEmpty();
+  }
+
+  @Test
+  void followerCatchesUpAfterItsReplicatorLostASnapshotTransfer() {
+    startGroup();
+    truncateLogs();
+    group.awaitVoters();
+    waitUntilAsserted(() -> {
+      ThreadId replicatorId =
+          FieldSupport.EXTRACTION
+              .fieldValue(
+                  "node.node.replicatorGroup",
+                  ReplicatorGroup.class,
+                  group.getMember(0).runtime().getReplica(0))
+              .getReplicator(PeerId.parsePeer(group.getMember(2).getStatus().getReplicaId()));
+      assertThat(replicatorId).isNotNull();
+      Object replicator = replicatorId.lock();
+      assertThat(replicator).isNotNull();
+      // A rejected probe leaves this state in a replicator that has begun a snapshot transfer.
+      try {
+        FieldUtils.writeField(replicator, "version", -1, true);
+        ((Collection<?>) FieldUtils.readField(replicator, "inflights", true)).clear();
+        FieldUtils.writeField(replicator, "nextIndex", 2L, true);
+        FieldUtils.writeField(replicator, "state", Replicator.State.Snapshot, true);
+      } finally {
+        replicatorId.unlock();
+      }
+    });
+
+    group.writeValue("later");
+    assertThat(group.awaitConvergence()).containsExactly("first", "large", "later");
+  }
+
+  @Test
   void twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk() throws IOException {
     startGroup();
     Path oldDisk = copyDisk(1);
@@ -416,6 +512,21 @@ class RaftRuntimeTest extends GroupTestBase {
         .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
         .until(() -> group.listLeaders().isEmpty());
     assertThat(group.candidateNodes).doesNotContain(rolledBackIndex);
+  }
+
+  /** Makes nodes 0 and 1 save two snapshots, of which the second truncates the log. */
+  private void truncateLogs() {
+    for (int count = 0; count < 2; count++) {
+      long logIndex = writeLargeValue();
+      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+        Path snapshots =
+            ReplicaPaths.resolvePaths(group.getDataDirectory(nodeIndex), 0).snapshots();
+        waitUntilAsserted(() ->
+            assertThat(snapshots.toFile().list())
+                .anyMatch(name ->
+                    name.startsWith("snapshot_") && Long.parseLong(name.substring(9)) >= logIndex));
+      }
+    }
   }
 
   private long writeLargeValue() {

@@ -224,6 +224,16 @@ public final class ClusterStateMachine
   }
 
   @Override
+  public void verifySnapshot(Path directory) throws IOException {
+    store.verifySnapshot(directory);
+  }
+
+  @Override
+  public Optional<String> findCorruption() {
+    return store.findCorruption();
+  }
+
+  @Override
   public synchronized void markRestored(long logIndex) {
     tables.markRestored(lostChangeSource.apply(tables.getIssuedRecords()), logIndex);
   }

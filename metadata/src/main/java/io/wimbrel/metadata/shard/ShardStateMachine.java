@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -209,6 +210,16 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
     } finally {
       lock.unlock();
     }
+  }
+
+  @Override
+  public void verifySnapshot(Path directory) throws IOException {
+    getStore().verifySnapshot(directory);
+  }
+
+  @Override
+  public Optional<String> findCorruption() {
+    return getStore().findCorruption();
   }
 
   @Override

@@ -4,8 +4,10 @@ import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -18,6 +20,8 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -40,6 +44,7 @@ final class Database {
   private final RocksDB rocksDb;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private volatile boolean obsolete;
+  private volatile @Nullable String corruption;
 
   Database(Path directory) throws RocksDBException {
     this.directory = directory;
@@ -92,6 +97,29 @@ final class Database {
   /** Valid only while the caller holds a reference. */
   RocksDB getRocksDb() {
     return rocksDb;
+  }
+
+  /** Checks every block of a table file. */
+  void verifyTable(Path file) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(file.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw recordFailure("verifying " + file, e);
+    }
+  }
+
+  /** Returns the exception to throw, and remembers cause if it reports corrupt data. */
+  StoreException recordFailure(String operation, RocksDBException cause) {
+    if (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption) {
+      corruption = cause.getMessage();
+    }
+    return new StoreException(operation, cause);
+  }
+
+  Optional<String> findCorruption() {
+    return Optional.ofNullable(corruption);
   }
 
   /** Takes a reference, unless the database is already closed. */

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.store;
 
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,9 +52,17 @@ abstract class DatabaseReader implements StoreReader {
     countReads(purpose, keys.size());
     Database database = retainDatabase();
     try {
-      return database.getRocksDb().multiGetAsList(readOptions, keys);
+      List<byte @Nullable []> values =
+          new ArrayList<>(database.getRocksDb().multiGetAsList(readOptions, keys));
+      for (int index = 0; index < keys.size(); index++) {
+        // multiGetAsList also returns null after a checksum or I/O error, for which get throws.
+        if (values.get(index) == null) {
+          values.set(index, database.getRocksDb().get(readOptions, keys.get(index)));
+        }
+      }
+      return values;
     } catch (RocksDBException e) {
-      throw new StoreException("reading " + keys.size() + " metadata records", e);
+      throw database.recordFailure("reading " + keys.size() + " metadata records", e);
     } finally {
       database.releaseReference();
     }
@@ -83,7 +92,7 @@ abstract class DatabaseReader implements StoreReader {
       // An I/O error also invalidates the iterator, and must not pass for the end of the range.
       iterator.status();
     } catch (RocksDBException e) {
-      throw new StoreException("scanning metadata records", e);
+      throw database.recordFailure("scanning metadata records", e);
     } finally {
       countReads(purpose, recordCount);
       database.releaseReference();
@@ -95,7 +104,7 @@ abstract class DatabaseReader implements StoreReader {
     try {
       return database.getRocksDb().get(readOptions, key);
     } catch (RocksDBException e) {
-      throw new StoreException("reading a metadata record", e);
+      throw database.recordFailure("reading a metadata record", e);
     } finally {
       database.releaseReference();
     }

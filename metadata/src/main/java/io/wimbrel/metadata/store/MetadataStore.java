@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -116,6 +117,18 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
     }
   }
 
+  /** Reads the tables of a saved snapshot, which are hard links to files of any age. */
+  public void verifySnapshot(Path snapshotDirectory) throws IOException {
+    DurableFiles.listDirectory(snapshotDirectory).stream()
+        .filter(file -> file.toString().endsWith(".sst"))
+        .forEach(database::verifyTable);
+  }
+
+  /** Describes corrupt data that was read since the store was opened or loaded from a snapshot. */
+  public Optional<String> findCorruption() {
+    return database.findCorruption();
+  }
+
   /**
    * Replaces all records with those of a saved snapshot, ignoring files that the caller added to
    * it. Reads in progress finish on the previous records.
@@ -178,7 +191,7 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
       }
       current.getRocksDb().write(WRITE_OPTIONS, batch);
     } catch (RocksDBException e) {
-      throw new StoreException("writing log index " + appliedIndex + " to " + directory, e);
+      throw current.recordFailure("writing log index " + appliedIndex + " to " + directory, e);
     } finally {
       current.releaseReference();
     }

@@ -3,14 +3,19 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.FileChunk;
+import io.wimbrel.protocol.v1.NewChunk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +113,37 @@ class ShardRecoveryTest extends ShardFixture {
 
       assertThat(follower.assertConsistent()).isEqualTo(shard.assertConsistent());
       assertThat(follower.getHealth("e")).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void stopsInsteadOfSkippingRepairOfDamagedRecord() throws IOException {
+    shard.putFile(
+        "large",
+        Stream.generate(() -> shard.createChunk(2, 3, 4, 5)).limit(500).toArray(NewChunk[]::new));
+    FileChunk chunk = shard.getFile("large").getChunks(250);
+    // The leader's own snapshot would share its blocks in the process's cache.
+    Path damagedSnapshot = directory.resolve("damaged");
+    try (var source = new TestShard(directory.resolve("source"))) {
+      source.replayLog(shard);
+      source.stateMachine.saveSnapshot(damagedSnapshot);
+    }
+    for (Path file : DurableFiles.listDirectory(damagedSnapshot)) {
+      byte[] content = Files.readAllBytes(file);
+      int offset = Bytes.indexOf(content, chunk.getRecord().toByteArray());
+      if (offset >= 0) {
+        content[offset] ^= 1;
+        Files.write(file, content);
+      }
+    }
+    Rpcs.await(shard.replica.commitRepairs(List.of(shard.createCommit(chunk, 4, 6).build())));
+    assertThat(shard.getFile("large").getChunks(250).getHealth()).isEqualTo(5);
+
+    try (var follower = new TestShard(followerDirectory)) {
+      follower.stateMachine.loadSnapshot(damagedSnapshot);
+
+      assertThatThrownBy(() -> follower.replayLog(shard))
+          .hasStackTraceContaining("checksum mismatch");
     }
   }
 

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.store;
 
 import static io.wimbrel.metadata.store.ReadPurpose.CLIENT;
 import static io.wimbrel.metadata.store.ReadPurpose.REPAIR;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataStoreTest {
   private static final HexFormat HEX = HexFormat.of();
@@ -144,6 +147,41 @@ class MetadataStoreTest {
     assertThatThrownBy(this::openStore)
         .hasMessageContaining(
             "has feature level %d, but this build supports at most", futureVersion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "multi-get", "scan", "verify"})
+  void everyReadReportsCorruptBlock(String operation) throws IOException {
+    Path snapshot = directory.resolve("snapshot");
+    byte[] corruptKey = {2};
+    try (var store = openStore()) {
+      // The first value fills the block that holds the store's header.
+      writeValue(store, "a".repeat(10_000), 1);
+      StoreBatch batch = store.createBatch();
+      batch.putValue(corruptKey, "original".getBytes(UTF_8));
+      batch.commitBatch(2);
+      store.saveSnapshot(snapshot);
+      store.verifySnapshot(snapshot);
+    }
+    for (Path file : DurableFiles.listDirectory(snapshot)) {
+      Files.writeString(
+          file, Files.readString(file, ISO_8859_1).replace("original", "modified"), ISO_8859_1);
+    }
+
+    try (var store = openStore()) {
+      assertThat(store.findCorruption()).isEmpty();
+      assertThatThrownBy(
+              () -> {
+                switch (operation) {
+                  case "get" -> store.getValue(CLIENT, corruptKey);
+                  case "multi-get" -> store.getValues(CLIENT, List.of(KEY, corruptKey));
+                  case "scan" -> store.scanForward(CLIENT, new byte[0], KEY, (_, _) -> true);
+                  default -> store.verifySnapshot(snapshot);
+                }
+              })
+          .isInstanceOf(StoreException.class);
+      assertThat(store.findCorruption()).get().asString().contains(".sst");
+    }
   }
 
   private MetadataStore openStore() {
