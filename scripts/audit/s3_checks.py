@@ -8,6 +8,7 @@ import random
 import time
 import unittest.mock
 
+import botocore.auth
 import urllib3
 from assertions import require_at_most, require_equal, require_error, try_request
 from cluster import parse_environment, wait_until
@@ -100,7 +101,11 @@ def enforce_limits(_, workload):
     require_error("EntityTooSmall", client.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts})
     client.abort_multipart_upload(**upload)
     skewed_time = datetime.datetime.now(datetime.timezone.utc) - datetime.timedelta(minutes=16)
-    with unittest.mock.patch("botocore.auth.get_current_datetime", return_value=skewed_time):
+    with (
+        # If awscrt is installed, botocore prefers its signer, which reads another clock.
+        unittest.mock.patch.dict(botocore.auth.AUTH_TYPE_MAPS, s3v4=botocore.auth.S3SigV4Auth),
+        unittest.mock.patch("botocore.auth.get_current_datetime", return_value=skewed_time),
+    ):
         require_error("RequestTimeTooSkewed", client.delete_object, **request)
     for lifetime_s, expected_status in ((604_800, 200), (604_801, 400)):
         url = client.generate_presigned_url("get_object", request, ExpiresIn=lifetime_s)
