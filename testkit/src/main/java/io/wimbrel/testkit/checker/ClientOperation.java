@@ -25,9 +25,14 @@ final class ClientOperation {
     return request.getOperation() == ClientInvoked.Operation.GET;
   }
 
-  /** Returns the start of the interval in which a fault can explain a failure at failureTime. */
+  /**
+   * Returns the start of the interval in which a fault can explain a failure at failureTime. A PUT
+   * that a fault has left without enough hosts fails only when its slowest piece has ended.
+   */
   long getEarliestCauseTime(long failureTime) {
-    return Math.max(invocationTime, failureTime - MAX_FAILURE_DELAY_NANOS);
+    return request.getOperation() == ClientInvoked.Operation.PUT
+        ? invocationTime
+        : Math.max(invocationTime, failureTime - MAX_FAILURE_DELAY_NANOS);
   }
 
   /** Returns the content hash that the operation wrote or read, or {@link FileVersions#ABSENT}. */

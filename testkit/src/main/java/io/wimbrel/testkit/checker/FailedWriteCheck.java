@@ -37,8 +37,7 @@ final class FailedWriteCheck implements ClientOperations.Listener {
         || reachability.explainsFailure(operation, time)) {
       return;
     }
-    long hostCount =
-        countWritableHosts(operation.getEarliestCauseTime(time) - RECOVERY_NANOS, time);
+    long hostCount = countWritableHosts(operation.invocationTime - RECOVERY_NANOS, time);
     if (operation.request.getOperation() == ClientInvoked.Operation.DELETE
         || hostCount >= model.parameters.getTotalPieces()) {
       findings.addViolation(

@@ -6,8 +6,6 @@ import io.wimbrel.protocol.v1.HostStatus;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteAvailabilityTest {
   private final TestHistory history;
@@ -62,15 +60,25 @@ final class WriteAvailabilityTest {
     history.assertViolations();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"host-0", "metadata-1,metadata-2"})
-  void rejectsUploadThatFailsLongAfterOutage(String processes) {
-    int uploadId = history.invokeOperation(ClientInvoked.Operation.PUT, "");
-    history.killProcesses("same", processes.split(",")).run();
-    history.advanceTime(71);
-    history.completeOperation(uploadId, ClientCompleted.Outcome.FAILED, "");
+  @Test
+  void rejectsDeleteThatFailsLongAfterOutage() {
+    failLongAfterOutage(ClientInvoked.Operation.DELETE);
 
     history.assertViolations(Rule.WRITE_AVAILABILITY);
+  }
+
+  @Test
+  void acceptsUploadThatFailsLongAfterOutage() {
+    failLongAfterOutage(ClientInvoked.Operation.PUT);
+
+    history.assertViolations();
+  }
+
+  private void failLongAfterOutage(ClientInvoked.Operation operation) {
+    int operationId = history.invokeOperation(operation, "");
+    history.killProcesses("same", "metadata-1", "metadata-2").run();
+    history.advanceTime(71);
+    history.completeOperation(operationId, ClientCompleted.Outcome.FAILED, "");
   }
 
   private void failOperation(ClientInvoked.Operation operation) {
