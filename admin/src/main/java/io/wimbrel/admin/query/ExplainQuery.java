@@ -5,11 +5,13 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Explains why the least healthy chunk under a path is, or is not yet, being repaired. */
@@ -85,10 +87,11 @@ public final class ExplainQuery {
   /** Returns null when no scheduler answers. */
   private static @Nullable ChunkState fetchChunkState(
       ClusterAccess access, HealthQuery.Result file) {
-    Integer chunkIndex = file.waitingChunkIndex();
-    if (chunkIndex == null) {
+    if (file.chunks().isEmpty()) {
       return ChunkState.CHUNK_STATE_UNSELECTED;
     }
+    int chunkIndex =
+        Objects.requireNonNullElse(file.waitingChunkIndex(), file.chunks().getFirst().chunkIndex());
     var request =
         ChunkIndexes.newBuilder()
             .setShardId(access.fetchSubscriber(file.path().split("/", 2)[0]).getShardId())
@@ -124,8 +127,7 @@ public final class ExplainQuery {
     } else if (health > config.repairThreshold()
         && file.misplacedChunks() == 0
         && file.waitingChunkIndex() == null) {
-      return new Diagnosis(
-          "healthy", "Repair starts at health %d or lower.".formatted(config.repairThreshold()));
+      return diagnoseAboveThreshold(access, status);
     } else if (status.repairPaused()) {
       return new Diagnosis("paused", "Repair is paused. Run 'wimbrel repair resume'.");
     } else if (state == null) {
@@ -157,6 +159,19 @@ public final class ExplainQuery {
         alertNames.isEmpty()
             ? reason
             : reason + " Active alerts: " + String.join(", ", alertNames) + ".");
+  }
+
+  /** Below feature level 3, a shard's leader may not name the chunks that wait for a drain. */
+  private static Diagnosis diagnoseAboveThreshold(ClusterAccess access, ClusterStatus status) {
+    if (access.getLastSnapshot().getFeatureLevel() < FeatureLevels.LEVEL_3
+        && status.hostsByCondition().getOrDefault(HostQuery.Condition.DRAINING, 0L) > 0) {
+      return new Diagnosis(
+          "unknown",
+          "It may have pieces on a draining host. Upgrade all metadata nodes for an exact answer.");
+    }
+    return new Diagnosis(
+        "healthy",
+        "Repair starts at health %d or lower.".formatted(access.getConfig().repairThreshold()));
   }
 
   private static String describeLimit(ClusterStatus status) {

@@ -5,6 +5,7 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
@@ -87,9 +88,9 @@ public final class StatusQuery {
     var safety =
         ClusterStatus.Safety.classifyCounts(survey.certainty(), unavailableCount, unsafeCount);
     Map<String, Long> reads = new TreeMap<>();
+    boolean readsCommitted = snapshot.getFeatureLevel() >= FeatureLevels.LEVEL_3;
     shards.forEach(shard ->
-        shard
-            .getCommittedReadsByPurposeMap()
+        (readsCommitted ? shard.getCommittedReadsByPurposeMap() : shard.getStoreReadsByPurposeMap())
             .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return new ClusterStatus(
         safety,

@@ -12,10 +12,12 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.NodeResponses;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.Subscriber;
+import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,9 +123,13 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
     long knownVersion = issued.counters().logIndex();
     KeyDirectory restored =
         MetadataRestore.getSeedKeys(context.dataDirectory(), context.credentials().getMasterKey());
-    boolean restoring = Files.exists(restored.getPath());
+    boolean restoring =
+        Files.exists(
+            RaftRuntime.getSeedDirectory(
+                context.dataDirectory(), MetadataGroups.CLUSTER_GROUP_INDEX));
     List<KeyRecords> sources = new ArrayList<>();
-    sources.add((restoring ? restored : directory).readRecords(knownVersion));
+    sources.add(restored.readRecords(knownVersion));
+    sources.add(directory.readRecords(knownVersion));
     List<Endpoint> peers = listPeers();
     Map<Endpoint, KeyRecords> responses =
         NodeResponses.callNodes(
