@@ -21,7 +21,7 @@ The runner's health samples now come from the whole status, which makes a few mo
 
 ## Tests
 
-`WriteAvailabilityTest`, `StarvationTest`, `StatusAccuracyTest` and `DurableUploadTest.rejectsReadErrorAfterRestartBesideRemovedReplica` build violating histories, and permitted ones beside them. They were not run against the old checker, which lacks two of the rules.
+`WriteAvailabilityTest`, `StarvationTest`, `StatusAccuracyTest` and `DurableUploadTest.rejectsReadErrorAfterRestartBesideRemovedReplica` build violating histories, and permitted ones beside them. With the three checks and the narrower excuse removed, each test of a violating history failed, and no other.
 
 Three older tests contain a failed write without any fault. They now kill the gateway first, and assert what they did before.
 
