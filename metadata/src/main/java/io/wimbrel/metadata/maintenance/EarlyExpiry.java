@@ -5,36 +5,31 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.protocol.piece.Frame;
-import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryReport;
-import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
  * Deletes trash before trash_retention_s, during one pass over hosts that are low on space. Trash
- * that a retained backup or a running download needs goes only to repair chunks at risk.
+ * that a retained backup or a running download needs is left to {@link ExcessTrashExpiry}.
  */
 final class EarlyExpiry {
-  /** Each request of the search for the oldest trash asks for this fraction of the previous age. */
-  private static final double AGE_STEP = 0.75;
+  static final int REQUEST_ENTRY_COUNT = InventoryEntry.MAX_ENTRY_COUNT / 4;
 
   final SpaceFence fence;
 
   private final MaintenanceContext context;
   private final Shard shard;
-  private final Set<Integer> escalatedHostIds;
-  private final EarlyExpiryAlert alert;
+  private final BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener;
   private final Predicate<HostStatus> hostCheck;
   private ScannedChunks chunks;
 
@@ -43,20 +38,18 @@ final class EarlyExpiry {
 
   private long scanEndNanos;
 
-  /** Only the hosts in escalatedHostIds may lose trash that a backup or download needs. */
+  /** The thread-safe neededTrashListener receives the remaining trash of deleted chunks. */
   EarlyExpiry(
       MaintenanceContext context,
       Shard shard,
-      Set<Integer> escalatedHostIds,
       Predicate<HostStatus> hostCheck,
       SpaceFence fence,
-      EarlyExpiryAlert alert) {
+      BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener) {
     this.fence = fence;
     this.hostCheck = hostCheck;
-    this.alert = alert;
     this.context = context;
     this.shard = shard;
-    this.escalatedHostIds = escalatedHostIds;
+    this.neededTrashListener = neededTrashListener;
     chunks = new ScannedChunks(HostStatusTable.EMPTY, hostCheck, 0);
   }
 
@@ -87,7 +80,7 @@ final class EarlyExpiry {
       InventoryReport.Builder report) {
     var requests = new HostRequests(host, deadline, report);
     // After a restore, a chunk that exists now adopts its present pieces.
-    requests.expirePieces(Iterables.filter(trash, chunks::isRedundant), Duration.ZERO, false);
+    requests.expirePieces(Iterables.filter(trash, chunks::isRedundant), Duration.ZERO);
     Set<InventoryEntry> remaining = Sets.newHashSet(Iterables.filter(trash, chunks::isChunkAbsent));
     // The host measures the age later, but within its deadline.
     Duration unneededAge =
@@ -103,61 +96,15 @@ final class EarlyExpiry {
     }
     Duration age =
         Comparators.min(unneededAge, Duration.ofSeconds(context.config().trashRetentionS()));
-    requests.expirePieces(remaining, age, false).forEach(remaining::remove);
+    requests.expirePieces(remaining, age).forEach(remaining::remove);
 
-    if (!remaining.isEmpty() && escalatedHostIds.contains(host.getStatus().getHostId())) {
-      expireNeededTrash(requests, remaining, age);
-    }
-  }
-
-  /**
-   * Deletes this shard's share of the bytes that a nearly full host lacks of its repair reserve.
-   * The highest piece indexes go first on every host, which leaves most chunks enough pieces for a
-   * restore. The oldest trash follows.
-   */
-  private void expireNeededTrash(
-      HostRequests requests, Set<InventoryEntry> trash, Duration maxAge) {
-    HostClient.ProbeResult probe =
-        requests.deadline.awaitResponse(
-            context.client().probeHost(requests.host, HostReconciliation.REQUEST_TIMEOUT));
-    HostSpace space = probe.space();
-    boolean full = probe.full() && space.freeBytes() < Frame.MAX_PIECE_BYTES;
-    if (!space.isCritical() && !full) {
-      return;
-    }
-    double share =
-        trash.stream().mapToDouble(InventoryEntry::length).sum() / Math.max(1, space.trashBytes());
-    double lackingBytes = share * Math.max(1, space.getReserveBytes() - space.freeBytes());
-    List<InventoryEntry> candidates =
-        trash.stream()
-            .filter(entry -> entry.pieceIndex() >= context.config().minUploadPieces())
-            .sorted(Comparator.comparingInt(InventoryEntry::pieceIndex).reversed())
-            .toList();
-    long ageSeconds = maxAge.toSeconds();
-    while (true) {
-      List<InventoryEntry> selected = new ArrayList<>();
-      for (InventoryEntry entry : candidates) {
-        if (lackingBytes > 0 && trash.remove(entry)) {
-          selected.add(entry);
-          lackingBytes -= entry.length();
-        }
-      }
-      if (!selected.isEmpty()) {
-        alert.raiseAlert(requests.host.getStatus().getHostId());
-        requests.expirePieces(selected, Duration.ZERO, false);
-      }
-      if (lackingBytes <= 0 || ageSeconds == 0) {
-        return;
-      }
-      ageSeconds = (long) (ageSeconds * AGE_STEP);
-      candidates = requests.expirePieces(trash, Duration.ofSeconds(ageSeconds), true);
-    }
+    neededTrashListener.accept(host, remaining);
   }
 
   /** The requests to one host. */
   private final class HostRequests {
-    final HostRecord host;
-    final HostDeadline deadline;
+    private final HostRecord host;
+    private final HostDeadline deadline;
     private final InventoryReport.Builder report;
 
     HostRequests(HostRecord host, HostDeadline deadline, InventoryReport.Builder report) {
@@ -166,14 +113,10 @@ final class EarlyExpiry {
       this.report = report;
     }
 
-    /**
-     * Returns the entries that have been in the trash for minAge, and deletes them unless dryRun.
-     */
-    List<InventoryEntry> expirePieces(
-        Iterable<InventoryEntry> entries, Duration minAge, boolean dryRun) {
+    /** Deletes and returns the entries that have been in the trash for minAge. */
+    List<InventoryEntry> expirePieces(Iterable<InventoryEntry> entries, Duration minAge) {
       List<InventoryEntry> expired = new ArrayList<>();
-      for (List<InventoryEntry> page :
-          Iterables.partition(entries, InventoryEntry.MAX_ENTRY_COUNT / 4)) {
+      for (List<InventoryEntry> page : Iterables.partition(entries, REQUEST_ENTRY_COUNT)) {
         InventoryPass.checkLeadership(shard);
         deadline
             .awaitResponse(
@@ -184,17 +127,15 @@ final class EarlyExpiry {
                         shard.getShardId(),
                         page,
                         minAge,
-                        dryRun,
+                        false,
                         HostReconciliation.REQUEST_TIMEOUT))
             .stream()
             .limit(page.size())
             .forEach(expired::add);
       }
-      if (!dryRun) {
-        report.setDeletedPieces(report.getDeletedPieces() + expired.size());
-        report.setDeletedBytes(
-            report.getDeletedBytes() + expired.stream().mapToLong(InventoryEntry::length).sum());
-      }
+      report.setDeletedPieces(report.getDeletedPieces() + expired.size());
+      report.setDeletedBytes(
+          report.getDeletedBytes() + expired.stream().mapToLong(InventoryEntry::length).sum());
       return expired;
     }
   }

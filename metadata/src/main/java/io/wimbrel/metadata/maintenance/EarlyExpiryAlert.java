@@ -27,7 +27,7 @@ final class EarlyExpiryAlert {
         .raiseAlert(
             NAME,
             subject,
-            "To repair chunks at risk, %s deleted trash that a metadata backup may need, most recently on host %d"
+            "To repair chunks at risk, %s lowered the redundancy of deleted files that a metadata backup may need, most recently on host %d"
                 .formatted(subject, hostId));
   }
 

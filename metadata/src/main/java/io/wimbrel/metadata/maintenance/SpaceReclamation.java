@@ -1,11 +1,10 @@
 package io.wimbrel.metadata.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -16,8 +15,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -94,7 +96,8 @@ final class SpaceReclamation {
   void runStep() {
     boolean fenced = fence.advanceFence();
     boolean previouslyStarved = repairStarved;
-    repairStarved = !lowHosts.isEmpty() && isUrgentRepairStarved();
+    OptionalInt starvedHealth = lowHosts.isEmpty() ? OptionalInt.empty() : findStarvedHealth();
+    repairStarved = starvedHealth.isPresent();
     if (fenced || (repairStarved && !previouslyStarved)) {
       lowHosts.values().forEach(LowHost::resetBackoff);
     }
@@ -106,41 +109,63 @@ final class SpaceReclamation {
     if (hosts.isEmpty()) {
       return;
     }
-    Set<Integer> escalatedHostIds =
-        hosts.stream()
-            .map(host -> host.getStatus().getHostId())
-            .filter(hostId ->
-                repairStarved
-                    && startNanos - requireNonNull(lowHosts.get(hostId)).sinceNanos
-                        >= ESCALATION_DELAY.toNanos())
-            .collect(Collectors.toSet());
-    var options =
-        InventoryPass.Options.createFullPass(
-            shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
-    var expiry = new EarlyExpiry(context, shard, escalatedHostIds, hostCheck, fence, alert);
-    var _ =
-        new InventoryPass(context, shard, schedule, options, hosts, expiry)
-            .startScanningPass()
-            .whenComplete((report, error) -> {
-              if (error == null) {
-                LOG.info(
-                    "Shard {} freed {} bytes on {} hosts that are low on space",
-                    shard.getShardId(),
-                    report.getDeletedBytes(),
-                    hosts.size());
-              } else {
-                LOG.warn("Shard {} failed to free space: {}", shard.getShardId(), error.toString());
-              }
-            });
+    Set<Integer> escalatedHostIds = selectEscalatedHosts(startNanos);
+    if (starvedHealth.isEmpty() || escalatedHostIds.isEmpty()) {
+      var _ = startPass(hosts, (_, _) -> {});
+    } else {
+      // Any host's listing may show that a piece on an escalated host is excess.
+      List<HostRecord> reachableHosts = context.cluster().listReachableHosts();
+      var excessExpiry =
+          new ExcessTrashExpiry(
+              context, shard, hostCheck, alert, starvedHealth.getAsInt(), reachableHosts.size());
+      var _ =
+          startPass(
+                  reachableHosts.stream().filter(host -> !schedule.isStarted(host)).toList(),
+                  excessExpiry::addTrash)
+              .thenRun(() -> excessExpiry.startDeletions(escalatedHostIds));
+    }
     scanDurationNanos = clockNanos.getAsLong() - startNanos;
     scanTimeNanos = startNanos + (ShardInventory.PAUSE_FACTOR + 1) * scanDurationNanos;
   }
 
+  private CompletableFuture<?> startPass(
+      List<HostRecord> hosts, BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener) {
+    var options =
+        InventoryPass.Options.createFullPass(
+            shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
+    var expiry = new EarlyExpiry(context, shard, hostCheck, fence, neededTrashListener);
+    return new InventoryPass(context, shard, schedule, options, hosts, expiry)
+        .startScanningPass()
+        .whenComplete((report, error) -> {
+          if (error == null) {
+            LOG.info(
+                "Shard {} freed {} bytes on {} hosts that are low on space",
+                shard.getShardId(),
+                report.getDeletedBytes(),
+                hosts.size());
+          } else {
+            LOG.warn("Shard {} failed to free space: {}", shard.getShardId(), error.toString());
+          }
+        });
+  }
+
+  /** Returns the ids of the hosts that are still nearly full after ESCALATION_DELAY. */
+  private Set<Integer> selectEscalatedHosts(long nowNanos) {
+    return context.cluster().listReachableHosts().stream()
+        .filter(host -> host.getStatus().getFull() || HostSpace.of(host).isCritical())
+        .map(host -> host.getStatus().getHostId())
+        .filter(hostId -> {
+          LowHost state = lowHosts.get(hostId);
+          return state != null && nowNanos - state.sinceNanos >= ESCALATION_DELAY.toNanos();
+        })
+        .collect(Collectors.toSet());
+  }
+
   /**
-   * Returns whether some shard has a chunk at risk, while too few hosts have space to make every
-   * chunk safe. A host's claim about its own space therefore costs no backup a piece.
+   * Returns the lowest health of any shard's chunks at risk, if too few hosts have space to make
+   * every chunk safe. A host's claim about its own space therefore costs no backup a piece.
    */
-  private boolean isUrgentRepairStarved() {
+  private OptionalInt findStarvedHealth() {
     ClusterConfig config = context.config();
     long targetCount =
         context.cluster().listReachableHosts().stream()
@@ -148,18 +173,19 @@ final class SpaceReclamation {
                 HostStatuses.acceptsPieces(host.getStatus()) && !HostSpace.of(host).isCritical())
             .count();
     if (targetCount >= config.minUploadPieces()) {
-      return false;
+      return OptionalInt.empty();
     }
     return IntStream.range(0, config.shardCount())
         .mapToObj(shardId ->
             context.cluster().fetchHealthHistogram(shardId).exceptionally(_ -> List.of()))
         .toList()
         .stream()
-        .flatMap(histogram ->
-            Rpcs.await(histogram).stream()
-                .limit(config.minUploadPieces())
-                .skip(config.dataPieces()))
-        .anyMatch(chunkCount -> chunkCount > 0);
+        .map(Rpcs::await)
+        .flatMapToInt(histogram ->
+            IntStream.range(
+                    config.dataPieces(), Math.min(config.minUploadPieces(), histogram.size()))
+                .filter(health -> histogram.get(health) > 0))
+        .min();
   }
 
   /** The delay between a host's passes doubles for as long as its space stays the same. */

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostChange;
@@ -10,23 +11,30 @@ import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** All hosts are full, and one holds the trash of a file that was deleted after a backup. */
+/**
+ * Four files were deleted after a backup. A full host holds piece 0 of chunk 1, piece 1 of chunk 2,
+ * and so on. Three pieces are safe, so only its piece of chunk 4 is excess.
+ */
 class BackupTrashRetentionTest {
   private static final int SMALL_HOST_ID = 9;
   private static final int SMALL_HOST_PIECE_COUNT = 20;
+  private static final String ALERT = "trash_expired_early";
 
   @AutoClose private MaintenanceFixture fixture;
+  private int backup;
 
   @BeforeEach
-  void fillHostsAndDeleteFile(@TempDir Path directory) {
+  void fillHostsAndDeleteFiles(@TempDir Path directory) {
     fixture = new MaintenanceFixture(directory);
     fixture.writePriority = Priority.ofRepair(2, 3);
     fixture.saveFiles(100, 100);
@@ -36,31 +44,112 @@ class BackupTrashRetentionTest {
     fixture.oldestBackupAge = Optional.of(Duration.ofHours(1));
     fixture.runJobs(Duration.ofSeconds(6));
     for (int chunkId = 1; chunkId <= SMALL_HOST_PIECE_COUNT; chunkId++) {
-      var chunk = fixture.storeChunk(chunkId, 100, SMALL_HOST_ID, 2, 3, 4);
-      assertThat(fixture.commitFile("file-" + chunkId, chunk)).isEmpty();
+      int[] hostIds = {5, 6, 7, 8};
+      hostIds[(chunkId - 1) % hostIds.length] = SMALL_HOST_ID;
+      assertThat(fixture.commitFile("file-" + chunkId, fixture.storeChunk(chunkId, 100, hostIds)))
+          .isEmpty();
     }
-    fixture.deleteFile("file-1");
+    backup = fixture.createBackup();
+    IntStream.rangeClosed(1, 4).forEach(chunkId -> fixture.deleteFile("file-" + chunkId));
     fixture.runPass(InventoryPassRequest.Mode.COLLECT, 0);
-    IntStream.range(1, SMALL_HOST_ID)
-        .forEach(hostId ->
-            fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setFull(true).build()));
-    assertThat(listTrashedChunkIds()).containsExactly(1L);
+    setOtherHostsFull(true);
+    assertThat(listTrashedChunkIds()).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Early expiry deletes trash that a backup needs to free space for chunks at risk",
-      withExceptions = AssertionError.class)
   void keepsTrashThatABackupNeedsWhileChunksAreAtRisk() {
     fixture.setOnline(false, 2, 3);
 
     fixture.reclaimSpace(SMALL_HOST_ID, 1);
-    fixture.timeNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertThat(listTrashedChunkIds()).hasSize(4);
+    for (int chunkId = 21; chunkId <= 24; chunkId++) {
+      fixture.reclaimSpace(SMALL_HOST_ID, 30);
+      refillSmallHost(chunkId);
+    }
+
+    assertThat(listTrashedChunkIds()).containsExactly(1L, 2L, 3L);
+    assertThat(fixture.listAlertNames()).contains(ALERT);
+    fixture.timeNanos.addAndGet(Duration.ofSeconds(fixture.config.backupIntervalS()).toNanos());
+    fixture.reclaimSpace(SMALL_HOST_ID, 1);
+    assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
+
+    fixture.setOnline(true, 2, 3);
+    fixture.restoreBackup(backup);
+    fixture.reconcileHosts();
+    assertThat(fixture.getHistogram()).startsWith(0, 0, 0, 1, 20);
+    assertThat(fixture.countValidPieces()).isEqualTo(83);
+  }
+
+  @Test
+  void deletesExcessTrashOnlyOnceSomeShardHasAChunkAtRisk() {
+    assertNoTrashIsDeleted();
+
+    addChunkAtRiskToOtherShard();
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
 
-    assertThat(listTrashedChunkIds())
-        .as("trashed chunk ids; alerts %s", fixture.listAlertNames())
-        .containsExactly(1L);
+    assertThat(listTrashedChunkIds()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void keepsExcessTrashWhileRepairHasOtherTargets() {
+    addChunkAtRiskToOtherShard();
+    setOtherHostsFull(false);
+
+    assertNoTrashIsDeleted();
+  }
+
+  @Test
+  void countsNoPieceOfAHostThatIsOfflineOrUnchecked() {
+    addChunkAtRiskToOtherShard();
+
+    fixture.setOnline(false, 5);
+    fixture.runJobs(Duration.ofSeconds(1));
+    assertNoTrashIsDeleted();
+
+    fixture.setOnline(true, 5);
+    assertNoTrashIsDeleted();
+  }
+
+  @Test
+  void countsOnePieceOfAChunkPerHost() {
+    fixture.storeChunk(4, 100, 6);
+    fixture.runPass(InventoryPassRequest.Mode.COLLECT, 0);
+    fixture.setOnline(false, 5);
+    addChunkAtRiskToOtherShard();
+
+    assertNoTrashIsDeleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 15", "15, 16", "19, 20"})
+  void keepsADeletedChunkHealthierThanTheWorstChunk(int worstHealth, int expectedCount) {
+    assertThat(
+            ExcessTrashExpiry.computeKeptPieceCount(
+                ConfigFiles.createStandaloneConfig(Map.of()), worstHealth))
+        .isEqualTo(expectedCount);
+  }
+
+  /** Uses the space that was freed, as a repair would. */
+  private void refillSmallHost(int chunkId) {
+    if (fixture.getHost(SMALL_HOST_ID).getFreeBytes() > 0) {
+      var chunk = fixture.storeChunk(chunkId, 100, SMALL_HOST_ID, 6, 7, 8);
+      assertThat(fixture.commitFile("file-" + chunkId, chunk)).isEmpty();
+    }
+  }
+
+  private void assertNoTrashIsDeleted() {
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+    assertThat(listTrashedChunkIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  private void addChunkAtRiskToOtherShard() {
+    fixture.otherShardHistogram = List.of(0L, 0L, 1L, 0L, 0L);
+  }
+
+  private void setOtherHostsFull(boolean full) {
+    IntStream.range(1, SMALL_HOST_ID)
+        .forEach(hostId ->
+            fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setFull(full).build()));
   }
 
   private List<Long> listTrashedChunkIds() {
@@ -73,6 +162,7 @@ class BackupTrashRetentionTest {
         .stream()
         .filter(InventoryEntry::trashed)
         .map(InventoryEntry::chunkId)
+        .sorted()
         .toList();
   }
 }

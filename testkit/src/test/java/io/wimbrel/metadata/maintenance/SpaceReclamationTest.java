@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
-import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.testkit.hosts.v1.HostFault;
@@ -16,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,42 +80,6 @@ class SpaceReclamationTest {
   }
 
   @Test
-  void keepsNeededTrashOnAFullHostWhileRepairHasOtherTargets() {
-    saveFiles(20);
-    deleteFiles(3, 4);
-    fixture.setOnline(false, 2, 3);
-
-    fixture.reclaimSpace(SMALL_HOST_ID, 30);
-
-    assertThat(listChunkIds(true)).containsExactly(3L, 4L);
-  }
-
-  @Test
-  void keepsNeededTrashOnFullHostsWhileNoChunkIsAtRisk() {
-    saveFiles(20);
-    deleteFiles(3, 4);
-    fillOtherHosts();
-
-    fixture.reclaimSpace(SMALL_HOST_ID, 30);
-
-    assertThat(listChunkIds(true)).containsExactly(3L, 4L);
-  }
-
-  @Test
-  void deletesTheHighestPieceIndexFirstForAChunkAtRiskInAnotherShard() {
-    saveFiles(19);
-    assertThat(fixture.commitFile("file-20", fixture.storeChunk(20, 100, 1, 2, 3, SMALL_HOST_ID)))
-        .isEmpty();
-    deleteFiles(IntStream.rangeClosed(1, 20).toArray());
-    fillOtherHosts();
-    fixture.otherShardHistogram = List.of(0L, 0L, 1L, 0L, 0L);
-
-    fixture.reclaimSpace(SMALL_HOST_ID, 30);
-
-    assertThat(listChunkIds(true)).hasSize(19).doesNotContain(20L);
-  }
-
-  @Test
   void keepsTheTrashOfARunningDownload() {
     saveFiles(19);
     deleteFiles(3, 4);
@@ -131,26 +92,6 @@ class SpaceReclamationTest {
     fixture.oldestDownloadAge = Duration.ZERO;
     fixture.reclaimSpace(SMALL_HOST_ID, 10);
     assertThat(listChunkIds(true)).isEmpty();
-  }
-
-  @Test
-  void deletesOnlyTheOldestNeededTrashForRepairAndRaisesAnAlert() {
-    saveFiles(20);
-    deleteFiles(5);
-    // Hosts record trash times in whole seconds.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
-    deleteFiles(1, 2, 3, 4, 6, 7);
-    fillOtherHosts();
-    fixture.setOnline(false, 2, 3);
-    fixture.reclaimSpace(SMALL_HOST_ID, 1);
-    assertThat(listChunkIds(true)).hasSize(7);
-    fixture.timeNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
-    fixture.reclaimSpace(SMALL_HOST_ID, 30);
-    assertThat(listChunkIds(true)).containsExactly(1L, 2L, 3L, 4L, 6L, 7L);
-    assertThat(fixture.listAlertNames()).contains(ALERT);
-    fixture.timeNanos.addAndGet(TimeUnit.SECONDS.toNanos(fixture.config.backupIntervalS()));
-    fixture.reclaimSpace(SMALL_HOST_ID, 1);
-    assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
   }
 
   @Test
@@ -259,12 +200,6 @@ class SpaceReclamationTest {
 
   private void checkHosts() {
     fixture.runJobs(Duration.ofSeconds(6));
-  }
-
-  private void fillOtherHosts() {
-    IntStream.range(1, SMALL_HOST_ID)
-        .forEach(hostId ->
-            fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setFull(true).build()));
   }
 
   private void saveFile(int chunkId, int firstHostId) {
