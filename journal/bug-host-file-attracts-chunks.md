@@ -1,6 +1,6 @@
 # One machine could attract whole chunks through its own host list
 
-Status: open where a machine has many addresses (expected failure `MultiAddressPlacementTest`), and otherwise fixed
+Status: fixed
 
 Found by a review of the code (a model).
 
@@ -20,12 +20,14 @@ A host's weight is at most twice the median free space. The hosts of one address
 
 Bounding the capacity instead of the free space was rejected: an "empty" host of ordinary capacity would still outweigh hosts that are 90% full ten times. A factor of 4 was rejected by calculation: 30 such identities among 130 would hold over 20 pieces of about one chunk in 200.
 
-A machine with many addresses still counts as many machines. Only the operator can know that, and only the weight bound applies.
+Addresses are cheap: a machine with 1,000 of them in its IPv6 prefix still got 28 of 30 pieces. A /64 prefix now counts as one address. But no rule can group host names or unrelated addresses, so the cause is also removed where it enters. A host process writes one provider, and `host import` refuses a file with several, unless it changes no label or the operator passes `--trust-providers`. One file thus gets one provider's share.
+
+Giving all rows of such a file one provider was rejected: it would silently merge the real providers of a concatenated list, and end their spread.
 
 ## Cost
 
-Large or empty hosts fill at most twice as fast as the median host, so small hosts become full earlier. No capacity is lost.
+Large or empty hosts fill at most twice as fast as the median host, so small hosts become full earlier. No capacity is lost. Scripts that import concatenated lists need the new option, and labels that were imported earlier are not checked again.
 
 ## Tests
 
-`PlacementTest.boundsTheWeightOfHostsThatClaimAHugeCapacity` and `boundsThePiecesAtOneAddressWhateverItsHostsClaim` failed without the fix.
+`PlacementTest.boundsTheWeightOfHostsThatClaimAHugeCapacity` and `boundsThePiecesAtOneAddressWhateverItsHostsClaim` failed without the fix, and so did `MultiAddressPlacementTest`. `HostRemovalIT` covers the import.

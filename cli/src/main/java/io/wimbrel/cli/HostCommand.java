@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import static io.wimbrel.admin.query.Quantities.formatCount;
 
+import com.google.common.collect.Maps;
 import io.wimbrel.admin.control.HostControl;
 import io.wimbrel.admin.query.HostQuery;
 import io.wimbrel.cli.option.ConfigOption;
@@ -28,14 +29,24 @@ final class HostCommand {
   void importHosts(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
+      @Option(
+              names = "--trust-providers",
+              description =
+                  "Accept several providers in one file, whose provider column you have checked.")
+          boolean providersTrusted,
       @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files) {
-    List<HostRecord> hosts =
-        files.stream().flatMap(file -> HostListFile.readHosts(file).stream()).toList();
+    Map<Path, List<HostRecord>> hostsByFile = Maps.toMap(files, HostListFile::readHosts);
+    List<HostRecord> hosts = hostsByFile.values().stream().flatMap(List::stream).toList();
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("no host is listed in " + files);
     }
     output.printResult(
-        cluster.runQuery(access -> HostControl.registerHosts(access, hosts)),
+        cluster.runQuery(access -> {
+          if (!providersTrusted) {
+            HostControl.requireOneProviderPerFile(access, hostsByFile);
+          }
+          return HostControl.registerHosts(access, hosts);
+        }),
         rows -> formatHosts(rows) + "A new host is offline until it answers its first probe.");
   }
 

@@ -42,9 +42,32 @@ class HostRemovalIT {
           .filteredOn(result -> result.exitStatus() != 0)
           .allSatisfy(result -> result.assertFailure(1, "fewer than 20 live pieces"));
 
+      assertImportRejectsNewProviders(cluster, directory.resolve("claimed.csv"), config);
       assertImportRestoresHosts(cluster, directory.resolve("all-hosts.csv"), config);
       assertRemovalIgnoresSuspectHost(cluster, config);
     }
+  }
+
+  private static void assertImportRejectsNewProviders(
+      LocalCluster cluster, Path file, String config) {
+    HostListFile.writeHosts(
+        file,
+        cluster.getClient().refreshSnapshot().getHosts().stream()
+            .filter(host -> !host.getStatus().getRemoved())
+            .map(host ->
+                host.toBuilder().setProvider("claimed-" + host.getStatus().getHostId()).build())
+            .toList());
+
+    CommandResult.runCommand(List.of("host", "import", file.toString(), config))
+        .assertFailure(2, "names 20 providers");
+    assertThat(cluster.getClient().refreshSnapshot().getHosts())
+        .noneMatch(host -> host.getProvider().startsWith("claimed-"));
+
+    assertThat(
+            CommandResult.runCommand(
+                    List.of("host", "import", "--trust-providers", file.toString(), config))
+                .output())
+        .contains("claimed-");
   }
 
   private static void assertImportRestoresHosts(LocalCluster cluster, Path file, String config) {

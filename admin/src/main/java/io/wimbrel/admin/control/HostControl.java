@@ -2,6 +2,7 @@ package io.wimbrel.admin.control;
 
 import com.google.common.base.Joiner;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.HostQuery;
@@ -17,6 +18,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +36,29 @@ public final class HostControl {
   private static final int DRAIN_CONFIRMATION_SECONDS = 3;
 
   private HostControl() {}
+
+  /**
+   * Throws IllegalArgumentException if a file names several providers, unless all its hosts are
+   * already registered with them. An untrusted machine writes its own host list, and with invented
+   * providers it would receive enough pieces to lose a chunk.
+   */
+  public static void requireOneProviderPerFile(
+      ClusterAccess access, Map<Path, List<HostRecord>> hostsByFile) {
+    Map<ByteString, String> registeredProviders =
+        access.fetchSnapshot().getHosts().stream()
+            .collect(Collectors.toMap(HostRecord::getIdentity, HostRecord::getProvider));
+    hostsByFile.forEach((file, hosts) -> {
+      long providerCount = hosts.stream().map(HostRecord::getProvider).distinct().count();
+      if (providerCount > 1
+          && !hosts.stream()
+              .allMatch(
+                  host -> host.getProvider().equals(registeredProviders.get(host.getIdentity())))) {
+        throw new IllegalArgumentException(
+            "%s names %d providers, but a host process writes only one; if you combined or edited this list and have checked its provider column, pass --trust-providers"
+                .formatted(file, providerCount));
+      }
+    });
+  }
 
   /** Registers or updates hosts. One that was removed returns as an offline host. */
   public static List<HostQuery.Row> registerHosts(ClusterAccess access, List<HostRecord> hosts) {

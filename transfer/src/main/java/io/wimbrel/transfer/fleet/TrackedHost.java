@@ -1,9 +1,11 @@
 package io.wimbrel.transfer.fleet;
 
+import com.google.common.net.InetAddresses;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -45,17 +47,26 @@ public final class TrackedHost {
     return record;
   }
 
-  /** Returns a hash of the address without its port. */
+  /** Returns a hash of the address without its port, or of its IPv6 /64 prefix. */
   int getMachineId() {
     return machineId;
   }
 
   void updateRecord(HostRecord newRecord) {
-    String address = newRecord.getAddress().toLowerCase(Locale.ROOT);
     record = newRecord;
     online = isOnline(newRecord.getStatus());
     providerId = HostStatuses.computeProviderId(newRecord.getProvider());
-    machineId = HostStatuses.computeProviderId(address.substring(0, address.lastIndexOf(':') + 1));
+    machineId = computeMachineId(newRecord.getAddress());
+  }
+
+  private static int computeMachineId(String address) {
+    String name = address.substring(0, Math.max(0, address.lastIndexOf(':')));
+    if (InetAddresses.isUriInetAddress(name)) {
+      // One machine usually has a whole /64 prefix.
+      name =
+          Arrays.toString(Arrays.copyOf(InetAddresses.forUriString(name).getAddress(), Long.BYTES));
+    }
+    return HostStatuses.computeProviderId(name.toLowerCase(Locale.ROOT));
   }
 
   /** Returns whether the host's record has another boot id, so that a shard would not count it. */

@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine lists 1,000 hosts in its /64 prefix, each with its own address and provider. */
 class MultiAddressPlacementTest {
@@ -19,9 +18,6 @@ class MultiAddressPlacementTest {
   private static final int OTHER_HOST_COUNT = 100;
 
   @Test
-  @ExpectedToFail(
-      value = "Placement counts each address as a machine, and trusts its provider label",
-      withExceptions = AssertionError.class)
   void boundsThePiecesOnOneMachineWithManyAddresses() {
     var random = new Random(1);
     var tracker =
