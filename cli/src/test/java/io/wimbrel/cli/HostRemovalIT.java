@@ -42,9 +42,9 @@ class HostRemovalIT {
           .filteredOn(result -> result.exitStatus() != 0)
           .allSatisfy(result -> result.assertFailure(1, "fewer than 20 live pieces"));
 
-      assertImportRejectsNewProviders(cluster, directory.resolve("claimed.csv"), config);
       assertImportRestoresHosts(cluster, directory.resolve("all-hosts.csv"), config);
       assertRemovalIgnoresSuspectHost(cluster, config);
+      assertImportRejectsNewProviders(cluster, directory.resolve("claimed.csv"), config);
     }
   }
 
@@ -53,13 +53,12 @@ class HostRemovalIT {
     HostListFile.writeHosts(
         file,
         cluster.getClient().refreshSnapshot().getHosts().stream()
-            .filter(host -> !host.getStatus().getRemoved())
             .map(host ->
                 host.toBuilder().setProvider("claimed-" + host.getStatus().getHostId()).build())
             .toList());
 
     CommandResult.runCommand(List.of("host", "import", file.toString(), config))
-        .assertFailure(2, "names 20 providers");
+        .assertFailure(2, "names 30 providers");
     assertThat(cluster.getClient().refreshSnapshot().getHosts())
         .noneMatch(host -> host.getProvider().startsWith("claimed-"));
 
