@@ -1,15 +1,21 @@
 # Reads of saved files fail in the one-hour soak
 
-Status: open
+Status: open, until a soak passes
 
-Found by the unchanged `scenarios/soak.json`, in two runs of 905709d.
+Found by the unchanged `scenarios/soak.json`. Every run shared its machine with other clusters and builds. None had a wrong byte or a lost chunk.
 
-## How it showed
+| Build | Violations | Evidence |
+| --- | --- | --- |
+| 905709d | 28 `durable_upload` | Five were kept: GETs got 503 while the machine was out of memory. |
+| 905709d | 61 `durable_upload`, one stall of 30.2 s | Five were kept: no metadata leader answered within 20 s, after a leader's pause had ended. The median load average was 82 on 8 cores. |
+| fefca08a | 82 `durable_upload`, 21 `write_availability` | All were kept, and all ended between 418 and 426 s or between 745 and 918 s. |
 
-The second run shared 8 cores with four other clusters and several builds: the median load average was 82, the peak 148, and at least 4.6 GiB of memory stayed available. It had 61 `durable_upload` violations in 5,854 checks, and one stall of 30.2 s. No byte was wrong, no chunk was lost, all 204 files read back, and the other five guarantees held.
+Between the second and third run, one cause was fixed: [every attempt to reach a slow leader timed out](bug-slow-leader-never-answers.md).
 
-The report kept five violations per message. Those five were GETs at 561 to 566 s, after a metadata leader's pause had ended, that got 503 because no leader answered within 20 s. The other 56 were not read.
+## The third run
 
-## What was done
+The machine, which has no swap, had 86 and 205 MiB available in the two periods. The kernel ended each by killing a process outside the soak, at about 426 and 918 s. In the second, a shell loop that logs every 10 s fell silent for minutes too. Of the 103 requests, 101 got 503 for lack of a metadata leader, and two lost their connection.
 
-One cause is fixed: [every attempt to reach a slow leader timed out](bug-slow-leader-never-answers.md). Whether it explains these violations is not shown, because the soak has not run since. There is no expected-failure test, because no deterministic trigger is known.
+The remaining 2,680 s had no violation, although they include four pauses and partitions of metadata leaders, an old disk, and a kill of all metadata nodes. All 204 files read back, the longest stall was 3.75 s, and a repair took 2.04 reads.
+
+The soak had a higher CPU priority than its neighbours; an attempt without it was stopped after 12 s. So this run does not show what happens when CPU time is short. There is no expected-failure test, because no trigger within the product is known.
