@@ -62,8 +62,4 @@ public final class RepairTargets {
                 .build())
         .toList();
   }
-
-  public static List<PieceReplacement> createReleases(ChunkRecord record, long pieceMask) {
-    return createReleases(record, pieceMask, 0);
-  }
 }
