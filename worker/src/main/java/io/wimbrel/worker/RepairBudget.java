@@ -85,7 +85,8 @@ final class RepairBudget {
     finishedServiceNanos.addValue(
         headroom * Math.max(MIN_DURATION_NANOS, (double) serviceNanos), nowNanos);
     // A few small repairs must not shorten the average of the large ones that fill the links.
-    double weight = SAMPLE_WEIGHT * Math.clamp(chunkBytes / Math.max(1, meanChunkBytes), 0.1, 1);
+    double weight =
+        SAMPLE_WEIGHT * Math.clamp(durationNanos / Math.max(1, meanDurationNanos), relativeSize, 1);
     meanChunkBytes = MovingAverage.addSample(meanChunkBytes, chunkBytes, weight);
     meanDurationNanos = MovingAverage.addSample(meanDurationNanos, durationNanos, weight);
     // Repairs that begin together end together, so a shorter average would inflate the rate.

@@ -38,7 +38,7 @@ class RepairBudgetTest {
       budget.recordSuccess(4000, 100_000_000, 50_000_000, nowNanos);
     }
 
-    assertThat(budget.getLimit(true, nowNanos)).isBetween(limit, limit * 3 / 2);
+    assertThat(budget.getLimit(true, nowNanos)).isBetween(limit, limit * 5 / 4);
   }
 
   /** Repairs take serviceS on idle links, and a bottleneck passes repairsPerS of them. */
