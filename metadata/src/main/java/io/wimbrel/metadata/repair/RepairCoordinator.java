@@ -398,8 +398,7 @@ public final class RepairCoordinator {
         lastCommitNanos = clock.getAsLong();
         current.removeFailures(health, chunkIndex);
         current.moves().recordCommit();
-      } else if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE
-          && current.begun().containsChunk(chunkIndex, commit.getChunkId())) {
+      } else if (current.begun().containsChunk(chunkIndex, commit.getChunkId())) {
         recordFailure(health, current, attempt);
       }
       response
@@ -409,10 +408,15 @@ public final class RepairCoordinator {
     return response.build();
   }
 
-  /** Records an attempt that committed no piece of a chunk that still needs repair. */
+  /** Records an attempt that committed no piece. */
   private void recordFailure(RepairSchedule health, Leadership current, RepairAttempt attempt) {
     int chunkIndex = attempt.getCommit().getChunkIndex();
-    if (attempt.getChecksumMismatch()) {
+    if (RepairHealths.getWaitingHealth(health, chunkIndex) == Healths.NONE) {
+      // Returning hosts ended this repair, so it must not count against the chunk's next one.
+      if (health.getChunkHealth(chunkIndex) > config.repairThreshold()) {
+        current.begun().removeChunk(chunkIndex);
+      }
+    } else if (attempt.getChecksumMismatch()) {
       if (current.begun().countMismatch(chunkIndex) >= UndecodableChunks.MAX_MISMATCH_COUNT) {
         current.undecodable().addChunk(health, chunkIndex, clock.getAsLong());
         current.blocked().removeChunk(health, chunkIndex);

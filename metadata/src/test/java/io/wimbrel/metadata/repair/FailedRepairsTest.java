@@ -115,6 +115,19 @@ class FailedRepairsTest extends CoordinatorTestBase {
   }
 
   @Test
+  void repairsThatReturningHostsEndedDoNotBlockTheChunkLater() {
+    fixture.deleteFile("a");
+    fixture.putFile("b", 1, 1, 2, 3, 4, 5);
+    for (int outageIndex = 0; outageIndex < 3; outageIndex++) {
+      fixture.updateHosts(status -> status.setOnline(false), 4, 5);
+      assertThat(beginRepair(3).hasRecord()).isTrue();
+      assertThat(pollShard(0).getReport().getBlockedCount()).isZero();
+      fixture.updateHosts(status -> status.setOnline(true), 4, 5);
+      commitAttempt(createFailure());
+    }
+  }
+
+  @Test
   void claimDelaysAnotherGrantUntilItEndsOrExpires() {
     assertThat(isClaimed()).as("a new leader knows no claims yet").isTrue();
     advanceTime(2);
