@@ -14,6 +14,7 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import io.wimbrel.transfer.RepairResult.Outcome;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -199,6 +200,23 @@ class ChunkRepairerTest {
     slowHosts.forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 1500));
 
     assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
+  void stopsDownloadingOnceAnIndispensableSourceIsOfflineAndSilent() {
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = 128;
+    fixture.takeOffline(record, 0, 20);
+    fixture.injectFault(record, 0, 20, Fault.UNREACHABLE);
+    fixture.injectFault(record, 20, 30, Fault.STALLED);
+    var repair = fixture.startRepair(record);
+
+    fixture.takeOffline(record, 20, 21);
+
+    assertThat(repair.thenApply(RepairResult::outcome))
+        .succeedsWithin(Duration.ofSeconds(40))
+        .isEqualTo(Outcome.TOO_FEW_SOURCES);
+    assertThat(fixture.hosts.pendingTransfers).isEmpty();
   }
 
   @Test

@@ -170,7 +170,28 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
           missingCount, hedging || expectsSilentHosts() ? policy.sparePieceCount() : 0, nowNanos);
     }
     hedging = true;
-    return pendingRequests.isEmpty() ? createResult(false) : null;
+    return pendingRequests.isEmpty() || hasTooManyOfflineSources() ? createResult(false) : null;
+  }
+
+  /**
+   * Returns whether offline hosts whose requests have failed leave fewer than data_pieces sources.
+   * The remaining requests would occupy the links ahead of every chunk that can still be rebuilt.
+   */
+  private boolean hasTooManyOfflineSources() {
+    if (policy.awaitsOfflineHosts() || directMask != 0 || transportErrorMask == 0) {
+      return false;
+    }
+    long failedMask = transportErrorMask & ~(wholeMask | candidateMask);
+    for (PieceRequest request : pendingRequests) {
+      failedMask &= ~(1L << request.pieceIndex);
+    }
+    int sourceCount = 0;
+    for (int index = 0; index < hosts.length; index++) {
+      if (hosts[index] != null && (hosts[index].isOnline() || !containsIndex(failedMask, index))) {
+        sourceCount++;
+      }
+    }
+    return sourceCount < context.scheme().dataPieces();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.wimbrel.transfer.piece;
 
 import static java.util.Objects.requireNonNull;
 
+import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -43,6 +44,10 @@ public abstract class PieceOperation<R> {
   private static final long MAX_REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long OFFLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A running host moves some bytes of a started request in every keepalive interval. */
+  private static final long OFFLINE_PROGRESS_TIMEOUT_NANOS =
+      LinkScheduler.KEEPALIVE_INTERVAL.plusSeconds(1).toNanos();
 
   /** A shorter transfer gains less from a survey than its round trip and its requests cost. */
   private static final long MIN_SURVEYED_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -484,13 +489,18 @@ public abstract class PieceOperation<R> {
   private void expireOfflineRequests(long nowNanos) {
     List<PieceRequest> expired =
         pendingRequests.stream()
-            .filter(request ->
-                !request.host.isOnline()
-                    && nowNanos - request.startNanos >= OFFLINE_TIMEOUT_NANOS
-                    && getTransferredBytes(request) == 0)
+            .filter(request -> isSilentOnOfflineHost(request, nowNanos))
             .toList();
     withdrawRequests(expired::contains);
     expired.forEach(request -> handleFailure(request, HostException.Code.TIMEOUT, nowNanos));
+  }
+
+  private boolean isSilentOnOfflineHost(PieceRequest request, long nowNanos) {
+    int transferredBytes = getTransferredBytes(request);
+    long idleNanos = request.measureIdleNanos(transferredBytes, nowNanos);
+    return !request.host.isOnline()
+        && idleNanos
+            >= (transferredBytes == 0 ? OFFLINE_TIMEOUT_NANOS : OFFLINE_PROGRESS_TIMEOUT_NANOS);
   }
 
   private void cancelTimer() {

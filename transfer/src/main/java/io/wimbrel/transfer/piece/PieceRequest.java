@@ -28,6 +28,9 @@ final class PieceRequest {
 
   @Nullable CompletableFuture<?> response;
 
+  private int observedBytes;
+  private long progressNanos;
+
   PieceRequest(
       int pieceIndex,
       TrackedHost host,
@@ -42,12 +45,22 @@ final class PieceRequest {
     this.byteCount = byteCount;
     this.prediction = prediction;
     this.startNanos = startNanos;
+    progressNanos = startNanos;
     link = host.getLink(direction);
     link.addRequestedBytes(byteCount);
     if (hasReport()) {
       link.recordReportedNanos(prediction.idleNanos());
     }
     initialCost = link.getEstimate(byteCount).beginRequest(byteCount);
+  }
+
+  /** Records transferredBytes, and returns the time since a call saw that value change. */
+  long measureIdleNanos(int transferredBytes, long nowNanos) {
+    if (transferredBytes != observedBytes) {
+      observedBytes = transferredBytes;
+      progressNanos = nowNanos;
+    }
+    return nowNanos - progressNanos;
   }
 
   boolean hasReport() {

@@ -12,8 +12,7 @@ import java.util.concurrent.TimeUnit;
  * @param minimumHedgeDelayMs no younger request is overdue
  * @param hedgeFactor a request is overdue after this multiple of its expected duration
  * @param placementChoiceCount the most hosts compared for each stored piece; 1 ignores their speed
- * @param awaitsOfflineHosts when false, a request ends once its host is offline and has sent
- *     nothing
+ * @param awaitsOfflineHosts when false, a request ends once its host is offline and silent
  * @param sparePieceCount extra pieces that a read requests with a hedge, and at once while an
  *     outage is suspected
  */
