@@ -18,4 +18,4 @@ One more trace event per batch of grants or commits, only while tracing is on.
 
 ## Test
 
-`RepairCoordinatorTest.readsAreTracedBeforeTheirAnswers`, whose steps found no event at 905709d, and `LeaderlessReadsTest`, which needs the new fields and was not run without the fix.
+`RepairCoordinatorTest.readsAreTracedBeforeTheirAnswers`, whose steps found no event at 905709d, and `LeaderlessReadsTest`, which failed with 1 read instead of 2 when the checker left out the followers' reads.

@@ -18,4 +18,4 @@ A slow repair postpones collection in its shard until it ends, and for up to 20 
 
 ## Test
 
-`WorkerTest.slowTransferLeasesItsEpochUntilItsRepairEnds`. It uses the new operation, so it was not run without the fix.
+`WorkerTest.slowTransferLeasesItsEpochUntilItsRepairEnds`. It failed with the lease removed from `RepairClaims`.

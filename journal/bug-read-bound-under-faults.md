@@ -2,7 +2,7 @@
 
 Status: open
 
-Fixed except for runs with almost no commits. Found by a tester (a model): `slow-hosts-4002.json` violated `bounded_reads` once at 905709d.
+Fixed except for runs in which almost every repair is ended before its commit. Found by a tester (a model): `slow-hosts-4002.json` violated `bounded_reads` once at 905709d.
 
 ## Cause
 
@@ -13,6 +13,9 @@ Staging planned for 3.75 of the 4 reads. The number of repairs in progress was u
 - **Reads are admitted.** A worker is charged for every read that it causes, and earns 3.5 per committed repair. It starts a repair, or chooses a second stage, only from that balance. Four repairs per worker may always run; their reads are a debt, of at most 100, that commits repay first.
 - **Running repairs are claimed.** Workers name their slow repairs to the shards once a second, and a second grant waits for the claim to end.
 - **Returned repairs [keep their record](bug-chunk-stays-on-failing-worker.md),** a final commit that repeats the early one is not read, and [the fence waits for slow repairs](bug-fence-rejects-slow-repairs.md).
+- **A killed worker's records survive.** Once a second, a worker sends the scheduler the records of its 16 oldest repairs, and the next grants of those chunks carry them. Twenty chunks whose workers were killed eight times took 104 reads before, and 40 now.
+
+The budget had two defects of its own: [a new leader bypassed it](bug-new-leader-bypasses-admission.md), and [slow transfers could stop a worker](bug-slow-transfers-stop-new-workers.md).
 
 The first version met the bound and violated `no_stall`: clients saturate these links, and eight repairs at 3% of each link committed nothing for 48.5 s. So a worker that has committed nothing for 5 s now gives its repairs the link share of chunks at risk, behind those chunks.
 
@@ -32,14 +35,37 @@ The later builds also contain other fixes of transfers.
 
 ## Cost
 
-A new worker starts slowly, and fewer repairs stop at safety. With new workers in the simulated outage of `LinkSimulationTest`, seeds 1 to 3 reached safety after 15.7, 11.65 and 10.95 s, against 10.15, 9.8 and 10.3 s. In seed 1, one repair that commits all pieces together waited for a slow upload. Workers that had repaired before took 1.15 to 1.18 times the links' limit. That test's bound of 1.5 now applies to such workers, and new ones have 2.5. The published benchmarks were not repeated.
+A new worker starts slowly, and fewer repairs stop at safety. The first version broke two older tests, and two changes restored them:
+
+- A repair that cannot afford a second stage committed all pieces together, so its chunk stayed at risk until its slowest upload ended. It now commits the pieces that make it safe as soon as no other chunk at risk waits.
+- A first stage gave up all 3.5 reads to a second one that needs 2, so 42% of a long backlog was staged. It now gives up 2.75, and every grant that may be a second stage earns only that. Workers speed up more slowly on chunks with 20 to 22 pieces.
+
+| Time to safety with new workers in `LinkSimulationTest`'s outage, s | Seed 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| The links' limit | 8.1 | 7.9 | 7.6 |
+| 905709d | 10.15 | 9.8 | 10.3 |
+| First version | 15.7 | 11.65 | 10.95 |
+| Now | 11.75 | 11.75 | 11.15 |
+
+The published benchmarks were not repeated.
 
 Committing early whenever a second stage is unaffordable looked faster, but only because it spent the final commit's read on new repairs. That read is now reserved.
 
 ## What remains
 
-A repair cannot commit without reading its record, and repair must not stop for good. So each worker can waste four reads per fault, and a run with only a few commits per fault exceeds the bound. Any design wastes at least one.
+A repair must read its record before it is known whether the hosts will return or the file will be deleted. Each outage affects other chunks, so no kept record helps. Outages that always end before the first commit therefore add reads and no commits, in any design that does not stop repairing for good. A change of shard leader also invalidates the kept records.
 
 ## Test
 
-In `InterruptedRepairsTest`, returning hosts gave 72 reads for 8 repairs at 905709d, and a new scheduler 18 for 6. Its test of killed workers also passes at 905709d. `readsStayBoundedWhenWorkersAreAlwaysKilledBeforeTheirFirstCommit` is expected to fail.
+`InterruptedRepairsTest`; each of these was seen to fail without its fix:
+
+| Case | Reads without the fix | Bound |
+| --- | --- | --- |
+| Returning hosts | 72 | 32 |
+| A new scheduler | 18 | 12 |
+| Workers killed at the start of a large backlog | 442 | 80 |
+| Workers always killed before their first commit | 52 | 32 |
+
+Its older `killedWorkersWasteOnlyReadsThatTheyEarned` also passes without the budget. `readsStayBoundedWhenHostsAlwaysReturnBeforeTheFirstCommit` is expected to fail.
+
+`WorkerTest.finalCommitOmitsWhatTheEarlyOneApplied` failed with its fix removed, and `LinkSimulationTest.repairDoesNotStallOnSlowLinksThatClientsSaturate` without the link share of stalled workers. `LinkSimulationTest` and `StagingPolicyTest` have their original bounds, which the first version failed.

@@ -6,6 +6,7 @@ import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.ReturnedRecord;
 import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.wimbrel.protocol.v1.WorkerStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -65,6 +66,9 @@ final class WorkerPool {
 
     /** The grants in the response to request. */
     List<SelectedChunk> unconfirmedGrants = List.of();
+
+    /** The records that go to other workers if this one expires. */
+    List<ReturnedRecord> runningRecords = List.of();
   }
 
   private final Map<Long, PolledWorker> workers = new LinkedHashMap<>();
@@ -115,6 +119,9 @@ final class WorkerPool {
       revokeGrants(worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST);
     }
     worker.unconfirmedGrants = List.of();
+    if (request.hasRunningRecords()) {
+      worker.runningRecords = request.getRunningRecords().getRecordsList();
+    }
     worker.request = request.toBuilder().clearResults().build();
     worker.polledNanos = nowNanos;
     if (request.getFreeSlots() > 0) {
@@ -252,6 +259,7 @@ final class WorkerPool {
         sendResponse(worker, emptyResponse);
       }
       if (elapsedNanos >= WORKER_TIMEOUT_NANOS) {
+        worker.runningRecords.forEach(returnedRecords::addRecord);
         revokeGrants(worker, streamStartedChunks(worker), GrantOutcome.GRANT_OUTCOME_EXPIRED);
         iterator.remove();
       }

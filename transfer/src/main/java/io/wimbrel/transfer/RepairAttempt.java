@@ -161,27 +161,36 @@ final class RepairAttempt {
         && context.client().isFlushLimited()) {
       context.hosts().shareTargets(placement);
     }
-    return new PieceUpload(context, createPolicy(false), plan, placement)
-        .reportStage(countPiecesOfFirstStage(), this::commitStage)
+    return addFirstStage(new PieceUpload(context, createPolicy(false), plan, placement))
         .followPriority(this::computePriority)
         .startOperation(owner)
         .whenComplete((_, _) -> context.releasePieces(pieces))
         .thenCompose(this::finishUpload);
   }
 
-  private void commitStage(List<StoredPiece> storedPieces) {
-    if (storedPieces.size() >= countPiecesOfFirstStage()
-        || request.partialCommitPermit().getAsBoolean()) {
-      stageListener.accept(addReplacements(commit.clone(), storedPieces).build());
-    }
-  }
-
-  private int countPiecesOfFirstStage() {
+  /** Chooses the pieces that may be committed before the upload ends. */
+  private PieceUpload addFirstStage(PieceUpload upload) {
     int missingCount = context.config().minUploadPieces() - Long.bitCount(liveMask);
     boolean grantedAsSafe = Long.bitCount(request.liveMask()) >= context.config().minUploadPieces();
-    return (staging == Staging.EARLY_COMMIT || grantedAsSafe) && missingCount > 0
-        ? missingCount
-        : Integer.MAX_VALUE;
+    boolean planned = missingCount > 0 && (staging == Staging.EARLY_COMMIT || grantedAsSafe);
+    int pieceCount;
+    if (missingCount > 0) {
+      pieceCount = planned || staging == Staging.COMPLETE ? missingCount : Integer.MAX_VALUE;
+    } else {
+      pieceCount = request.stalled().getAsBoolean() ? 1 : Integer.MAX_VALUE;
+    }
+    return upload.reportStage(
+        pieceCount,
+        planned,
+        storedPieces -> tryCommitStage(storedPieces, planned && storedPieces.size() >= pieceCount));
+  }
+
+  private boolean tryCommitStage(List<StoredPiece> storedPieces, boolean planned) {
+    boolean permitted = planned || request.partialCommitPermit().getAsBoolean();
+    if (permitted) {
+      stageListener.accept(addReplacements(commit.clone(), storedPieces).build());
+    }
+    return permitted;
   }
 
   /** Updates the masks as the shard will when it applies the reports. */

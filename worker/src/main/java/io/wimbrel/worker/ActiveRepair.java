@@ -3,6 +3,7 @@ package io.wimbrel.worker;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.ReturnedRecord;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
 import java.time.Duration;
@@ -15,6 +16,7 @@ final class ActiveRepair {
 
   final long term;
   final Grant grant;
+  final long grantedNanos;
 
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
@@ -38,6 +40,9 @@ final class ActiveRepair {
   long transferredBytes;
   int failedAttemptCount;
 
+  /** How often the shard has answered that another repair may claim the chunk. */
+  int claimedAnswerCount;
+
   /** A transfer has sent some of its pieces to the shard before it ended. */
   boolean committedEarly;
 
@@ -60,7 +65,17 @@ final class ActiveRepair {
     this.term = term;
     this.grant = grant;
     this.urgent = urgent;
+    this.grantedNanos = grantedNanos;
     begunNanos = grantedNanos;
+  }
+
+  /** Returns the latest record for the scheduler. The admission or the grant must have one. */
+  ReturnedRecord createReturnedRecord() {
+    return ReturnedRecord.newBuilder()
+        .setShardId(grant.getShardId())
+        .setChunkIndex(grant.getChunkIndex())
+        .setRecord(admission.hasRecord() ? admission.getRecord() : grant.getRecord())
+        .build();
   }
 
   void recordTransferEnd(@Nullable RepairResult result) {

@@ -15,6 +15,11 @@ final class ReadBudget {
   /** A clean repair takes 2 reads, and the bound is 4. */
   static final double READS_PER_REPAIR = 3.5;
 
+  /**
+   * The part of READS_PER_REPAIR that a repair which stops at safety leaves to its second stage.
+   */
+  private static final double READS_PER_SECOND_STAGE = 2.75;
+
   /** Limits how long a worker stays at MIN_RUNNING_COUNT after a long series of failures. */
   private static final double MIN_BALANCE = -100;
 
@@ -22,9 +27,9 @@ final class ReadBudget {
 
   private double balance;
 
-  /** Returns how many more repairs may start while runningCount run. */
-  synchronized int getFreeCount(int runningCount) {
-    return Math.max(0, Math.max((int) balance, MIN_RUNNING_COUNT - runningCount));
+  /** Returns how many more repairs may start while recentCount recent ones are in progress. */
+  synchronized int getFreeCount(int recentCount) {
+    return Math.max(0, Math.max((int) balance, MIN_RUNNING_COUNT - recentCount));
   }
 
   void chargeRead() {
@@ -41,6 +46,11 @@ final class ReadBudget {
     changeBalance(READS_PER_REPAIR);
   }
 
+  /** As {@link #recordRepair}, for a grant that may follow one which stopped at safety. */
+  void recordSecondStage() {
+    changeBalance(READS_PER_SECOND_STAGE);
+  }
+
   /** A later grant completes this repair and earns its reads, which count only once. */
   void chargeSecondStage() {
     changeBalance(-READS_PER_REPAIR);
@@ -48,10 +58,10 @@ final class ReadBudget {
 
   /** Charges a second stage if that leaves at least reservedCount reads. */
   synchronized boolean tryChargeSecondStage(int reservedCount) {
-    if (balance - READS_PER_REPAIR < reservedCount) {
+    if (balance - READS_PER_SECOND_STAGE < reservedCount) {
       return false;
     }
-    chargeSecondStage();
+    changeBalance(-READS_PER_SECOND_STAGE);
     return true;
   }
 

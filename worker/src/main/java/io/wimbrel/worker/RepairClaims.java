@@ -2,6 +2,7 @@ package io.wimbrel.worker;
 
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.EpochLease;
+import io.wimbrel.protocol.v1.RunningRecords;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,6 +20,9 @@ final class RepairClaims {
 
   /** Well below the 60 s that collection waits before its fence. */
   private static final long EPOCH_LEASE_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A worker with more repairs in progress has mostly earned the reads that a crash wastes. */
+  private static final int MAX_RUNNING_RECORD_COUNT = 4 * ReadBudget.MIN_RUNNING_COUNT;
 
   /** In the order in which they began. */
   private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
@@ -40,6 +44,14 @@ final class RepairClaims {
 
   void removeRepair(ActiveRepair repair) {
     repairs.remove(repair);
+  }
+
+  RunningRecords createRunningRecords() {
+    var records = RunningRecords.newBuilder();
+    repairs.stream()
+        .limit(MAX_RUNNING_RECORD_COUNT)
+        .forEach(repair -> records.addRecords(repair.createReturnedRecord()));
+    return records.build();
   }
 
   /** A lost renewal needs no retry: the next replaces it, and the shard expires old claims. */

@@ -17,6 +17,7 @@ import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
+import io.wimbrel.protocol.v1.RunningRecords;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
@@ -32,8 +33,15 @@ import org.jspecify.annotations.Nullable;
 final class RepairExecutor implements RepairRetries.Listener {
   private static final long CLAIM_POLL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * A grant keeps its slot for this many answers that its chunk is claimed. A new leader gives that
+   * answer for every chunk for 1.5 s, after which all grants that waited begin at once.
+   */
+  private static final int SLOT_HOLDING_ANSWER_COUNT = 4;
+
   private final WorkerEnvironment environment;
   private final long workerId;
+  private final int stagedHealth;
   private final RepairSlots slots;
   private final RepairBudget budget;
   private final FailureTracker failures;
@@ -65,6 +73,7 @@ final class RepairExecutor implements RepairRetries.Listener {
     this.resultHandler = resultHandler;
     this.workerId = workerId;
     this.reads = reads;
+    stagedHealth = Staging.SAFE_ONLY.getTargetHealth(environment.config());
     stagingPolicy = new StagingPolicy(reads);
     claimPollNanos = environment.getTimeNanos();
     claims = new RepairClaims(environment.operations(), workerId, claimPollNanos);
@@ -74,6 +83,10 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   int getActiveCount() {
     return activeCount;
+  }
+
+  RunningRecords createRunningRecords() {
+    return claims.createRunningRecords();
   }
 
   boolean hasUnsentCommits() {
@@ -176,7 +189,8 @@ final class RepairExecutor implements RepairRetries.Listener {
       ActiveRepair repair = batch.get(i);
       BegunRepair begun = response.getRepairs(i);
       if (begun.getClaimed()) {
-        slots.setRunning(repair, false);
+        repair.claimedAnswerCount++;
+        slots.setRunning(repair, repair.claimedAnswerCount <= SLOT_HOLDING_ANSWER_COUNT);
         awaitingClaims.add(repair);
         continue;
       }
@@ -235,14 +249,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   /** Adds the repair's latest record to result, if it has one. */
   private static GrantResult.Builder addRecord(GrantResult.Builder result, ActiveRepair repair) {
     if (repair.admission.hasRecord() || repair.grant.hasRecord()) {
-      result
-          .getReturnedRecordBuilder()
-          .setShardId(repair.grant.getShardId())
-          .setChunkIndex(repair.grant.getChunkIndex())
-          .setRecord(
-              repair.admission.hasRecord()
-                  ? repair.admission.getRecord()
-                  : repair.grant.getRecord());
+      result.setReturnedRecord(repair.createReturnedRecord());
     }
     return result;
   }
@@ -285,9 +292,7 @@ final class RepairExecutor implements RepairRetries.Listener {
             () -> stagingPolicy.chooseStaging(repair),
             () ->
                 stagingPolicy.permitsPartialCommit(
-                    repair,
-                    Staging.SAFE_ONLY.getTargetHealth(environment.config()),
-                    environment.getTimeNanos()),
+                    repair, stagedHealth, environment.getTimeNanos()),
             () -> stagingPolicy.isStalled(repair, environment.getTimeNanos()),
             repair.failedAttemptCount > 0);
     environment
@@ -402,8 +407,18 @@ final class RepairExecutor implements RepairRetries.Listener {
   private void recordEarnings(ActiveRepair repair) {
     if (!repair.readsEarned) {
       repair.readsEarned = true;
-      reads.recordRepair();
+      if (mayBeSecondStage(repair)) {
+        reads.recordSecondStage();
+      } else {
+        reads.recordRepair();
+      }
     }
+  }
+
+  private boolean mayBeSecondStage(ActiveRepair repair) {
+    return !repair.urgent
+        && repair.grant.getHealth() <= stagedHealth
+        && stagedHealth <= environment.config().repairThreshold();
   }
 
   private void retryRepair(ActiveRepair repair) {

@@ -1,5 +1,9 @@
 package io.wimbrel.worker;
 
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
 /**
  * Counts repairs in progress against the {@link RepairBudget}, the {@link ReadBudget} and the
  * worker's memory. A repair is <em>urgent</em> when its chunk is at risk. Other repairs do not
@@ -8,6 +12,15 @@ package io.wimbrel.worker;
  */
 final class RepairSlots {
   private static final int URGENT_SHARE_DIVISOR = 4;
+
+  /**
+   * An older repair does not count among those that may run without earned reads. Otherwise a few
+   * transfers that one host delays for minutes would stop a new worker.
+   */
+  private static final long MAX_RECENT_AGE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** The recent repairs that run or await a claim, oldest first. */
+  private final SequencedSet<ActiveRepair> recentRepairs = new LinkedHashSet<>();
 
   private final RepairBudget budget;
   private final ReadBudget reads;
@@ -20,6 +33,7 @@ final class RepairSlots {
   private int runningCount;
 
   private int urgentCount;
+  private int recentUrgentCount;
 
   RepairSlots(int memoryMib, long maxRepairBytes, RepairBudget budget, ReadBudget reads) {
     this.reads = reads;
@@ -46,7 +60,11 @@ final class RepairSlots {
         urgent
             ? limit - urgentCount
             : (urgentCount > 0 ? limit / URGENT_SHARE_DIVISOR + urgentCount : limit) - runningCount;
-    int coveredCount = reads.getFreeCount(urgent ? urgentCount : runningCount);
+    while (!recentRepairs.isEmpty()
+        && nowNanos - recentRepairs.getFirst().grantedNanos >= MAX_RECENT_AGE_NANOS) {
+      removeRecentRepair(recentRepairs.getFirst());
+    }
+    int coveredCount = reads.getFreeCount(urgent ? recentUrgentCount : recentRepairs.size());
     return Math.clamp(freeBytes / maxRepairBytes, 0, Math.clamp(unusedCount, 0, coveredCount));
   }
 
@@ -63,6 +81,8 @@ final class RepairSlots {
   }
 
   void acquireSlot(ActiveRepair repair) {
+    recentRepairs.add(repair);
+    recentUrgentCount += repair.urgent ? 1 : 0;
     setRunning(repair, true);
     resizeReservation(repair, maxRepairBytes);
   }
@@ -85,13 +105,21 @@ final class RepairSlots {
 
   /** Records that the repair keeps its memory after a failed attempt. */
   void recordRetry(ActiveRepair repair) {
+    removeRecentRepair(repair);
     setRunning(repair, false);
     repair.failedAttemptCount++;
   }
 
   void releaseSlot(ActiveRepair repair) {
+    removeRecentRepair(repair);
     setRunning(repair, false);
     resizeReservation(repair, 0);
+  }
+
+  private void removeRecentRepair(ActiveRepair repair) {
+    if (recentRepairs.remove(repair) && repair.urgent) {
+      recentUrgentCount--;
+    }
   }
 
   void setRunning(ActiveRepair repair, boolean running) {

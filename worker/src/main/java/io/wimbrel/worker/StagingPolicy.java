@@ -43,14 +43,16 @@ final class StagingPolicy {
   }
 
   /**
-   * Returns whether repair may spend a read to commit before its slow uploads end. Up to
-   * stagedHealth, stages may have spent its spare reads, so it may only when this worker would
+   * Returns whether repair may spend a read to commit before its slow uploads end. A chunk at risk
+   * may once no other waits for that read. Up to stagedHealth, stages may have spent the spare
+   * reads, and a stalled repair asks for its first piece, so those may only when this worker would
    * otherwise stall.
    */
   synchronized boolean permitsPartialCommit(ActiveRepair repair, int stagedHealth, long nowNanos) {
     boolean permitted =
         repair.staging == Staging.EARLY_COMMIT
-            || repair.grant.getHealth() > stagedHealth
+            || (repair.staging == Staging.COMPLETE && repair.urgent && !urgentChunksWaiting)
+            || (repair.grant.getHealth() > stagedHealth && !repair.stalled)
             || lastCommitNanos.isEmpty()
             || nowNanos - lastCommitNanos.getAsLong() >= MAX_COMMIT_GAP_NANOS;
     if (permitted) {

@@ -22,6 +22,7 @@ public final class Worker {
   private static final long BUSY_STEP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long RECORDS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int IDLE_WAIT_MS = 500;
 
@@ -51,6 +52,7 @@ public final class Worker {
   private boolean pollPending;
   private boolean chunksAtRiskExpected;
   private long pollSentNanos;
+  private long recordsSentNanos;
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
@@ -71,6 +73,7 @@ public final class Worker {
     executor =
         new RepairExecutor(environment, workerId, slots, budget, reads, failures, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
+    recordsSentNanos = pollSentNanos;
   }
 
   /**
@@ -161,8 +164,13 @@ public final class Worker {
   }
 
   private void sendPoll(int freeCount, int reservedCount, long nowNanos) {
+    var builder = PollGrantsRequest.newBuilder();
+    if (nowNanos - recordsSentNanos >= RECORDS_INTERVAL_NANOS) {
+      recordsSentNanos = nowNanos;
+      builder.setRunningRecords(executor.createRunningRecords());
+    }
     PollGrantsRequest request =
-        PollGrantsRequest.newBuilder()
+        builder
             .setWorkerId(workerId)
             .setWorkerName(name)
             .setSequence(++sequence)

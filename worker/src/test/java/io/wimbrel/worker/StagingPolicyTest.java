@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StagingPolicyTest {
   private static final int ACTIVE_COUNT = 100;
@@ -42,6 +41,18 @@ class StagingPolicyTest {
     assertThat(policy.isStalled(repair, 10 * secondNanos)).isTrue();
   }
 
+  @Test
+  void completeRepairOfAChunkAtRiskCommitsEarlyOnceNoOtherWaits() {
+    var policy = new StagingPolicy(new ReadBudget());
+    var repair = new ActiveRepair(1, Grant.newBuilder().setHealth(18).build(), true, 0);
+    policy.recordCommit(0);
+    policy.updateBacklog(true, ACTIVE_COUNT);
+    assertThat(policy.chooseStaging(repair)).isEqualTo(Staging.COMPLETE);
+    assertThat(policy.permitsPartialCommit(repair, 22, 1)).isFalse();
+    policy.updateBacklog(false, ACTIVE_COUNT);
+    assertThat(policy.permitsPartialCommit(repair, 22, 1)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 0", "0.5, 0", "1, 0", "1, 0.3"})
   void stagesRepairsAndLeavesMetadataReadsForFaults(
@@ -50,9 +61,6 @@ class StagingPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The read budget keeps more slack for faults, so fewer repairs are staged",
-      withExceptions = AssertionError.class)
   void spendsThreeReadsPerRepairOnStaging() {
     assertThat(List.of(runRepairs(0, 0), runRepairs(0.5, 0), runRepairs(1, 0), runRepairs(1, 0.3)))
         .allMatch(readCount -> readCount >= 3000);

@@ -28,6 +28,7 @@ import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,26 @@ class WorkerTest {
     advanceTime(50);
 
     assertThat(getPoll().getFreeSlots() - getPoll().getReservedSlots()).isEqualTo(6);
+  }
+
+  @Test
+  void claimedGrantsKeepTheirSlotsUntilANewLeaderKnowsTheClaims() {
+    worker.updateHostCount(20);
+    grantChunks(4);
+    var response =
+        BeginRepairsResponse.newBuilder()
+            .addAllRepairs(
+                Collections.nCopies(4, BegunRepair.newBuilder().setClaimed(true).build()))
+            .build();
+    var freeCounts = new ArrayList<Integer>();
+    for (int answerIndex = 0; answerIndex < 5; answerIndex++) {
+      operations.begins.remove().handleResult(response);
+      advanceTime(500);
+      freeCounts.add(getPoll().getFreeSlots() - getPoll().getReservedSlots());
+      grantChunks(0);
+    }
+
+    assertThat(freeCounts).containsExactly(0, 0, 0, 0, 3);
   }
 
   @Test

@@ -26,7 +26,16 @@ final class FlowQueue {
    */
   private static final long PROMOTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_PROMOTED_WEIGHT = TrafficClass.CLIENT.weight;
+  private static final int MAX_DOUBLING_COUNT = 8;
+
+  /**
+   * The promoted weight is limited to the clients'. For urgent repair that limit also doubles, once
+   * clients have competed for this many intervals: with half of a slow link, a repair would take
+   * twice as long.
+   */
+  private static final int EQUAL_SHARE_INTERVAL_COUNT = 3;
+
+  private static final int MAX_LIMIT_DOUBLING_COUNT = 3;
 
   private static final class ClassQueue {
     final TrafficClass trafficClass;
@@ -34,6 +43,9 @@ final class FlowQueue {
     int flowCount;
     double virtualTime;
     long completionTimeNanos;
+
+    /** The class has had flows since this time. */
+    long busyTimeNanos;
 
     ClassQueue(TrafficClass trafficClass) {
       this.trafficClass = trafficClass;
@@ -53,7 +65,17 @@ final class FlowQueue {
     ClassQueue queue = getQueue(flow.priority);
     if (queue.flowCount++ == 0) {
       queue.completionTimeNanos = nowNanos;
+      queue.busyTimeNanos = nowNanos;
     }
+  }
+
+  /** A flow that moves to a class without flows keeps its promotion. */
+  void moveFlow(Flow flow, Priority priority, long nowNanos) {
+    long completionTimeNanos = getQueue(flow.priority).completionTimeNanos;
+    removeFlow(flow, nowNanos);
+    flow.priority = priority;
+    addFlow(flow, completionTimeNanos);
+    updateFlow(flow);
   }
 
   void removeFlow(Flow flow, long nowNanos) {
@@ -127,11 +149,24 @@ final class FlowQueue {
     ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
     TrafficClass promoted =
         urgent != null && urgent.flowCount > 0 ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR;
-    long doublingCount =
-        Math.clamp((nowNanos - queue.completionTimeNanos) / PROMOTION_INTERVAL_NANOS, 0, 8);
-    return queue.trafficClass == promoted && queue.flowCount > 0
-        ? Math.min(MAX_PROMOTED_WEIGHT, queue.trafficClass.weight << doublingCount)
-        : queue.trafficClass.weight;
+    if (queue.trafficClass != promoted || queue.flowCount == 0) {
+      return queue.trafficClass.weight;
+    }
+    int doublingCount = countDoublings(nowNanos - queue.completionTimeNanos);
+    ClassQueue clients = queues.get(TrafficClass.CLIENT);
+    int competingCount =
+        promoted != TrafficClass.URGENT_REPAIR || clients == null || clients.flowCount == 0
+            ? 0
+            : Math.min(doublingCount, countDoublings(nowNanos - clients.busyTimeNanos));
+    int limitDoublingCount =
+        Math.clamp(competingCount + 1L - EQUAL_SHARE_INTERVAL_COUNT, 0, MAX_LIMIT_DOUBLING_COUNT);
+    return Math.min(
+        TrafficClass.CLIENT.weight << limitDoublingCount,
+        queue.trafficClass.weight << doublingCount);
+  }
+
+  private static int countDoublings(long elapsedNanos) {
+    return Math.clamp(elapsedNanos / PROMOTION_INTERVAL_NANOS, 0, MAX_DOUBLING_COUNT);
   }
 
   private ClassQueue getQueue(Priority priority) {

@@ -126,11 +126,7 @@ public final class LinkScheduler {
 
   synchronized void setPriority(Flow flow, Priority priority) {
     if (!flow.closed) {
-      long nowNanos = timer.getTimeNanos();
-      queue.removeFlow(flow, nowNanos);
-      flow.priority = priority;
-      queue.addFlow(flow, nowNanos);
-      queue.updateFlow(flow);
+      queue.moveFlow(flow, priority, timer.getTimeNanos());
     }
   }
 

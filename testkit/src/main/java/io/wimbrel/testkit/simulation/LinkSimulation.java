@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -94,6 +95,16 @@ public final class LinkSimulation implements EvidenceReporter {
    * Runs the outage, with the shards' stores in directory. It throws if a guarantee is violated.
    */
   public static LinkSimulationResult runOutage(LinkSimulationOptions options, Path directory) {
+    return runSimulation(options, directory, LinkSimulation::measureOutage);
+  }
+
+  /** Returns the time from the detection of the first outage to the first commit of a repair. */
+  static Duration measureFirstCommit(LinkSimulationOptions options, Path directory) {
+    return runSimulation(options, directory, LinkSimulation::awaitFirstCommit);
+  }
+
+  private static <T> T runSimulation(
+      LinkSimulationOptions options, Path directory, Function<LinkSimulation, T> measurement) {
     try (var cluster =
         new SimulatedCluster(
             new VirtualTime(options.seed()),
@@ -102,7 +113,7 @@ public final class LinkSimulation implements EvidenceReporter {
             directory)) {
       var simulation = new LinkSimulation(options, cluster);
       simulation.loadCluster();
-      return simulation.measureOutage();
+      return measurement.apply(simulation);
     }
   }
 
@@ -137,6 +148,17 @@ public final class LinkSimulation implements EvidenceReporter {
     publishHosts();
     scheduleRead(gateway.getReader());
     time.advanceTime(QUIET_PERIOD);
+  }
+
+  private Duration awaitFirstCommit() {
+    takeHostsDown(options.offlineHosts());
+    time.advanceTime(DETECTION);
+    Duration elapsed = Duration.ZERO;
+    while (cluster.model.getRepairedCount() == 0 && elapsed.compareTo(MAX_DURATION) < 0) {
+      time.advanceTime(STEP);
+      elapsed = elapsed.plus(STEP);
+    }
+    return elapsed;
   }
 
   private LinkSimulationResult measureOutage() {

@@ -34,6 +34,7 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
                 request.epoch(),
                 staging,
                 request.partialCommitPermit(),
+                request.stalled(),
                 request.retry()),
             commit -> stageListener.accept(restoreId.apply(commit)))
         .thenApply(result ->

@@ -22,6 +22,7 @@ class InterruptedRepairsTest {
 
   private final VirtualTime time = new VirtualTime(1);
   private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final List<RandomRepairer> repairers = new ArrayList<>();
   private SimulatedCluster cluster;
 
   @BeforeEach
@@ -33,6 +34,7 @@ class InterruptedRepairsTest {
     for (int i = 0; i < 2; i++) {
       var repairer = new RandomRepairer(cluster, 200);
       repairer.setMinTransferDuration(TRANSFER_DURATION);
+      repairers.add(repairer);
       workers.add(cluster.addProcess(new SimulatedWorker(cluster, repairer)));
     }
     time.advanceTime(Duration.ofSeconds(10));
@@ -51,10 +53,15 @@ class InterruptedRepairsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A repair reads its record before it can commit, and a killed worker loses the record",
-      withExceptions = AssertionError.class)
+  void workersKilledAtTheStartOfALargeBacklogWasteOnlyReadsThatTheyEarned() {
+    putChunks(20, 7);
+    time.advanceTime(Duration.ofSeconds(70));
+    putChunks(2000, 6);
+    killWorkersAfter(15, 15);
+    assertReadsPerRepair(4);
+  }
+
+  @Test
   void readsStayBoundedWhenWorkersAreAlwaysKilledBeforeTheirFirstCommit() {
     putChunks(20, 6);
     killWorkersAfter(25, 15, 15, 15);
@@ -62,15 +69,56 @@ class InterruptedRepairsTest {
   }
 
   @Test
+  void killedWorkersCauseNoSecondReadOfARecord() {
+    putChunks(20, 6);
+    killWorkersAfter(15, 15, 15, 15, 15, 15, 15, 15);
+    time.advanceTime(Duration.ofSeconds(90));
+
+    assertThat(cluster.model.countDegradedChunks()).isZero();
+    assertReadsPerRepair(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repair must read its record before it is known whether the hosts will return",
+      withExceptions = AssertionError.class)
+  void readsStayBoundedWhenHostsAlwaysReturnBeforeTheFirstCommit() {
+    putChunks(1, 6);
+    time.advanceTime(Duration.ofSeconds(30));
+    putChunks(200, 9);
+    for (int outageIndex = 0; outageIndex < 3; outageIndex++) {
+      interruptHosts();
+    }
+    assertReadsPerRepair(4);
+  }
+
+  @Test
+  void newShardLeaderAdmitsNoFurtherReads() {
+    putChunks(2000, 6);
+    cluster.shards.getFirst().crashProcess(Duration.ofSeconds(1).toNanos());
+    killWorkersAfter(0);
+    time.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(countReads()).isEqualTo(2L * 4 * workers.size());
+  }
+
+  @Test
+  void transfersThatTakeMinutesDoNotStopNewWorkers() {
+    repairers.forEach(repairer -> repairer.setMinTransferDuration(Duration.ofMinutes(10)));
+    putChunks(8, 5);
+    repairers.forEach(repairer -> repairer.setMinTransferDuration(Duration.ZERO));
+    putChunks(100, 6);
+    time.advanceTime(Duration.ofSeconds(28));
+
+    assertThat(cluster.model.getRepairedCount()).isEqualTo(100);
+  }
+
+  @Test
   void returningHostsWasteOnlyReadsThatWereEarned() {
     putChunks(8, 6);
     time.advanceTime(Duration.ofSeconds(30));
     putChunks(2000, 9);
-    List<Integer> hostIds = cluster.hosts.drawHosts(HOST_COUNT / 4, _ -> true);
-    setOnline(hostIds, false);
-    time.advanceTime(Duration.ofSeconds(10));
-    setOnline(hostIds, true);
-    time.advanceTime(Duration.ofSeconds(30));
+    interruptHosts();
     assertReadsPerRepair(4);
   }
 
@@ -98,14 +146,30 @@ class InterruptedRepairsTest {
     }
   }
 
+  private void interruptHosts() {
+    List<Integer> hostIds = cluster.hosts.drawHosts(HOST_COUNT / 4, _ -> true);
+    setOnline(hostIds, false);
+    time.advanceTime(Duration.ofSeconds(10));
+    setOnline(hostIds, true);
+    time.advanceTime(Duration.ofSeconds(30));
+  }
+
   private void setOnline(List<Integer> hostIds, boolean online) {
     cluster.group.commitHostChange(
         () -> cluster.hosts.updateHosts(hostIds, status -> status.setOnline(online)));
   }
 
+  private long countReads() {
+    return cluster
+        .shards
+        .getFirst()
+        .replica
+        .getReadCounts()
+        .getOrDefault(ReadPurpose.REPAIR.toString(), 0L);
+  }
+
   private void assertReadsPerRepair(int maxReadCount) {
-    Map<String, Long> readCounts = cluster.shards.getFirst().replica.getReadCounts();
-    assertThat(readCounts.get(ReadPurpose.REPAIR.toString()))
+    assertThat(countReads())
         .isPositive()
         .isLessThanOrEqualTo(maxReadCount * cluster.model.getRepairedCount());
   }

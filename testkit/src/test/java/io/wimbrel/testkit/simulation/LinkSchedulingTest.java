@@ -36,6 +36,24 @@ class LinkSchedulingTest {
   }
 
   @Test
+  void repairThatBecomesUrgentGetsMostOfASlowLinkThatClientsSaturate() {
+    SimulatedLink host = createHosts(1, 0.6).getFirst();
+    SimulatedLink gateway = createClient(0);
+    for (int index = 0; index < 5; index++) {
+      startTransfer(host, gateway, Priority.CLIENT, PIECE_BYTES);
+    }
+    time.advanceTime(Duration.ofSeconds(5));
+    SimulatedLink.Stream repair = startTransfer(host, createClient(0), REPAIR, PIECE_BYTES);
+    time.advanceTime(Duration.ofSeconds(5));
+
+    repair.updateFlow(host, flow -> flow.setPriority(Priority.ofRepair(19, 20)));
+    // The piece takes 10.8 s on the idle link.
+    time.advanceTime(Duration.ofSeconds(12));
+
+    assertThat(repair.getReceivedBytes()).isEqualTo(PIECE_BYTES);
+  }
+
+  @Test
   void clientDoesNotTakeTheQueuesOfSlowHostsForItsOwn() {
     SimulatedLink client = createClient(0);
     createHosts(20, 0.4).forEach(host -> startTransfer(host, client, REPAIR, 4 * PIECE_BYTES));

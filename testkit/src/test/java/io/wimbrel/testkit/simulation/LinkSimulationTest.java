@@ -3,11 +3,14 @@ package io.wimbrel.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LinkSimulationTest {
+  private static final Duration MAX_STALL = Duration.ofSeconds(30);
+
   @TempDir Path directory;
 
   @Test
@@ -17,19 +20,21 @@ class LinkSimulationTest {
 
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.failedReads()).isZero();
-    // New workers have earned no metadata reads, so they begin with a few repairs each.
-    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 2.5 * result.limitS());
+    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
     assertThat(result.readP99S()).isLessThan(withoutPriority.readP99S());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "New workers have earned no metadata reads, so they begin with a few repairs each",
-      withExceptions = AssertionError.class)
-  void newWorkersSaturateTheLinks() {
-    LinkSimulationResult result = runOutage(Ablation.NONE, "first");
+  void repairDoesNotStallOnSlowLinksThatClientsSaturate() {
+    assertThat(measureFirstCommit(0.015)).isLessThan(MAX_STALL);
+  }
 
-    assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
+  @Test
+  @ExpectedToFail(
+      value = "The fastest links take 25 s for one download and one upload, even without clients",
+      withExceptions = AssertionError.class)
+  void repairDoesNotStallWhenEveryLinkTakesTwelveSecondsPerPiece() {
+    assertThat(measureFirstCommit(0.01)).isLessThan(MAX_STALL);
   }
 
   @Test
@@ -41,6 +46,12 @@ class LinkSimulationTest {
 
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
+  }
+
+  private Duration measureFirstCommit(double linkScale) {
+    return LinkSimulation.measureFirstCommit(
+        new LinkSimulationOptions(1, 100, 2, 50, 26, 8, 0, linkScale, 0, 2, Ablation.NONE),
+        directory);
   }
 
   private LinkSimulationResult runOutage(Ablation ablation, String name) {

@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +85,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   private int refusalCount;
 
   private List<TrackedHost> unrankedCandidates = List.of();
-  private @Nullable Consumer<List<StoredPiece>> stageListener;
+  private @Nullable Predicate<List<StoredPiece>> stageListener;
   private int stagePieceCount = Integer.MAX_VALUE;
+  private boolean stageSentFirst;
 
   /** The pieces that wait until the first stage is confirmed. */
   private long laterMask;
@@ -104,12 +105,15 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   }
 
   /**
-   * Passes the confirmed pieces to listener, at most once and only while others are pending: when
-   * there are pieceCount of them, or when the first has waited for MAX_STAGE_DELAY_NANOS. In the
-   * first case the others are sent afterwards, at the priority of a safe chunk.
+   * Offers the confirmed pieces to listener until it accepts them, and only while others are
+   * pending: once there are pieceCount of them, or the first has waited for MAX_STAGE_DELAY_NANOS.
+   *
+   * @param sentFirst the other pieces wait for pieceCount, and then get a safe chunk's priority
    */
-  public PieceUpload reportStage(int pieceCount, Consumer<List<StoredPiece>> listener) {
+  public PieceUpload reportStage(
+      int pieceCount, boolean sentFirst, Predicate<List<StoredPiece>> listener) {
     stagePieceCount = pieceCount;
+    stageSentFirst = sentFirst;
     stageListener = listener;
     return this;
   }
@@ -125,7 +129,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       unrankedCandidates =
           placement.sampleCandidates(2 * pieceCount + SPARE_CANDIDATE_COUNT, nowNanos);
       startSurvey(unrankedCandidates, pieceCount, pieceBytes, nowNanos);
-      int firstCount = Math.min(stagePieceCount, pieceCount) + SPARE_STAGE_PIECE_COUNT;
+      int firstCount =
+          (stageSentFirst ? Math.min(stagePieceCount, pieceCount) : pieceCount)
+              + SPARE_STAGE_PIECE_COUNT;
       laterMask =
           remainingMask
               & ~PieceMasks.addLowestIndexes(
@@ -161,11 +167,10 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     if (stageListener == null || storedPieces.isEmpty()) {
       return;
     }
-    if (nowNanos - stageDeadlineNanos >= 0) {
-      stageListener.accept(List.copyOf(storedPieces));
-      stageListener = null;
-    } else {
+    if (nowNanos - stageDeadlineNanos < 0) {
       requestCheck(nowNanos, stageDeadlineNanos - nowNanos);
+    } else if (stageListener.test(List.copyOf(storedPieces))) {
+      stageListener = null;
     }
   }
 
