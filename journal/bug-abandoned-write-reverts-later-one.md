@@ -4,7 +4,7 @@ Status: fixed
 
 ## Symptom
 
-Found by a review of the code (a model), and then shown on real processes. Stalled uploads held a subscriber's share of the memory. A client sent a PUT of 600 kB, gave up and closed its connection. Its next PUT of that key got 200, but reads then returned the abandoned content.
+Found by a review of the code (a model), and then shown on real processes of 905709d. Stalled uploads held a subscriber's share of the memory. A client sent a PUT of 600 kB, gave up and closed its connection. Its next PUT of that key got 200, but reads then returned the abandoned content.
 
 ## Cause
 
@@ -12,11 +12,13 @@ A gateway looked for a disconnection only in requests without a body, assuming t
 
 ## Fix
 
-The check now also runs once a body has been read, and before the commit of a PUT, part, completion, deletion or metadata update. If the request is at least 10 s old and its input has ended, two interim responses tell a closed connection from a half-closed one.
+The check now also runs once a body has been read, and before the commit of a PUT, part, completion, deletion or metadata update. If the request is at least 1 s old and its input has ended, two interim responses tell a closed connection from a half-closed one. The same run then kept the acknowledged content.
+
+The first version checked only requests of 10 s, and its rerun still failed. That script left room for the PUT, which was presumably only slow, on a cold gateway.
 
 ## Cost and limits
 
-A client that half-closes a long write waits one more second. A write can still take effect after its client has given up: if it is younger than 10 s, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
+A client that half-closes a long write waits one more second. A write can still take effect after its client has given up: if it is younger than 1 s, if it is a copy that is already sending keep-alives, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
 
 ## Test
 

@@ -20,4 +20,4 @@ A probe takes a round trip. While the cluster group has no leader, no gateway is
 
 ## Test
 
-`FailureHandlingTest.failsReadinessWhileClusterGroupIsUnreachable` failed with the check disabled.
+`FailureHandlingTest.failsReadinessWhileClusterGroupIsUnreachable` failed with the check disabled. A rerun of the tester's case got 503 at both probes.

@@ -23,4 +23,4 @@ A started request no longer precedes the new ones of other subscribers. A large 
 
 ## Tests
 
-`MemoryBudgetTest` and `OverloadIsolationTest.startsDownloadWhileLargestDocumentIsWithheld` failed without the fix.
+`MemoryBudgetTest` and `OverloadIsolationTest.startsDownloadWhileLargestDocumentIsWithheld` failed without the fix. In one rerun of the tester's three cases, each GET took under a second.

@@ -16,6 +16,8 @@ A listing needs 2 to 10 MB, so a node runs 64 at once. Nothing tells a stalling 
 
 The delay itself was not attempted. It needs listings that can be suspended: the cursor, and the references and candidates on disk. Asking for the first page outside a slot would stop only hosts that send nothing.
 
+Two other designs were rejected without being built. Charging less for time in which a host lists referenced pieces fails against one that lists its real pieces slowly, and would rank it above honest hosts whose pieces are being adopted. Downloading interrupted listings to disk outside the slots still needs a limit, because each holds a page of 224 KiB and shares the node's link, so more stalling hosts would have the same effect.
+
 Its consequences are smaller now. A host that is not listed [justifies no release and no early deletion](bug-unchecked-pieces.md), and one that returned does not make `status` say safe until it is listed.
 
 A host that ignores reads is still quarantined only after five visits, about two minutes. That is deliberate: a whole round must show first that the fault is not the auditing node's. It is unverified from the second visit, and client reads hedge around it.

@@ -110,7 +110,7 @@ class SlowRequestTest {
     } else {
       upload.close();
     }
-    Thread.sleep(STALL_TIMEOUT);
+    Thread.sleep(Duration.ofSeconds(1));
 
     gateway.chunks.writeBarrier.complete(null);
 

@@ -176,10 +176,12 @@ public final class ClientConnection {
    * revert what that client has written since its timeout.
    */
   public void verifyConnected() {
-    checkConnected(false);
-    if (probeCount == 1) {
-      awaitDelay(DISCONNECT_CHECK_INTERVAL);
-      checkConnected(false);
+    if (!response.isCommitted() && hasInputEnded()) {
+      probeClient();
+      if (probeCount == 1) {
+        awaitDelay(DISCONNECT_CHECK_INTERVAL);
+        probeClient();
+      }
     }
   }
 
@@ -197,14 +199,10 @@ public final class ClientConnection {
    * read, the end of the input is behind it.
    */
   private void checkConnected(boolean duringWait) {
-    long ageNanos = System.nanoTime() - request.getHeadersNanoTime();
-    if (ageNanos < Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
-        || bodyPending
-        || inputIgnored
-        || !isInputClosed()) {
+    if (!hasInputEnded()) {
       return;
     }
-    boolean late = ageNanos >= stallTimeout.toNanos();
+    boolean late = getAgeNanos() >= stallTimeout.toNanos();
     inputEndedEarly |= !late;
     if (response.isCommitted()) {
       if (late && duringWait && !inputEndedEarly) {
@@ -216,9 +214,22 @@ public final class ClientConnection {
     }
   }
 
+  /** Most requests are too short to be checked, which saves a system call. */
+  private boolean hasInputEnded() {
+    return getAgeNanos() >= Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
+        && !bodyPending
+        && !inputIgnored
+        && isInputClosed();
+  }
+
+  private long getAgeNanos() {
+    return System.nanoTime() - request.getHeadersNanoTime();
+  }
+
   private void probeClient() {
     long nowNanos = System.nanoTime();
-    if (probeCount > 0 && nowNanos - lastProbeNanos < DISCONNECT_CHECK_INTERVAL.toNanos()) {
+    if (response.isCommitted()
+        || (probeCount > 0 && nowNanos - lastProbeNanos < DISCONNECT_CHECK_INTERVAL.toNanos())) {
       return;
     }
     lastProbeNanos = nowNanos;
