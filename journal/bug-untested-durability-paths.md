@@ -8,7 +8,7 @@ Found by a review of the tests and the journal (a model).
 
 | Path | Test | Result |
 | --- | --- | --- |
-| A host's power loss, with index files | `StorePowerLossTest` | It already covered index files, with one gap of zeros. Now any unsynced sector can be old, new or noise, and unsynced creations and deletions can fail. No piece was lost. |
+| A host's power loss, with index files | `StorePowerLossTest` | It already covered index files, with one gap of zeros. Now any unsynced sector can be old, new or noise, and unsynced creations and deletions can fail. No piece was lost, also with 20 further seeds. |
 | A host's failed fsync | The same | Found [a lost piece](bug-failed-sync-replaces-piece.md). |
 | A truncated or corrupt RocksDB snapshot | `DamagedSnapshotTest` | Found [records read as absent](bug-damaged-record-reads-as-absent.md). |
 | Reuse of chunk indexes while file sizes shift | `ChunkIndexReuseTest` | No index is shared, and the index space stops growing. The test failed with an allocator that frees one extent size wrongly. |
