@@ -22,7 +22,9 @@ A request became overdue at a multiple of its prediction, and the host controlle
 
 A fixed upper bound on the delay was rejected: honest links differ a thousandfold. The prediction itself stays unbounded, so that a slow host ranks last.
 
-The limit of 5 minutes plus 1 s per kB stays. It now holds only a transfer that cannot succeed without that host, such as the read of a chunk with 10 reachable pieces. A shorter one would fail those on slow links.
+The limit of 5 minutes plus 1 s per kB stays. It now holds only a transfer that cannot succeed without that host, such as the read of a chunk with 10 reachable pieces. No shorter one is safe. An honest host with a queue of several minutes sends the same few bytes as one that trickles, and a repeated request joins the end of that queue, so its piece would never arrive.
+
+Such a read used to ask each other host only once. A host that returned meanwhile did not help, so the slow one could delay the repair of a chunk that had 10 other pieces again. The read now asks its unreachable hosts again every 24 s.
 
 ## Cost
 
@@ -30,4 +32,4 @@ An honest host that is over twelve times slower than the others may be hedged, o
 
 ## Tests
 
-`PieceOperationTest.uploadAbandonsAHostWhoseLoadReportPredictsHours`, `uploadAbandonsAHostWhoseEarlierWritesTookHours` and `hostWhoseWriteTimedOutIsAvoidedAlthoughItAnswersProbes`, `HostSurveyTest.oneHostDoesNotSetTheRateOfHostsThatKnowNone` and `oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates` failed without the fix. The first one's first version passed once on the old code; it drew its candidates from 60 hosts, and probably missed the faulty one.
+`PieceOperationTest.uploadAbandonsAHostWhoseLoadReportPredictsHours`, `uploadAbandonsAHostWhoseEarlierWritesTookHours` and `hostWhoseWriteTimedOutIsAvoidedAlthoughItAnswersProbes`, `HostSurveyTest.oneHostDoesNotSetTheRateOfHostsThatKnowNone` and `oneSilentHostDoesNotProlongASurveyWithoutSpareCandidates` failed without the fix, as did `PieceOperationTest.downloadHeldByATricklingSourceUsesAHostThatReturns`. The first one's first version passed once on the old code; it drew its candidates from 60 hosts, and probably missed the faulty one.

@@ -64,6 +64,25 @@ class PieceOperationTest implements TaskTimer {
   }
 
   @Test
+  void downloadHeldByATricklingSourceUsesAHostThatReturns() {
+    ChunkRecord record = fixture.writeChunk(TransferFixture.createPlaintext(2_000_000));
+    fixture.injectFault(record, 0, 1, Fault.STALLED);
+    fixture.injectFault(record, 10, 30, Fault.UNREACHABLE);
+    fixture.hosts.timeoutsEnabled = false;
+    fixture.hosts.transferredBytes = 1;
+    CompletableFuture<PieceDownload.Result> download = startDownload(record, 10);
+    clockOffsetSeconds = 60;
+    await().until(() -> fixture.hosts.readCount.get() >= 10 + 2 * 20);
+
+    fixture.hosts.faults.remove(record.getHostIds(29));
+    clockOffsetSeconds = 90;
+
+    assertThat(download).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(download.join().sufficient()).isTrue();
+    assertThat(fixture.hosts.readCount.get()).isLessThanOrEqualTo(10 + 4 * 20);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A source without an alternative is awaited for 5 minutes plus 1 s per kB",
       withExceptions = AssertionError.class)

@@ -59,6 +59,10 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   /** A prediction may be wrong by this factor. */
   private static final int PREDICTION_TOLERANCE = 2;
 
+  /** Exceeds the progress timeout, so only a request that receives bytes reaches this age. */
+  private static final long REPEAT_INTERVAL_NANOS =
+      HostClient.PROGRESS_TIMEOUT.multipliedBy(2).toNanos();
+
   private final StoredChunk chunk;
   private final PieceFormat format;
   private final @Nullable ChunkRange range;
@@ -77,6 +81,8 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long badMask;
   private long transportErrorMask;
   private long retriedMask;
+  private long repeatedMask;
+  private long repeatTimeNanos;
   private boolean started;
   private boolean hedging;
   private boolean repeatingSurvey;
@@ -166,6 +172,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       if (!acquireMemory()) {
         return null;
       }
+      reopenFailedPieces(nowNanos);
       requestFastestPieces(
           missingCount, hedging || expectsSilentHosts() ? policy.sparePieceCount() : 0, nowNanos);
     }
@@ -192,6 +199,29 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       }
     }
     return sourceCount < context.scheme().dataPieces();
+  }
+
+  /**
+   * While a slow host holds the download, others may return. Repeated requests cause no further
+   * ones, so the download still ends.
+   */
+  private void reopenFailedPieces(long nowNanos) {
+    if (repeatedMask != 0 && nowNanos - repeatTimeNanos < REPEAT_INTERVAL_NANOS) {
+      return;
+    }
+    long failedMask = transportErrorMask & ~(wholeMask | badMask);
+    boolean delayed = false;
+    for (PieceRequest request : pendingRequests) {
+      failedMask &= ~(1L << request.pieceIndex);
+      delayed |=
+          !containsIndex(repeatedMask, request.pieceIndex)
+              && nowNanos - request.startNanos >= REPEAT_INTERVAL_NANOS;
+    }
+    if (delayed) {
+      repeatTimeNanos = nowNanos;
+      repeatedMask |= failedMask;
+      candidateMask |= failedMask;
+    }
   }
 
   @Override
