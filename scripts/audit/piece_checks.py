@@ -80,7 +80,7 @@ def spread_relabelled_hosts(cluster, workload):
             writer.writerows(
                 row | {"provider": get_provider(row["address"])} for row in rows if row["address"] in addresses
             )
-        cluster.run_command("host", "import", file.name)
+        cluster.run_command("host", "import", "--trust-providers", file.name)
 
     def meets_cap(chunk):
         counts = collections.Counter(host_id in host_ids for host_id in chunk["piece_hosts"] if host_id)
