@@ -16,11 +16,13 @@ Those reads were also slow. With long keys, the index of a RocksDB table exceede
 
 `CommandCosts` estimates the directory rows of a command. The leader splits deletions and limits log entries by it, and a replica that catches up commits in steps of that size. Subscribers take turns in the queue of commands. Tables have a partitioned index.
 
-From feature level 3, a new file node hangs below at most 32 directories, so such a key has 32 instead of 1,019. Only the order of repair uses those directories; listings do not. A removal looks up the stored parent of a deep file, so old and new nodes coexist without a migration.
+From feature level 3, a new file node hangs below at most 32 directories, so such a key has 32 instead of 1,019. A health query for a deeper directory scans its files and open uploads. A removal looks up the stored parent of a deep file, so old and new nodes coexist without a migration.
 
 ## Rejected options and wrong guesses
 
 The limits alone were not enough: with them, a read of the same bucket still got 503 over 40 s after the deletion had timed out, and for over 200 s in a tester's run of a build without the partitioned index. The depth limit was first rejected, in the belief that it needs a change of the stored rows.
+
+Its first version assumed that only the order of repair uses those directories. The tester of the gateway fixes (a model) saw that `health` then called a deeper one absent, or omitted its new files. `HealthQueriesTest.describesDirectoriesBelowTheDepthOfTheHealthTree` failed on that version.
 
 ## Cost
 

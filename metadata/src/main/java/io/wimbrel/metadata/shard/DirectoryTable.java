@@ -66,6 +66,11 @@ final class DirectoryTable {
     }
   }
 
+  /** Returns whether the directory at path may lack its node, or some of its entries. */
+  static boolean exceedsMaxDepth(String path) {
+    return !path.equals(getBoundedDirectory(path));
+  }
+
   /** Returns the directory of key, or its ancestor at MAX_DEPTH. */
   private static String getBoundedDirectory(String key) {
     int length = 0;
@@ -78,7 +83,7 @@ final class DirectoryTable {
   /** The directory of a deep file depends on the feature level at which its node was added. */
   private String findDirectoryOfFile(String key, int fileIndex) {
     String path = getDirectoryOfKey(key);
-    if (path.equals(getBoundedDirectory(key))) {
+    if (!exceedsMaxDepth(path)) {
       return path;
     }
     int directoryIndex = getName(ShardKeys.FILE_NAMES, fileIndex).getParentIndex();

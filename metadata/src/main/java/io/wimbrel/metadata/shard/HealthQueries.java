@@ -80,32 +80,40 @@ final class HealthQueries {
     String path = request.getPath();
     boolean directoryPath = path.isEmpty() || path.endsWith("/");
     int maxEntries = limitEntries(request.getMaxEntries());
-    return stateMachine.callLocked(health -> {
-      if (!directoryPath) {
-        FileRow file = rows.findFile(subscriberId, path);
-        Optional<FileRow> upload = findWorseUpload(health, subscriberId, path, file);
-        if (upload.isPresent()) {
-          return describeFile(health, upload.get(), maxEntries).setOpenUpload(true).build();
-        } else if (file != null) {
-          return describeFile(health, file, maxEntries).build();
-        }
-      }
-      var response = PathHealth.newBuilder();
-      DirectoryRow directory = rows.findDirectory(subscriberId, directoryPath ? path : path + "/");
-      if (directory != null) {
-        int index = directory.getDirectoryIndex();
-        response
-            .setEntry(describeNode(new NodeHealth(true, index, health.getDirectoryHealth(index))))
-            .addAllChildren(describeNodes(health.listWorstChildren(index, maxEntries)));
-      } else if (path.isEmpty()) {
-        response.setEntry(
-            EntryHealth.newBuilder()
-                .setSubscriberId(subscriberId)
-                .setDirectory(true)
-                .setHealth(stateMachine.getConfig().totalPieces()));
-      }
-      return response.build();
-    });
+    String directory = directoryPath ? path : path + "/";
+    PathHealth result =
+        stateMachine.callLocked(health -> {
+          if (!directoryPath) {
+            FileRow file = rows.findFile(subscriberId, path);
+            Optional<FileRow> upload = findWorseUpload(health, subscriberId, path, file);
+            if (upload.isPresent()) {
+              return describeFile(health, upload.get(), maxEntries).setOpenUpload(true).build();
+            } else if (file != null) {
+              return describeFile(health, file, maxEntries).build();
+            }
+          }
+          var response = PathHealth.newBuilder();
+          DirectoryRow row = rows.findDirectory(subscriberId, directory);
+          if (row != null) {
+            int index = row.getDirectoryIndex();
+            response
+                .setEntry(
+                    describeNode(new NodeHealth(true, index, health.getDirectoryHealth(index))))
+                .addAllChildren(describeNodes(health.listWorstChildren(index, maxEntries)));
+          } else if (path.isEmpty()) {
+            response.setEntry(
+                EntryHealth.newBuilder()
+                    .setSubscriberId(subscriberId)
+                    .setDirectory(true)
+                    .setHealth(stateMachine.getConfig().totalPieces()));
+          }
+          return response.build();
+        });
+    boolean namesFile = result.hasEntry() && !result.getEntry().getDirectory();
+    return !namesFile && DirectoryTable.exceedsMaxDepth(directory)
+        ? new DeepDirectoryScan(stateMachine, subscriberId, directory, maxEntries)
+            .describeDirectory()
+        : result;
   }
 
   /** Returns key's least healthy open upload that has chunks, if it is less healthy than file. */

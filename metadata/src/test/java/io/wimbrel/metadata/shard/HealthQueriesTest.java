@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.NewChunk;
@@ -51,6 +52,27 @@ class HealthQueriesTest extends ShardFixture {
           assertThat(described.getEntry().getHealth()).isEqualTo(shard.getHealth(""));
           assertThat(described.getChunksList()).hasSize(1);
         });
+  }
+
+  @Test
+  void describesDirectoriesBelowTheDepthOfTheHealthTree() {
+    String path = "d/".repeat(40);
+    IntStream.range(0, 300).forEach(index -> shard.putFile(path + "a/" + index));
+    shard.putFile(path + "sub/deeper/file", createChunk(1));
+    shard.beginUpload(path + "open", "upload", true);
+    shard.uploadPart(path + "open", "upload", 1, createChunk(2));
+    shard.setOnline(false, 1, 2);
+    int pieceCount = shard.stateMachine.getConfig().totalPieces();
+
+    assertThat(shard.getHealth(path)).isEqualTo(pieceCount - 2);
+    assertThat(shard.getHealth(path + "sub")).isEqualTo(pieceCount - 2);
+    assertThat(shard.getPathHealth(path).getChildrenList())
+        .extracting(EntryHealth::getPath, EntryHealth::getDirectory, EntryHealth::getHealth)
+        .containsExactly(
+            tuple(path + "sub/", true, pieceCount - 2),
+            tuple(path + "open", false, pieceCount - 1),
+            tuple(path + "a/", true, pieceCount));
+    assertThat(shard.getPathHealth(path + "absent/").hasEntry()).isFalse();
   }
 
   @Test

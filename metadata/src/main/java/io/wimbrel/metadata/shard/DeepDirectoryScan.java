@@ -1,0 +1,112 @@
+package io.wimbrel.metadata.shard;
+
+import com.google.protobuf.Parser;
+import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.shard.v1.UploadRow;
+import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.EntryHealth;
+import io.wimbrel.protocol.v1.PathHealth;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/**
+ * Computes the health of a directory below the depth of the health tree, from its files and open
+ * uploads. It holds the shard's lock for one batch at a time.
+ */
+final class DeepDirectoryScan {
+  private static final int BATCH_ROW_COUNT = 256;
+
+  private final ShardStateMachine stateMachine;
+  private final ShardRows rows;
+  private final int subscriberId;
+  private final String path;
+  private final int maxEntries;
+
+  /** The least healthy children so far; at least one, if there is any. */
+  private final Map<Child, Integer> healthByChild = new HashMap<>();
+
+  private record Child(String path, boolean directory) {}
+
+  DeepDirectoryScan(ShardStateMachine stateMachine, int subscriberId, String path, int maxEntries) {
+    this.stateMachine = stateMachine;
+    this.subscriberId = subscriberId;
+    this.path = path;
+    this.maxEntries = maxEntries;
+    rows = new ShardRows(stateMachine.getStore(), ReadPurpose.HEALTH_QUERY);
+  }
+
+  PathHealth describeDirectory() {
+    scanTable(
+        ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, path),
+        FileRow.parser(),
+        file -> file.getInfo().getKey(),
+        FileRow::getFileIndex);
+    scanTable(
+        ShardKeys.encodeUploadPrefix(subscriberId, path),
+        UploadRow.parser(),
+        upload -> upload.getUpload().getInfo().getKey(),
+        UploadRow::getFileIndex);
+    List<EntryHealth> children =
+        sortChildren().stream()
+            .map(child -> describeEntry(child.getKey(), child.getValue()))
+            .toList();
+    if (children.isEmpty()) {
+      return PathHealth.getDefaultInstance();
+    }
+    return PathHealth.newBuilder()
+        .setEntry(describeEntry(new Child(path, true), children.getFirst().getHealth()))
+        .addAllChildren(children.subList(0, Math.min(maxEntries, children.size())))
+        .build();
+  }
+
+  private <T> void scanTable(
+      byte[] prefix, Parser<T> parser, Function<T, String> key, ToIntFunction<T> fileIndex) {
+    List<byte[]> rowKeys = new ArrayList<>();
+    do {
+      ShardScans.checkNotCancelled();
+      byte[] startKey = rowKeys.isEmpty() ? prefix : ShardKeys.getSuccessor(rowKeys.getLast());
+      rowKeys.clear();
+      stateMachine.callLocked(health -> {
+        rows.scanRows(
+            prefix,
+            startKey,
+            parser,
+            (rowKey, row) -> {
+              addFile(key.apply(row), health.getFileHealth(fileIndex.applyAsInt(row)));
+              rowKeys.add(rowKey);
+              return rowKeys.size() < BATCH_ROW_COUNT;
+            });
+        return true;
+      });
+      sortChildren().stream()
+          .skip(Math.max(1, maxEntries))
+          .forEach(child -> healthByChild.remove(child.getKey()));
+    } while (rowKeys.size() == BATCH_ROW_COUNT);
+  }
+
+  private void addFile(String key, int health) {
+    int endIndex = key.indexOf('/', path.length()) + 1;
+    var child = endIndex == 0 ? new Child(key, false) : new Child(key.substring(0, endIndex), true);
+    healthByChild.merge(child, health, Math::min);
+  }
+
+  private List<Map.Entry<Child, Integer>> sortChildren() {
+    return healthByChild.entrySet().stream()
+        .map(Map.Entry::copyOf)
+        .sorted(Map.Entry.comparingByValue())
+        .toList();
+  }
+
+  private EntryHealth describeEntry(Child entry, int health) {
+    return EntryHealth.newBuilder()
+        .setSubscriberId(subscriberId)
+        .setPath(entry.path())
+        .setDirectory(entry.directory())
+        .setHealth(Math.min(health, stateMachine.getConfig().totalPieces()))
+        .build();
+  }
+}
