@@ -18,7 +18,7 @@ The first version checked only requests of 10 s, and its rerun still failed. Tha
 
 ## Cost and limits
 
-A client that half-closes a long write waits one more second. A write can still take effect after its client has given up: if it is younger than 1 s, if it is a copy that is already sending keep-alives, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
+A client that half-closes a long write waits one more second. With HTTP/1.0, which proxies use and which cannot be probed, that write fails; the tester of the gateway fixes (a model) found that it was still committed. A write can still take effect after its client has given up: if it is younger than 1 s, if it had been half-closed for all four probes, if it is a copy that is already sending keep-alives, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
 
 ## Test
 

@@ -15,6 +15,8 @@ Found by the tester who checks a record of requests (a model), on a gateway with
 
 Equal subscribers take turns. A body reserves at most 24 MiB, less than a copy. The parser takes working memory, which no client can hold, and only once the body is complete. Downloads also [queue separately](bug-downloads-wait-under-overload.md).
 
+The tester of the gateway fixes (a model) saw that a copy blocks all others in the same way where it exceeds an eighth of the memory. Slow clients now yield to any waiter whose direction holds nothing; see `SlowRequestTest.slowDownloadYieldsItsMemoryToAnotherSubscriber`.
+
 Letting smaller requests overtake was rejected, because it would starve the completions of large uploads on a busy gateway.
 
 ## Cost

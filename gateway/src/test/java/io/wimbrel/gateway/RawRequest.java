@@ -22,6 +22,17 @@ final class RawRequest implements AutoCloseable {
   RawRequest(
       URI endpoint, String method, String bucket, String keyAndQuery, Map<String, String> headers)
       throws IOException {
+    this(endpoint, method, bucket, keyAndQuery, headers, "HTTP/1.1");
+  }
+
+  RawRequest(
+      URI endpoint,
+      String method,
+      String bucket,
+      String keyAndQuery,
+      Map<String, String> headers,
+      String version)
+      throws IOException {
     String target = "/" + bucket + "/" + keyAndQuery;
     // The scheme is not signed, and the signer leaves a payload unsigned only for https.
     var request =
@@ -30,7 +41,7 @@ final class RawRequest implements AutoCloseable {
             .uri(endpoint.resolve(target))
             .protocol("https");
     headers.forEach(request::putHeader);
-    var message = new StringBuilder(method + " " + target + " HTTP/1.1\r\n");
+    var message = new StringBuilder(method + " " + target + " " + version + "\r\n");
     AwsV4HttpSigner.create()
         .sign(signing ->
             signing

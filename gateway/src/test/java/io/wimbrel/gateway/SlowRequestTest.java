@@ -6,6 +6,7 @@ import static io.wimbrel.gateway.GatewayFixture.createContent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that wait long for their client or for the cluster. */
@@ -95,13 +97,17 @@ class SlowRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsDelayedUploadOnlyIfItsClientStillWaits(boolean halfClosed) throws Exception {
+  @CsvSource({"false, HTTP/1.1", "true, HTTP/1.1", "false, HTTP/1.0"})
+  void commitsDelayedUploadOnlyIfItsClientStillWaits(boolean halfClosed, String version)
+      throws Exception {
     gateway.putObject("key", new byte[2]);
     gateway.chunks.writeBarrier = new CompletableFuture<>();
     sendPut(OTHER_BUCKET, CHUNK_BYTES).sendBody(new byte[CHUNK_BYTES]);
     await().atMost(TIMEOUT).until(() -> gateway.store.getReservedBytes() == 2L * CHUNK_BYTES);
-    RawRequest upload = sendPut(BUCKET, 1);
+    RawRequest upload =
+        resources.addResource(
+            new RawRequest(
+                gateway.endpoint, "PUT", BUCKET, "key", Map.of("Content-Length", "1"), version));
     upload.sendBody(new byte[1]);
     var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
     await().atMost(TIMEOUT).until(() -> activeRequests.value() == 2);
@@ -196,14 +202,16 @@ class SlowRequestTest {
     await().atMost(TIMEOUT).until(() -> renewLeases().isEmpty());
   }
 
-  @Test
-  void slowDownloadYieldsItsMemoryToAnotherSubscriber() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, CHUNK_BYTES})
+  void slowDownloadYieldsItsMemoryToAnotherSubscriber(int otherLength) throws Exception {
     byte[] content = createContent(8 * CHUNK_BYTES);
     gateway.putObject("key", content);
     RawRequest download = sendGet();
     assertThat(download.readHeaders()).startsWith("HTTP/1.1 200");
-    RawRequest other = sendPut(OTHER_BUCKET, 1);
-    other.sendBody(new byte[1]);
+    RawRequest other = sendPut(OTHER_BUCKET, otherLength);
+    Thread.startVirtualThread(
+        () -> assertDoesNotThrow(() -> other.sendBody(new byte[otherLength])));
 
     // The client never stalls, and the gateway cannot finish before it has read half.
     var received = new ByteArrayOutputStream();

@@ -177,6 +177,9 @@ public final class ClientConnection {
    */
   public void verifyConnected() {
     if (!response.isCommitted() && hasInputEnded()) {
+      if (!acceptsProbes()) {
+        throw createDisconnectException();
+      }
       probeClient();
       if (probeCount == 1) {
         awaitDelay(DISCONNECT_CHECK_INTERVAL);
@@ -226,6 +229,10 @@ public final class ClientConnection {
     return System.nanoTime() - request.getHeadersNanoTime();
   }
 
+  private boolean acceptsProbes() {
+    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
+  }
+
   private void probeClient() {
     long nowNanos = System.nanoTime();
     if (response.isCommitted()
@@ -234,7 +241,7 @@ public final class ClientConnection {
     }
     lastProbeNanos = nowNanos;
     inputIgnored = ++probeCount == MAX_PROBES;
-    if (request.getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
+    if (!acceptsProbes()) {
       return;
     }
     try (Blocker.Callback written = Blocker.callback()) {

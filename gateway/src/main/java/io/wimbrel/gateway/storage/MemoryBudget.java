@@ -300,11 +300,14 @@ public final class MemoryBudget {
     return true;
   }
 
+  /** A waiter whose group holds nothing blocks all groups, so it counts whatever its size. */
   private synchronized boolean hasWaiterBelow(Reservation reservation) {
     long heldBytes = getSubscriberBytes(reservation);
     return waiters.stream()
+        .filter(waiter -> mayDelay(reservation, waiter))
         .anyMatch(waiter ->
-            mayDelay(reservation, waiter) && getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
+            waiter.group.reservedBytes == 0
+                || getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
   }
 
   /** A group takes no memory from one that holds less. */
