@@ -12,7 +12,7 @@ A host that confirms a write with a boot id that the process does not know yet i
 
 Before a piece exceeds the cap, any host within the cap is tried once.
 
-An upload still exceeds the cap when the other providers are offline or fail, and moves correct that later. Refusing such uploads was rejected: one provider's outage would stop all backups of a cluster with two.
+An upload still exceeds the cap when the other providers are offline or fail, and moves correct that later. It is [refused if it would depend on one provider](bug-upload-depends-on-one-provider.md).
 
 ## Cost
 

@@ -37,7 +37,7 @@ So concentration hardly changes the mean for this outage. It makes the count dep
 
 ## Pieces on old hosts
 
-This is unchanged. A piece can only go to a host that exists, and pieces do not move without a cause, so an older host has had more chances. Weighting by free space counters it only once disks fill. It matters if hosts of one age fail together; such hosts should share a provider label.
+That is [another bug](bug-pieces-accumulate-on-old-hosts.md).
 
 ## Tests
 

@@ -15,7 +15,11 @@ import java.util.concurrent.CompletableFuture;
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
 final class DefaultChunkWriter implements ChunkWriter {
   private record WriteOptions(
-      TransferPolicy policy, int pieceCount, int requiredCount, long cachedMask) {}
+      TransferPolicy policy,
+      int pieceCount,
+      int requiredCount,
+      long cachedMask,
+      boolean spreadRequired) {}
 
   private final TransferContext context;
 
@@ -32,7 +36,8 @@ final class DefaultChunkWriter implements ChunkWriter {
             context.scheme().totalPieces(),
             context.config().minUploadPieces(),
             // Reads use parity pieces only when a data piece is unavailable.
-            context.scheme().getDataPiecesMask());
+            context.scheme().getDataPiecesMask(),
+            /* spreadRequired= */ true);
     return startWrite(shardId, epoch, plaintext, length, options);
   }
 
@@ -49,7 +54,8 @@ final class DefaultChunkWriter implements ChunkWriter {
             TransferPolicy.createLoadPolicy(length / context.scheme().dataPieces()),
             pieceCount,
             pieceCount,
-            context.scheme().getAllPiecesMask()));
+            context.scheme().getAllPiecesMask(),
+            /* spreadRequired= */ false));
   }
 
   @Override
@@ -97,6 +103,9 @@ final class DefaultChunkWriter implements ChunkWriter {
             .hosts()
             .createPlacement(
                 codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
+    if (options.spreadRequired()) {
+      placement.requireSpread(context.config());
+    }
     return new PieceUpload(context, options.policy(), plan, placement)
         .startOperation(owner)
         .thenApply(upload -> {
@@ -109,6 +118,12 @@ final class DefaultChunkWriter implements ChunkWriter {
                         options.requiredCount(),
                         upload.storedPieces().size(),
                         upload.statistics().failedCount()));
+          }
+          if (!upload.spreadSufficient()) {
+            throw new TransferException(
+                TransferException.Code.TOO_FEW_TARGETS,
+                "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed"
+                    .formatted(context.scheme().dataPieces(), upload.statistics().failedCount()));
           }
           return chunk.addAllPieces(upload.storedPieces()).build();
         });

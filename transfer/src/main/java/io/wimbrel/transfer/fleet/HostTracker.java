@@ -1,6 +1,5 @@
 package io.wimbrel.transfer.fleet;
 
-import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -44,7 +43,7 @@ public final class HostTracker {
       return;
     }
     Int2ObjectMap<TrackedHost> updated = new Int2ObjectOpenHashMap<>(records.size());
-    List<TrackedHost> writableHosts = new ArrayList<>();
+    List<TrackedHost> hosts = new ArrayList<>();
     for (HostRecord record : records) {
       TrackedHost host = findHost(record.getStatus().getHostId());
       if (host == null) {
@@ -58,9 +57,7 @@ public final class HostTracker {
         host.updateRecord(record);
       }
       updated.put(host.getHostId(), host);
-      if (HostStatuses.acceptsPieces(record.getStatus())) {
-        writableHosts.add(host);
-      }
+      hosts.add(host);
     }
     hostsById = updated;
     IntSet previousOfflineIds = offlineIds;
@@ -72,7 +69,7 @@ public final class HostTracker {
     if (!offlineIds.equals(previousOfflineIds)) {
       offlineVersion++;
     }
-    placementPool = new PlacementPool(writableHosts, config);
+    placementPool = new PlacementPool(hosts, config);
   }
 
   /** Returns the mean duration of recent requests of byteCount to all hosts; 0 without samples. */

@@ -5,7 +5,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.transfer.host.Direction;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,9 +15,11 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -59,6 +63,9 @@ public final class Placement {
   private long deferredMask;
   private long misplacedMask;
   private long divertedMask;
+  private int maxProviderPieceCount = Integer.MAX_VALUE;
+  private int minSurvivingPieceCount;
+  private int configuredProviderCap;
 
   /**
    * Creates an empty placement.
@@ -99,6 +106,30 @@ public final class Placement {
 
   void setWindow(SlidingWindow newWindow) {
     window = newWindow;
+  }
+
+  /**
+   * Requires that a new chunk can be rebuilt without any provider that exceeds the configured cap.
+   * Has no effect in a cluster that could not meet that cap even with all its hosts live.
+   */
+  public void requireSpread(ClusterConfig config) {
+    if (pool.isConfiguredCapAttainable()) {
+      configuredProviderCap = config.maxPiecesPerProvider();
+      minSurvivingPieceCount = config.dataPieces();
+      maxProviderPieceCount =
+          Math.max(configuredProviderCap, config.totalPieces() - config.dataPieces());
+    }
+  }
+
+  /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
+  public boolean isSpreadSufficient(Collection<TrackedHost> holders) {
+    if (minSurvivingPieceCount == 0) {
+      return true;
+    }
+    var pieceCounts = new Int2IntOpenHashMap(holders.size());
+    int maxCount = Math.max(configuredProviderCap, holders.size() - minSurvivingPieceCount);
+    holders.forEach(holder -> pieceCounts.addTo(holder.getProviderId(), 1));
+    return pieceCounts.values().intStream().allMatch(count -> count <= maxCount);
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -232,15 +263,26 @@ public final class Placement {
       return null;
     }
     Predicate<TrackedHost> preferred = other -> filter.test(other) && isPreferred(other, nowNanos);
-    TrackedHost host = Iterables.find(rankedHosts, preferred::test, null);
+    TrackedHost host =
+        searchWithinAgeGroupCap(preferred, rule -> Iterables.find(rankedHosts, rule::test, null));
     if (host == null) {
-      host = sampleHosts(preferred, nowNanos);
+      host = searchWithinAgeGroupCap(preferred, rule -> sampleHosts(rule, nowNanos));
     }
     if (host == null) {
       host = scanMachines(filter.and(other -> other.isPreferredTarget(nowNanos)));
     }
     // Local observations only rank hosts: an isolated process must not conclude that none exists.
     return host != null ? host : scanMachines(filter);
+  }
+
+  /** Repeats search without the age group cap if it finds no host within it. */
+  private @Nullable TrackedHost searchWithinAgeGroupCap(
+      Predicate<TrackedHost> filter,
+      Function<Predicate<TrackedHost>, @Nullable TrackedHost> search) {
+    TrackedHost host =
+        search.apply(
+            filter.and(other -> countPieces(other, pool::getAgeGroup) < pool.getAgeGroupCap()));
+    return host != null ? host : search.apply(filter);
   }
 
   /** The machine cap precedes the provider cap, because a host states its own provider. */
@@ -309,7 +351,9 @@ public final class Placement {
   private boolean isEligible(TrackedHost host) {
     // The pool is from the start of the transfer, so the status is checked again.
     return HostStatuses.acceptsPieces(host.getRecord().getStatus())
-        && !excludedHostIds.contains(host.getHostId());
+        && !excludedHostIds.contains(host.getHostId())
+        && (countedHosts.size() < maxProviderPieceCount
+            || countProviderPieces(host) < maxProviderPieceCount);
   }
 
   private int countProviderPieces(TrackedHost host) {

@@ -1,10 +1,16 @@
 package io.wimbrel.transfer.fleet;
 
 import com.google.common.math.Quantiles;
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.v1.HostStatus;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -19,14 +25,27 @@ final class PlacementPool {
    */
   private static final int MAX_WEIGHT_FACTOR = 2;
 
+  private static final int AGE_GROUP_COUNT = 6;
+
+  /** An age group gets at most this multiple of its even share of a chunk. */
+  private static final double AGE_GROUP_CAP_FACTOR = 1.5;
+
   /** Each host appears in proportion to its bounded free space, and at least once. */
   private final List<TrackedHost> slots = new ArrayList<>();
 
   private final List<List<TrackedHost>> hostsByProvider;
   private final int providerCap;
   private final int machineCap;
+  private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
+  private final int ageGroupCap;
+  private final boolean configuredCapAttainable;
 
-  PlacementPool(List<TrackedHost> hosts, ClusterConfig config) {
+  PlacementPool(List<TrackedHost> registeredHosts, ClusterConfig config) {
+    List<TrackedHost> hosts =
+        registeredHosts.stream()
+            .filter(host -> HostStatuses.acceptsPieces(host.getRecord().getStatus()))
+            .sorted(Comparator.comparingInt(TrackedHost::getHostId))
+            .toList();
     double[] weights = hosts.stream().mapToDouble(PlacementPool::getFreeBytes).toArray();
     double maxWeight =
         hosts.isEmpty() ? 1 : MAX_WEIGHT_FACTOR * Quantiles.median().compute(weights);
@@ -36,6 +55,15 @@ final class PlacementPool {
       int slotCount = (int) Math.round(MEAN_SLOTS_PER_HOST * weights[index] / meanWeight);
       slots.addAll(Collections.nCopies(Math.max(1, slotCount), hosts.get(index)));
     }
+    for (int slot = 0; slot < slots.size(); slot++) {
+      ageGroupsByHostId.put(slots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / slots.size());
+    }
+    ageGroupCap = (int) Math.ceil(AGE_GROUP_CAP_FACTOR * config.totalPieces() / AGE_GROUP_COUNT);
+    configuredCapAttainable =
+        countPiecesWithinCap(
+                registeredHosts.stream().filter(PlacementPool::isTargetWhenLive).toList(),
+                config.maxPiecesPerProvider())
+            >= config.totalPieces();
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
     providerCap =
@@ -83,6 +111,33 @@ final class PlacementPool {
    */
   int getMachineCap() {
     return machineCap;
+  }
+
+  /**
+   * Returns the host's group, or -1 if it is not in the pool. Groups are ranges of host ids, and so
+   * of registration times, with equal weights.
+   */
+  int getAgeGroup(TrackedHost host) {
+    return ageGroupsByHostId.getOrDefault(host.getHostId(), -1);
+  }
+
+  /** Without this cap, successive repairs would accumulate a chunk's pieces on the oldest hosts. */
+  int getAgeGroupCap() {
+    return ageGroupCap;
+  }
+
+  /** Returns whether max_pieces_per_provider could be met if all hosts were live. */
+  boolean isConfiguredCapAttainable() {
+    return configuredCapAttainable;
+  }
+
+  /** A host without a boot id has never answered a probe. */
+  private static boolean isTargetWhenLive(TrackedHost host) {
+    HostStatus status = host.getRecord().getStatus();
+    return status.getBootId() != 0
+        && HostStatuses.acceptsPieces(
+            status.toBuilder().setOnline(true).setQuarantined(false).build())
+        && !HostSpace.of(host.getRecord()).isLow();
   }
 
   private static List<List<TrackedHost>> groupHosts(

@@ -13,6 +13,7 @@ import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,13 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
    * The confirmed pieces, at most one for each index.
    *
    * @param allHostsFull every eligible host was tried and answered FULL
+   * @param spreadSufficient the pieces meet {@link Placement#requireSpread}
    */
   public record Result(
-      List<StoredPiece> storedPieces, boolean allHostsFull, TransferStatistics statistics) {}
+      List<StoredPiece> storedPieces,
+      boolean allHostsFull,
+      boolean spreadSufficient,
+      TransferStatistics statistics) {}
 
   /** Refusals are immediate and do not count. */
   private static final int MAX_REQUESTS_PER_PIECE = 5;
@@ -77,6 +82,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
 
   private final int[] requestCounts;
   private final List<StoredPiece> storedPieces = new ArrayList<>();
+  private final Map<Integer, TrackedHost> holdersByPiece = new HashMap<>();
   private long remainingMask;
 
   /** Pieces for which no host or request remains. */
@@ -205,7 +211,11 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
             && storedPieces.isEmpty()
             && refusalCount < MAX_REFUSAL_COUNT
             && Arrays.stream(requestCounts).allMatch(count -> count == 0);
-    return new Result(storedPieces, allHostsFull, getStatistics());
+    return new Result(storedPieces, allHostsFull, isSpreadSufficient(), getStatistics());
+  }
+
+  private boolean isSpreadSufficient() {
+    return placement.isSpreadSufficient(holdersByPiece.values());
   }
 
   /**
@@ -276,6 +286,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     return useful
         && (!request.overdue
             || storedPieces.size() < plan.requiredCount()
+            || !isSpreadSufficient()
             || nowNanos - request.startNanos
                 < Math.max(MIN_ABANDON_DELAY_NANOS, getHedgeDelayNanos(request, nowNanos)));
   }
@@ -337,6 +348,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     if (requestCounts[index] > 1) {
       storedPieces.removeIf(piece -> piece.getPieceIndex() == index);
     }
+    holdersByPiece.put(index, host);
     storedPieces.add(
         StoredPiece.newBuilder()
             .setPieceIndex(index)

@@ -1,0 +1,118 @@
+package io.wimbrel.transfer;
+
+import static io.wimbrel.transfer.TransferFixture.createPlaintext;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.transfer.InMemoryHosts.Fault;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Uploads while only the first provider, with the hosts 1 to 30, is healthy. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UploadSpreadTest {
+  private static final int HOSTS_PER_PROVIDER = 30;
+
+  @AutoClose private final TransferFixture fixture = new TransferFixture(0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void rejectsAChunkThatDependsOnOneProvider(int otherOnlineCount) {
+    addProviders(6);
+    fixture.changeStatus(listOtherHosts(otherOnlineCount), status -> status.setOnline(false));
+
+    assertUploadIsRejected();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNREACHABLE", "READ_ONLY"})
+  void rejectsSuchAChunkWhileTheFailingHostsCountAsOnline(Fault fault) {
+    addProviders(6);
+    fixture.injectFault(listOtherHosts(0), fault);
+
+    assertUploadIsRejected();
+  }
+
+  @Test
+  void acceptsAChunkThatTheOtherProvidersCanRebuild() {
+    addProviders(6);
+    fixture.changeStatus(listOtherHosts(10), status -> status.setOnline(false));
+
+    assertThat(uploadChunk()).filteredOn(hostId -> hostId > HOSTS_PER_PROVIDER).hasSize(10);
+  }
+
+  @Test
+  void waitsForSlowProviders() {
+    addProviders(6);
+    uploadChunk();
+    listOtherHosts(0).forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 3000));
+
+    assertThat(uploadChunk())
+        .filteredOn(hostId -> hostId > HOSTS_PER_PROVIDER)
+        .hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void acceptsAChunkAtTheOnlyProviderWithSpace() {
+    addProviders(6);
+    fixture.changeStatus(listOtherHosts(0), status -> status.setFull(true));
+
+    assertThat(uploadChunk()).doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void acceptsAChunkAtOneProviderOfFew(int providerCount) {
+    addProviders(providerCount);
+    fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false));
+
+    assertThat(uploadChunk()).doesNotContain(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cluster that can never meet max_pieces_per_provider uploads to its last provider",
+      withExceptions = AssertionError.class)
+  void rejectsAChunkAtOneProviderOfFour() {
+    addProviders(4);
+    fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false));
+
+    assertUploadIsRejected();
+  }
+
+  private void addProviders(int providerCount) {
+    for (int index = 0; index < providerCount * HOSTS_PER_PROVIDER; index++) {
+      fixture.hostRecords.put(
+          index + 1,
+          TransferFixture.createHostRecord(
+              index + 1, "provider-" + index / HOSTS_PER_PROVIDER, 1000));
+    }
+    fixture.transfers.updateHosts(fixture.hostRecords.values());
+  }
+
+  /** Returns the hosts of the other providers, except the first skippedCount. */
+  private List<Integer> listOtherHosts(int skippedCount) {
+    return IntStream.rangeClosed(HOSTS_PER_PROVIDER + skippedCount + 1, fixture.hostRecords.size())
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the host ids by piece index. */
+  private List<Integer> uploadChunk() {
+    return fixture.writeChunk(createPlaintext(5000)).getHostIdsList();
+  }
+
+  private void assertUploadIsRejected() {
+    assertThatThrownBy(this::uploadChunk)
+        .cause()
+        .isInstanceOf(TransferException.class)
+        .hasMessageContaining("needs 10 pieces outside any one provider");
+  }
+}
