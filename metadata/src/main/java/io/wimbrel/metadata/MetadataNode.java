@@ -107,7 +107,8 @@ public final class MetadataNode implements Node {
     detector = resources.addResource(new FailureDetector(context, view, probeClient, alerts));
     repairService =
         new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
-    maintenance = resources.addResource(Maintenance.start(context, view, hostClient, alerts));
+    maintenance =
+        resources.addResource(Maintenance.start(context, view, hostClient, probeClient, alerts));
   }
 
   public static MetadataNode start(NodeContext context) {

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.collect.Maps;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -26,6 +27,7 @@ final class AuditSampler {
   private final int maxSampleCount;
   private final Map<Integer, List<Integer>> samplesByHost = new HashMap<>();
   private final Int2IntOpenHashMap offeredCountByHost = new Int2IntOpenHashMap();
+  private final Map<Integer, Long> pieceEstimates;
 
   AuditSampler(Shard shard, int hostCount, int maxSampleCount, int totalPieces) {
     this.shard = shard;
@@ -48,6 +50,24 @@ final class AuditSampler {
             return inWindow;
           });
     }
+    long chunkCount = shard.countChunks();
+    pieceEstimates =
+        Map.copyOf(
+            Maps.transformValues(
+                offeredCountByHost, count -> Math.ceilDiv(count * chunkCount, visited.size())));
+  }
+
+  /**
+   * Returns the approximate piece counts of the hosts that the sampled records name. Thread-safe.
+   */
+  Map<Integer, Long> getPieceEstimates() {
+    return pieceEstimates;
+  }
+
+  /** Returns 0 only for a host without a piece. */
+  long estimatePieceCount(int hostId) {
+    long estimate = pieceEstimates.getOrDefault(hostId, 0L);
+    return estimate > 0 ? estimate : shard.callLocked(health -> health.countHostPieces(hostId));
   }
 
   /** Returns up to count distinct pieces of the host that are not already marked unreadable. */

@@ -3,10 +3,12 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.transfer.host.HostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param badPieces recorded pieces that failed, and are now marked unreadable
  * @param unansweredPieces in the order of the plan
  * @param failedPieceValid whether the plan's failedPiece verified
+ * @param probeFailed this node cannot reach the host at all, which may be a fault of this node
  */
 record AuditVisit(
     int answeredCount,
     List<PieceLocation> badPieces,
     List<PieceLocation> unansweredPieces,
-    boolean failedPieceValid) {
+    boolean failedPieceValid,
+    boolean probeFailed) {
   static final Duration TIMEOUT = Duration.ofSeconds(25);
 
   /**
@@ -36,8 +40,14 @@ record AuditVisit(
       @Nullable PieceLocation failedPiece) {}
 
   /** Reads the pieces and marks the bad ones. It waits for the host for at most TIMEOUT. */
-  static AuditVisit runVisit(PieceChecker checker, Plan plan) {
+  static AuditVisit runVisit(MaintenanceContext context, Plan plan) {
+    PieceChecker checker = context.checker();
     var deadline = HostDeadline.startTimer(TIMEOUT);
+    // Only a visit that repeats an unanswered read has client priority.
+    CompletableFuture<?> probe =
+        plan.priority.isClient()
+            ? context.probeClient().probeHost(plan.samples.getFirst().host(), TIMEOUT)
+            : CompletableFuture.completedFuture(true);
     List<Verdict> verdicts =
         PieceChecker.awaitVerdicts(
             plan.samples, piece -> checker.checkRandomFrame(piece, plan.priority, deadline));
@@ -57,7 +67,18 @@ record AuditVisit(
     boolean failedPieceValid =
         plan.failedPiece != null
             && Rpcs.await(checker.checkWholePiece(plan.failedPiece, deadline)) == Verdict.VALID;
-    return new AuditVisit(answeredCount, badPieces, unansweredPieces, failedPieceValid);
+    boolean probeFailed = answeredCount == 0 && !isAnswered(probe, deadline);
+    return new AuditVisit(
+        answeredCount, badPieces, unansweredPieces, failedPieceValid, probeFailed);
+  }
+
+  private static boolean isAnswered(CompletableFuture<?> probe, HostDeadline deadline) {
+    try {
+      deadline.awaitResponse(probe);
+      return true;
+    } catch (HostException _) {
+      return false;
+    }
   }
 
   boolean isClean() {

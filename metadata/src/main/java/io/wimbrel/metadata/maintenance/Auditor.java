@@ -76,6 +76,13 @@ final class Auditor {
     }
   }
 
+  /**
+   * Returns the approximate piece counts by host id of a shard that this node leads. Thread-safe.
+   */
+  Map<Integer, Long> getPieceEstimates(Shard shard) {
+    return sampler.getPieceEstimates(shard);
+  }
+
   /** Returns the suspect hosts whose check by this node is clean. Thread-safe. */
   Set<Integer> getClearedHostIds() {
     return clearedHostIds;
@@ -103,13 +110,12 @@ final class Auditor {
   private List<HostRecord> observeHosts(long nowNanos) {
     boolean firstObservation = snapshot.getVersion() == 0;
     snapshot = context.cluster().getSnapshot();
-    List<HostRecord> hosts =
-        snapshot.getHosts().stream().filter(host -> !host.getStatus().getRemoved()).toList();
     // The time for which this node was paused says nothing about the hosts.
     long elapsedNanos = Math.min(nowNanos - lastStepNanos, HostAudit.ROUND_DURATION.toNanos());
     lastStepNanos = nowNanos;
     Set<Integer> hostIds = new HashSet<>();
-    for (HostRecord host : hosts) {
+    // A removed host can return by an import.
+    for (HostRecord host : snapshot.getHosts()) {
       hostIds.add(host.getStatus().getHostId());
       getAudit(host.getStatus().getHostId()).observeHost(host, nowNanos, elapsedNanos);
       // The host may have returned while this node was down.
@@ -119,7 +125,7 @@ final class Auditor {
     }
     audits.keySet().retainAll(hostIds);
     openVisits.keySet().retainAll(hostIds);
-    return hosts;
+    return snapshot.getHosts().stream().filter(host -> !host.getStatus().getRemoved()).toList();
   }
 
   /** Returns the suspect hosts that every led shard has reconciled, and records their losses. */
@@ -201,7 +207,7 @@ final class Auditor {
       openVisits.put(
           hostId,
           CompletableFuture.supplyAsync(
-              () -> AuditVisit.runVisit(context.checker(), plan), context.executor()));
+              () -> AuditVisit.runVisit(context, plan), context.executor()));
     }
   }
 

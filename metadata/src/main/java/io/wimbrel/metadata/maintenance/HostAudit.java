@@ -35,6 +35,7 @@ final class HostAudit {
   private long visitStartNanos;
   private long unauditedNanos;
   private int unansweredCount;
+  private boolean repeatedReadUnanswered;
   private boolean lastVisitBad;
   private boolean sampled;
 
@@ -129,9 +130,10 @@ final class HostAudit {
   }
 
   Outcome finishVisit(AuditVisit visit, long nowNanos) {
+    repeatedReadUnanswered = unansweredPiece != null && !visit.unansweredPieces().isEmpty();
     unansweredPiece =
         visit.unansweredPieces().isEmpty() ? null : visit.unansweredPieces().getFirst();
-    unansweredCount = unansweredPiece == null ? 0 : unansweredCount + 1;
+    unansweredCount = unansweredPiece == null || visit.probeFailed() ? 0 : unansweredCount + 1;
     lastVisitBad = !visit.badPieces().isEmpty();
     if (incident != null) {
       incident.recordVisit(visit, nowNanos);
@@ -188,7 +190,7 @@ final class HostAudit {
    * read at client priority.
    */
   boolean isUnverified() {
-    return returned || incident != null || unansweredCount > 1;
+    return returned || incident != null || repeatedReadUnanswered;
   }
 
   boolean awaitsReturnAudit() {

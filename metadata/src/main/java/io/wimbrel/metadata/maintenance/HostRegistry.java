@@ -5,6 +5,7 @@ import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +24,8 @@ interface HostRegistry {
   /** Asks the shard's leader for its chunk count by health. */
   CompletableFuture<List<Long>> fetchHealthHistogram(int shardId);
 
-  default CompletableFuture<Long> countChunks(int shardId) {
-    return fetchHealthHistogram(shardId)
-        .thenApply(histogram -> histogram.stream().mapToLong(Long::longValue).sum());
-  }
+  /** Asks the shard's leader for its approximate piece count by host id. */
+  CompletableFuture<Map<Integer, Long>> estimateHostPieces(int shardId);
 
   /**
    * Returns an upper bound of the age of the oldest retained metadata backup, or empty if there is

@@ -13,12 +13,14 @@ import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
+import io.wimbrel.protocol.v1.HostPieceEstimates;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
+import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,7 +56,11 @@ public final class Maintenance implements AutoCloseable {
 
   /** Starts the jobs. Close the result before the shards and the client. */
   public static Maintenance start(
-      NodeContext node, ClusterView view, InventoryClient client, AlertRegistry alerts) {
+      NodeContext node,
+      ClusterView view,
+      InventoryClient client,
+      HostClient probeClient,
+      AlertRegistry alerts) {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     var codecs =
         new ChunkCodecFactory(node.config().toErasureScheme(), node.credentials().getMasterKey());
@@ -63,6 +69,7 @@ public final class Maintenance implements AutoCloseable {
             node.config(),
             new RemoteHostRegistry(view, node.metadata(), node.transport()),
             client,
+            probeClient,
             new PieceChecker(client, codecs, executor),
             alerts,
             node.events(),
@@ -134,6 +141,21 @@ public final class Maintenance implements AutoCloseable {
                 hosts.addAllHostIds(inventory.listUnverifiedHostIds());
               }
               return CompletableFuture.completedFuture(hosts.build());
+            });
+      }
+
+      @Override
+      public void estimateHostPieces(
+          ShardRequest request, StreamObserver<HostPieceEstimates> response) {
+        Rpcs.respond(
+            response,
+            () -> {
+              Shard shard = getInventory(request.getShardId()).getShard();
+              InventoryPass.checkLeadership(shard);
+              return CompletableFuture.completedFuture(
+                  HostPieceEstimates.newBuilder()
+                      .putAllCountsByHostId(auditor.getPieceEstimates(shard))
+                      .build());
             });
       }
 

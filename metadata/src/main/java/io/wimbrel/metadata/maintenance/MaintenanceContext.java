@@ -4,6 +4,7 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,12 +16,15 @@ import java.util.stream.IntStream;
 /**
  * The collaborators that all maintenance jobs of a metadata node share.
  *
+ * @param probeClient has the connections of failure detection, which a host must answer to stay
+ *     online
  * @param executor runs everything that waits for a host, each task on its own virtual thread
  */
 record MaintenanceContext(
     ClusterConfig config,
     HostRegistry cluster,
     InventoryClient client,
+    HostClient probeClient,
     PieceChecker checker,
     AlertRegistry alerts,
     EventSink events,

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.NodeResponses;
 import io.wimbrel.protocol.rpc.RpcTransport;
@@ -10,6 +11,7 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostChange;
+import io.wimbrel.protocol.v1.HostPieceEstimates;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
 import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
@@ -21,6 +23,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,20 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTranspor
             ShardRequest.newBuilder().setShardId(shardId).build(),
             QUERY_TIMEOUT)
         .thenApply(hosts -> Set.copyOf(hosts.getHostIdsList()));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Long>> estimateHostPieces(int shardId) {
+    if (getSnapshot().getFeatureLevel() < FeatureLevels.LEVEL_3) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    return metadata
+        .callShard(
+            shardId,
+            MaintenanceServiceGrpc.getEstimateHostPiecesMethod(),
+            ShardRequest.newBuilder().setShardId(shardId).build(),
+            QUERY_TIMEOUT)
+        .thenApply(HostPieceEstimates::getCountsByHostIdMap);
   }
 
   @Override

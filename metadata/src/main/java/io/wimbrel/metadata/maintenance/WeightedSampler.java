@@ -4,23 +4,25 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Draws a host's audit samples from the shards that this node leads. Shards get samples in
- * proportion to their chunk counts, so the cluster's total does not depend on the number of shards
- * or nodes. Not thread-safe.
+ * proportion to their pieces on that host, so the cluster's total does not depend on the number of
+ * shards or nodes. Not thread-safe.
  */
 final class WeightedSampler {
   static final int SAMPLES_PER_VISIT = 9;
 
-  private record ShardSamples(
-      AuditSampler sampler, double samplesPerVisit, double samplesPerReturn) {}
-
   private final MaintenanceContext context;
   private List<Shard> sampledShards = List.of();
-  private List<ShardSamples> samples = List.of();
+  private volatile Map<Integer, AuditSampler> samplersByShardId = Map.of();
+  private final Map<Integer, Long> otherPieceCountsByHostId = new HashMap<>();
   private long sampledChunkCount;
   private long sampleTimeNanos;
 
@@ -36,30 +38,17 @@ final class WeightedSampler {
         && nowNanos - sampleTimeNanos < HostAudit.ROUND_DURATION.toNanos()) {
       return;
     }
-    // An unreachable shard counts as empty, which only adds samples.
-    long totalChunkCount =
-        ledChunkCount
-            + context.listOtherShardIds(ledShards).stream()
-                .map(shardId -> context.cluster().countChunks(shardId).exceptionally(_ -> 0L))
-                .toList()
-                .stream()
-                .mapToLong(Rpcs::await)
-                .sum();
+    fetchOtherPieceCounts(ledShards);
     int hostCount = context.cluster().listReachableHosts().size();
-    List<ShardSamples> drawn = new ArrayList<>();
+    Map<Integer, AuditSampler> samplers = new HashMap<>();
     for (Shard shard : ledShards) {
-      double sampleCount =
-          SAMPLES_PER_VISIT
-              * Math.min(1, shard.countChunks() / (double) Math.max(1, totalChunkCount));
-      double returnSampleCount =
-          SAMPLES_PER_VISIT
-              * Math.min(1, shard.countChunks() / (double) Math.max(1, ledChunkCount));
-      var sampler =
-          new AuditSampler(
-              shard, hostCount, (int) Math.ceil(returnSampleCount), context.config().totalPieces());
-      drawn.add(new ShardSamples(sampler, sampleCount, returnSampleCount));
+      double share = Math.min(1, shard.countChunks() / (double) Math.max(1, ledChunkCount));
+      int sampleCount = (int) Math.ceil(SAMPLES_PER_VISIT * share);
+      samplers.put(
+          shard.getShardId(),
+          new AuditSampler(shard, hostCount, sampleCount, context.config().totalPieces()));
     }
-    samples = drawn;
+    samplersByShardId = samplers;
     sampledShards = ledShards;
     sampledChunkCount = ledChunkCount;
     sampleTimeNanos = nowNanos;
@@ -67,16 +56,42 @@ final class WeightedSampler {
 
   /** Each node judges a return by its own samples alone, so it then draws a whole visit's. */
   List<PieceLocation> drawSamples(HostRecord host, boolean returned) {
+    int hostId = host.getStatus().getHostId();
+    List<AuditSampler> samplers = List.copyOf(samplersByShardId.values());
+    long[] pieceCounts =
+        samplers.stream().mapToLong(sampler -> sampler.estimatePieceCount(hostId)).toArray();
+    long otherCount = returned ? 0 : otherPieceCountsByHostId.getOrDefault(hostId, 0L);
+    double totalCount = (double) Math.max(1, Arrays.stream(pieceCounts).sum() + otherCount);
     List<PieceLocation> pieces = new ArrayList<>();
     double remainder = ThreadLocalRandom.current().nextDouble();
-    for (ShardSamples shard : samples) {
-      remainder += returned ? shard.samplesPerReturn : shard.samplesPerVisit;
+    for (int index = 0; index < pieceCounts.length; index++) {
+      remainder += SAMPLES_PER_VISIT * (pieceCounts[index] / totalCount);
       int count = (int) remainder;
       remainder -= count;
       if (count > 0) {
-        pieces.addAll(shard.sampler.drawSamples(host, count));
+        pieces.addAll(samplers.get(index).drawSamples(host, count));
       }
     }
     return pieces;
+  }
+
+  /** Returns the estimates by host id that other nodes need for their shares. Thread-safe. */
+  Map<Integer, Long> getPieceEstimates(Shard shard) {
+    AuditSampler sampler = samplersByShardId.get(shard.getShardId());
+    return sampler == null ? Map.of() : sampler.getPieceEstimates();
+  }
+
+  private void fetchOtherPieceCounts(List<Shard> ledShards) {
+    // An unreachable shard counts as empty, which only adds samples.
+    List<CompletableFuture<Map<Integer, Long>>> responses =
+        context.listOtherShardIds(ledShards).stream()
+            .map(shardId ->
+                context.cluster().estimateHostPieces(shardId).exceptionally(_ -> Map.of()))
+            .toList();
+    otherPieceCountsByHostId.clear();
+    for (var response : responses) {
+      Rpcs.await(response)
+          .forEach((hostId, count) -> otherPieceCountsByHostId.merge(hostId, count, Long::sum));
+    }
   }
 }

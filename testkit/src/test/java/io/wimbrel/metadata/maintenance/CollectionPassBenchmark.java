@@ -134,6 +134,7 @@ class CollectionPassBenchmark {
         config,
         cluster,
         client,
+        client,
         new PieceChecker(
             client, new ChunkCodecFactory(config.toErasureScheme(), new byte[32]), executor),
         new AlertRegistry(),

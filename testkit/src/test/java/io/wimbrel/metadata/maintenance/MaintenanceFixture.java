@@ -107,6 +107,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   Optional<Duration> oldestBackupAge = Optional.empty();
   Duration oldestDownloadAge = Duration.ZERO;
   List<Long> otherShardHistogram = List.of(0L, 0L, 0L, 0L, 0L);
+  Map<Integer, Long> otherShardPieceCounts = Map.of();
 
   /** While set, the shard applies no host event until {@link #applyHostEvents}. */
   boolean delaysHostEvents;
@@ -154,6 +155,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
         new MaintenanceContext(
             config,
             this,
+            interceptedClient,
             interceptedClient,
             new PieceChecker(interceptedClient, codecs, Runnable::run),
             new AlertRegistry(),
@@ -480,6 +482,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Map<Integer, Long>> estimateHostPieces(int shardId) {
+    return CompletableFuture.completedFuture(otherShardPieceCounts);
+  }
+
+  @Override
   public ClusterSnapshot getSnapshot() {
     return snapshot;
   }
@@ -495,6 +502,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     var status = host.getStatusBuilder();
     status.setOnline(change.hasOnline() ? change.getOnline() : status.getOnline());
     status.setBootId(change.hasBootId() ? change.getBootId() : status.getBootId());
+    status.setRemoved(change.hasRemoved() ? change.getRemoved() : status.getRemoved());
     status.setFull(change.hasFull() ? change.getFull() : status.getFull());
     status.setQuarantined(
         change.hasQuarantined() ? change.getQuarantined() : status.getQuarantined());

@@ -12,6 +12,7 @@ import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -146,13 +147,48 @@ class UntrustedHostTest {
 
   @Test
   void auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks() {
-    fixture.otherShardHistogram = List.of(0L, 0L, 0L, 0L, 1_000_000L);
+    fixture.otherShardPieceCounts = Map.of(1, 1_000_000L);
     fixture.setOnline(false, 1);
     fixture.injectFault(1, Action.CORRUPT, 1);
     fixture.runJobs(HostAudit.ROUND_DURATION.plusSeconds(1));
     fixture.setOnline(true, 1);
     fixture.runJobs(Duration.ofSeconds(3));
     assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+  }
+
+  @Test
+  void auditsAHostWhosePiecesAreAllInASmallShard() {
+    fixture.otherShardHistogram = List.of(0L, 0L, 0L, 0L, 1_000_000L);
+    fixture.otherShardPieceCounts = Map.of(5, 1_000_000L);
+    fixture.injectFault(1, Action.CORRUPT, 1);
+
+    fixture.runJobs(HostAudit.ROUND_DURATION.plusSeconds(2));
+
+    assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();
+  }
+
+  @Test
+  void blamesNoHostThatThisNodeCannotProbe() {
+    fixture.interceptor =
+        (_, hostId, _) ->
+            hostId == 1 ? CompletableFuture.failedFuture(SimulatedTasks.createTimeout()) : null;
+
+    fixture.runJobs(Duration.ofSeconds(400), Duration.ofSeconds(5));
+
+    assertThat(HostAudit.isSuspect(fixture.getHost(1))).isFalse();
+    assertThat(fixture.inventory.listUnverifiedHostIds()).containsExactly(1);
+  }
+
+  @Test
+  void distrustsARemovedHostThatIsRegisteredAgain() {
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setRemoved(true).build());
+    fixture.runJobs(Duration.ofSeconds(6));
+    fixture.stallRequests("readPiece", 1);
+
+    fixture.updateHost(HostChange.newBuilder().setHostId(1).setRemoved(false).build());
+    fixture.runJobs(Duration.ofSeconds(6));
+
+    assertThat(fixture.inventory.listUnverifiedHostIds()).containsExactly(1);
   }
 
   private void assertHostsBecomeVerified() {
@@ -192,7 +228,8 @@ class UntrustedHostTest {
   void raisesAnAlertAndQuarantinesNothingWhenMostHostsAreUnanswered() {
     fixture.stallRequests("readPiece", 1, 2, 3);
     fixture.runJobs(Duration.ofSeconds(400));
-    assertThat(fixture.listAlertNames()).containsExactly("audits_overdue");
+    assertThat(fixture.listAlertNames())
+        .containsExactlyInAnyOrder("audits_overdue", "hosts_unverified");
     assertThat(fixture.getHistogram()).containsExactly(0, 0, 0, 0, 60);
     fixture.stallRequests("readPiece");
     fixture.runJobs(Duration.ofSeconds(30));
