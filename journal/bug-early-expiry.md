@@ -20,6 +20,8 @@ Found by reviews of the journal and of the code (models). Each case was reproduc
 
 Deleting the indexes from 20 without a listing, the first step of the earlier fix, is not safe: space is short when many hosts are gone, and fewer than 10 of the lower indexes may remain. Never deleting needed trash was rejected too: a chunk with 11 pieces would wait for up to two days beside deleted ones with 30. Taking pieces from healthy saved chunks was not built; it frees at most 2 of 30 before they need repair themselves.
 
+On real processes, 45 full hosts held about 140 files. One in 20 was deleted after a backup, 15 hosts were killed, and the backup was restored. Before the fourth fix, 8 files were unreadable; with it, none. The least healthy remaining chunk had 18 pieces before, and 15 with the fix. Each build ran once.
+
 ## Cost
 
 On nearly full hosts, the trash that a backup needs now also delays the repair of safe chunks, and once its redundancy is used that of chunks at risk, until the backup is deleted or hosts are added. No rule avoids that: space that cannot hold both must either delay a repair or lose a file. One long download holds back all newer trash of deleted chunks in its shard, and such trash always stays for 20 s. A pass needs up to 35 MB more.
