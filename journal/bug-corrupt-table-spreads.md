@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the tester of metadata replication (a model), by reading.
+Found by the tester of metadata replication (a model). With one damaged block on the leader, 33 of 200 GETs got 503, and no alert named it. The rest is from reading.
 
 ## Cause
 
@@ -10,7 +10,17 @@ A snapshot consists of hard links to RocksDB's table files, which were copied wi
 
 ## Fix
 
-The store remembers a failed checksum. The sender of a snapshot verifies its tables: a backup fails and continues from the next leader, and a replica receives no file before the check has passed. A corrupt replica stops while intact voters have a majority. Otherwise it runs, and passes leadership to an intact voter.
+The store remembers a failed read. The sender of a snapshot verifies it: a backup fails and continues from the next leader, and a replica receives no file before the check has passed. A corrupt replica stops while intact voters have a majority. Otherwise it runs, and passes leadership to an intact voter.
+
+## Mistakes in the first fix
+
+The tester of this fix (a model) saw the first case end with 3 failed GETs and a new leader after 2 s, and found these by reading.
+
+- A corrupt replica sent no snapshot even if it was the only copy, as after a recovery or the restore of an earlier backup. The shard then never started. It now sends one if no intact voter can take over, and a recovery prefers an intact survivor among equally advanced ones.
+- Only tables were verified, but a snapshot also copies the manifest.
+- An unreadable sector did not count as damage. That correction has no test.
+
+The test of the first showed a fourth: the corrupt replica stopped in favour of voters that could not be elected yet.
 
 ## Rejected
 
@@ -19,8 +29,8 @@ The store remembers a failed checksum. The sender of a snapshot verifies its tab
 
 ## Cost
 
-A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown, and a restart forgets it until the next read. An operator still has to empty the node.
+A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown, and a restart forgets it until the next read, so a recovery may still choose that replica. A temporary read error stops a replica until its process restarts. An operator still has to empty the node.
 
 ## Tests
 
-`MetadataStoreTest.everyReadReportsCorruptBlock`, which also showed [a second bug](bug-damaged-record-reads-as-absent.md). `RaftRuntimeTest.emptyReplicaReceivesSnapshotOfIntactVoterInsteadOfCorruptLeader` and `corruptSnapshotFailsItsExportAndStopsOnlyAReplicaThatIsNotNeeded`. Each failed with its part of the fix disabled.
+`MetadataStoreTest.everyReadReportsCorruptBlock`, which also showed [a second bug](bug-damaged-record-reads-as-absent.md). `RaftRuntimeTest.emptyReplicaReceivesSnapshotOfIntactVoterInsteadOfCorruptLeader` and `corruptSnapshotFailsItsExportAndStopsOnlyAReplicaThatIsNotNeeded`. Each failed with its part of the fix disabled, and so did `GroupRecoveryTest.corruptSeedReachesOtherReplicasBecauseItIsTheOnlyCopy` and `MetadataStoreTest.verificationChangesNoFileAndReportsDamagedManifest`.

@@ -99,13 +99,13 @@ record GroupSurvey(
     return listVoterIds().stream().map(ReplicaStatuses::getAddress).distinct().toList();
   }
 
-  /** Returns the active voters of the most advanced log whose state is not corrupt. */
+  /** Returns the voters of the most advanced log that can be elected, and are not corrupt. */
   List<ReplicaStatus> listIntactVoters() {
     List<String> voterIds = listVoterIds();
     return replicas.values().stream()
         .filter(replica ->
             replica.getPhase() == ReplicaStatus.Phase.ACTIVE
-                && !replica.getStateCorrupt()
+                && !replica.getStateCorrupt() && StartupRules.reachesFence(replica.getFence(), replica.getLastPosition())
                 && voterIds.contains(replica.getReplicaId()))
         .toList();
   }

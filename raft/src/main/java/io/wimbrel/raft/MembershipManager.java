@@ -62,7 +62,6 @@ final class MembershipManager {
     recordSilentVoters(voterIds, responsiveNodes);
     boolean preferred = placement.getFirst().equals(group.context().listenAddress());
     if (preferred
-        && !node.isStateCorrupt()
         && voterIds.size() == placement.size()
         && responsiveNodes.containsAll(placement)) {
       return;
@@ -79,10 +78,7 @@ final class MembershipManager {
         .isPresent()) {
       return;
     }
-    if (node.isStateCorrupt()) {
-      // It can send no snapshot, so it adds no voter.
-      ReplicaStatuses.findMostAdvanced(survey.listIntactVoters())
-          .ifPresent(voter -> node.transferLeadership(voter.getReplicaId()));
+    if (!node.canSendSnapshot()) {
       return;
     }
     List<String> chosenIds = chooseVoters(voterIds, survey, placement);

@@ -1,5 +1,6 @@
 package io.wimbrel.raft;
 
+import java.util.Optional;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -46,6 +47,9 @@ final class RaftNode<R> {
   private final LogManager logManager;
   private final SnapshotVerifier verifier;
   private volatile long lastLeaderMessageNanos;
+
+  /** No intact voter can replace this corrupt leader, so its state is the best that remains. */
+  private volatile boolean corruptTransferAllowed;
 
   RaftNode(RaftGroup group, ReplicaFile replicaFile, StateMachineDriver<R> driver)
       throws IOException {
@@ -210,6 +214,24 @@ final class RaftNode<R> {
     LOGGER.info("Transferring leadership of {} to {}: {}", group.name(), replicaId, status);
   }
 
+  /**
+   * On a corrupt replica, transfers any leadership to the most advanced of intactVoters. If each
+   * would need a snapshot first, it may send its own, in which most records are readable.
+   */
+  void transferToIntactVoter(List<ReplicaStatus> intactVoters) {
+    Optional<ReplicaStatus> successor =
+        ReplicaStatuses.findMostAdvanced(intactVoters)
+            .filter(voter -> voter.getLastPosition().getIndex() >= logManager.getFirstLogIndex() - 1);
+    corruptTransferAllowed = successor.isEmpty();
+    if (successor.isPresent() && isLeader()) {
+      transferLeadership(successor.get().getReplicaId());
+    }
+  }
+
+  boolean canSendSnapshot() {
+    return corruptTransferAllowed || !isStateCorrupt();
+  }
+
   /** Starts an election without waiting for the election timeout. */
   void startElection() {
     String replicaId = replicaFile.getRecord().getReplicaId();
@@ -266,7 +288,7 @@ final class RaftNode<R> {
 
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
-    if (request instanceof GetFileRequest file && !verifier.awaitVerification(file.getReaderId())) {
+    if (request instanceof GetFileRequest file && !corruptTransferAllowed && !verifier.awaitVerification(file.getReaderId())) {
       // The receiver repeats a request without limit after EAGAIN.
       responder.accept(
           RaftMessages.createError("the snapshot is being verified").toBuilder()

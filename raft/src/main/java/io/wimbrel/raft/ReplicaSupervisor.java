@@ -130,7 +130,7 @@ final class ReplicaSupervisor<R> {
     } else if ((node == null || !node.hasLeader()) && hasGroupMoved()) {
       retireReplica("has moved to " + group.getPlacement());
       return group.settings().restartDelay();
-    } else if (stopCorruptReplica()) {
+    } else if (stopCorruptReplica(node)) {
       return group.settings().electionTimeout();
     } else if (node == null) {
       if (replica.getStatus(false).getPhase() == Phase.FAILED
@@ -157,7 +157,7 @@ final class ReplicaSupervisor<R> {
    * Reports corrupt state, and returns whether the replica is stopped for it. It runs while its
    * group needs its vote, because most of its records are still readable.
    */
-  private boolean stopCorruptReplica() {
+  private boolean stopCorruptReplica(@Nullable RaftNode<R> node) {
     Optional<String> corruption = stateMachine.findCorruption();
     if (corruption.isEmpty()) {
       return false;
@@ -167,7 +167,11 @@ final class ReplicaSupervisor<R> {
         group.name(),
         "The replica of %s on %s has a damaged file: %s."
             .formatted(group.name(), context.name(), corruption.get()));
-    if (!queryNodes(listKnownNodes()).hasIntactMajority()) {
+    GroupSurvey survey = queryNodes(listKnownNodes());
+    if (!survey.hasIntactMajority()) {
+      if (node != null) {
+        node.transferToIntactVoter(survey.listIntactVoters());
+      }
       return false;
     }
     replica.setFailed(true);

@@ -35,9 +35,9 @@ public interface ReplicatedStateMachine<R> {
    * Checks every checksum in a saved snapshot. It may overlap other calls, and its exception stops
    * only the snapshot's transfer.
    */
-  void verifySnapshot(Path directory) throws IOException;
+  void verifySnapshot(Path directory, long minAppliedIndex) throws IOException;
 
-  /** Describes a checksum mismatch that any read has found. It may overlap other calls. */
+  /** Describes a corrupt or unreadable file that any read has found. It may overlap other calls. */
   Optional<String> findCorruption();
 
   /**

@@ -40,6 +40,22 @@ final class SnapshotFiles {
 
   static void loadSnapshot(ReplicatedStateMachine<?> stateMachine, SnapshotReader reader)
       throws IOException {
+    long expectedIndex = checkFileSizes(reader);
+    Path directory = Path.of(reader.getPath(), STATE_DIRECTORY);
+    DurableFiles.syncDirectoryContents(directory);
+    stateMachine.loadSnapshot(directory);
+    if (expectedIndex != 0) {
+      requireEqual("the applied index", expectedIndex, stateMachine.getAppliedIndex());
+    }
+  }
+
+  static void verifySnapshot(ReplicatedStateMachine<?> stateMachine, SnapshotReader reader)
+      throws IOException {
+    stateMachine.verifySnapshot(Path.of(reader.getPath(), STATE_DIRECTORY), checkFileSizes(reader));
+  }
+
+  /** Returns the applied index that was stored with the sizes, or 0 if there is none. */
+  private static long checkFileSizes(SnapshotReader reader) throws IOException {
     long expectedIndex = 0;
     for (String name : reader.listFiles()) {
       // Snapshots of release 0.1.0 have no file metadata.
@@ -50,12 +66,7 @@ final class SnapshotFiles {
         expectedIndex = metadata.getLong();
       }
     }
-    Path directory = Path.of(reader.getPath(), STATE_DIRECTORY);
-    DurableFiles.syncDirectoryContents(directory);
-    stateMachine.loadSnapshot(directory);
-    if (expectedIndex != 0) {
-      requireEqual("the applied index", expectedIndex, stateMachine.getAppliedIndex());
-    }
+    return expectedIndex;
   }
 
   private static void requireEqual(String name, long expected, long actual) throws IOException {

@@ -39,7 +39,7 @@ final class SnapshotVerifier {
     return CompletableFuture.runAsync(
         () -> {
           try (SnapshotReader reader = snapshotSource.get()) {
-            stateMachine.verifySnapshot(Path.of(reader.getPath(), SnapshotFiles.STATE_DIRECTORY));
+            SnapshotFiles.verifySnapshot(stateMachine, reader);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

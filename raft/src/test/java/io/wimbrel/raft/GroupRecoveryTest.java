@@ -144,6 +144,17 @@ class GroupRecoveryTest extends GroupTestBase {
   }
 
   @Test
+  void corruptSeedReachesOtherReplicasBecauseItIsTheOnlyCopy() throws IOException {
+    writeSeed(0);
+    group.startNodes(0);
+    group.getMember(0).state().snapshotCorrupt = true;
+    group.startNodes(1, 2);
+
+    group.configureNodes(1, 2);
+    assertThat(group.awaitConvergence()).containsExactly("restored");
+  }
+
+  @Test
   void damagedLogsOfMajorityWaitForRecovery() throws IOException {
     startGroup();
     group.isolateNode(2);

@@ -85,7 +85,7 @@ final class ListStateMachine implements ReplicatedStateMachine<Long>, AutoClosea
   }
 
   @Override
-  public void verifySnapshot(Path directory) throws IOException {
+  public void verifySnapshot(Path directory, long minAppliedIndex) throws IOException {
     Uninterruptibles.sleepUninterruptibly(verificationDelay);
     if (snapshotCorrupt) {
       corruptionFound = true;

@@ -224,8 +224,8 @@ public final class ClusterStateMachine
   }
 
   @Override
-  public void verifySnapshot(Path directory) throws IOException {
-    store.verifySnapshot(directory);
+  public void verifySnapshot(Path directory, long minAppliedIndex) {
+    store.verifySnapshot(directory, minAppliedIndex);
   }
 
   @Override

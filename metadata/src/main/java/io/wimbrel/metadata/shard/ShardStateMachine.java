@@ -213,8 +213,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   }
 
   @Override
-  public void verifySnapshot(Path directory) throws IOException {
-    getStore().verifySnapshot(directory);
+  public void verifySnapshot(Path directory, long minAppliedIndex) {
+    getStore().verifySnapshot(directory, minAppliedIndex);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.store;
 
+import com.google.common.primitives.Longs;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,23 +100,34 @@ final class Database {
     return rocksDb;
   }
 
-  /** Checks every block of a table file. */
-  void verifyTable(Path file) {
+  /** Checks a checkpoint's manifest, every block of its tables, and its applied index. */
+  void verifyCheckpoint(Path checkpoint, long minAppliedIndex) {
     try (var options = new Options();
-        var reader = new SstFileReader(options)) {
-      reader.open(file.toString());
-      reader.verifyChecksum();
+        var copy = RocksDB.openReadOnly(options, checkpoint.toString())) {
+      copy.verifyChecksum();
+      byte[] header = copy.get(DatabaseReader.HEADER_KEY);
+      // A manifest with a damaged last record opens as an older state.
+      if ((header == null ? 0 : Longs.fromByteArray(header)) < minAppliedIndex) {
+        throw new RocksDBException(
+            "the manifest in " + checkpoint + " ends before log index " + minAppliedIndex,
+            new Status(Status.Code.Corruption, Status.SubCode.None, null));
+      }
     } catch (RocksDBException e) {
-      throw recordFailure("verifying " + file, e);
+      throw recordReadFailure("verifying " + checkpoint, e);
     }
   }
 
-  /** Returns the exception to throw, and remembers cause if it reports corrupt data. */
-  StoreException recordFailure(String operation, RocksDBException cause) {
-    if (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption) {
-      corruption = cause.getMessage();
-    }
+  /** Returns the exception to throw. A read fails only for a bad checksum or an unreadable file. */
+  StoreException recordReadFailure(String operation, RocksDBException cause) {
+    corruption = operation + ": " + cause.getMessage();
     return new StoreException(operation, cause);
+  }
+
+  /** Returns the exception to throw. A write reports the corruption that a compaction has found. */
+  StoreException recordWriteFailure(String operation, RocksDBException cause) {
+    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+        ? recordReadFailure(operation, cause)
+        : new StoreException(operation, cause);
   }
 
   Optional<String> findCorruption() {

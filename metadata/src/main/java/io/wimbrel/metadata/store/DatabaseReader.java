@@ -62,7 +62,7 @@ abstract class DatabaseReader implements StoreReader {
       }
       return values;
     } catch (RocksDBException e) {
-      throw database.recordFailure("reading " + keys.size() + " metadata records", e);
+      throw database.recordReadFailure("reading " + keys.size() + " metadata records", e);
     } finally {
       database.releaseReference();
     }
@@ -92,7 +92,7 @@ abstract class DatabaseReader implements StoreReader {
       // An I/O error also invalidates the iterator, and must not pass for the end of the range.
       iterator.status();
     } catch (RocksDBException e) {
-      throw database.recordFailure("scanning metadata records", e);
+      throw database.recordReadFailure("scanning metadata records", e);
     } finally {
       countReads(purpose, recordCount);
       database.releaseReference();
@@ -104,7 +104,7 @@ abstract class DatabaseReader implements StoreReader {
     try {
       return database.getRocksDb().get(readOptions, key);
     } catch (RocksDBException e) {
-      throw database.recordFailure("reading a metadata record", e);
+      throw database.recordReadFailure("reading a metadata record", e);
     } finally {
       database.releaseReference();
     }

@@ -117,14 +117,12 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
     }
   }
 
-  /** Reads the tables of a saved snapshot, which are hard links to files of any age. */
-  public void verifySnapshot(Path snapshotDirectory) throws IOException {
-    DurableFiles.listDirectory(snapshotDirectory).stream()
-        .filter(file -> file.toString().endsWith(".sst"))
-        .forEach(database::verifyTable);
+  /** Reads all of a saved snapshot, whose files are links to, or copies of, files of any age. */
+  public void verifySnapshot(Path snapshotDirectory, long minAppliedIndex) {
+    database.verifyCheckpoint(snapshotDirectory, minAppliedIndex);
   }
 
-  /** Describes corrupt data that was read since the store was opened or loaded from a snapshot. */
+  /** Describes a read that has failed since the store was opened or loaded from a snapshot. */
   public Optional<String> findCorruption() {
     return database.findCorruption();
   }
@@ -191,7 +189,7 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
       }
       current.getRocksDb().write(WRITE_OPTIONS, batch);
     } catch (RocksDBException e) {
-      throw current.recordFailure("writing log index " + appliedIndex + " to " + directory, e);
+      throw current.recordWriteFailure("writing log index " + appliedIndex + " to " + directory, e);
     } finally {
       current.releaseReference();
     }

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.store;
 
+import java.util.Arrays;
 import static io.wimbrel.metadata.store.ReadPurpose.CLIENT;
 import static io.wimbrel.metadata.store.ReadPurpose.REPAIR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -161,7 +162,7 @@ class MetadataStoreTest {
       batch.putValue(corruptKey, "original".getBytes(UTF_8));
       batch.commitBatch(2);
       store.saveSnapshot(snapshot);
-      store.verifySnapshot(snapshot);
+      store.verifySnapshot(snapshot, 2);
     }
     for (Path file : DurableFiles.listDirectory(snapshot)) {
       Files.writeString(
@@ -176,11 +177,32 @@ class MetadataStoreTest {
                   case "get" -> store.getValue(CLIENT, corruptKey);
                   case "multi-get" -> store.getValues(CLIENT, List.of(KEY, corruptKey));
                   case "scan" -> store.scanForward(CLIENT, new byte[0], KEY, (_, _) -> true);
-                  default -> store.verifySnapshot(snapshot);
+                  default -> store.verifySnapshot(snapshot, 2);
                 }
               })
           .isInstanceOf(StoreException.class);
       assertThat(store.findCorruption()).get().asString().contains(".sst");
+    }
+  }
+
+  @Test
+  void verificationChangesNoFileAndReportsDamagedManifest() throws IOException {
+    Path snapshot = saveSnapshot("value", 7);
+    List<Path> files = DurableFiles.listDirectory(snapshot);
+    Path manifest = files.stream().filter(file -> file.toString().contains("MANIFEST")).findFirst().orElseThrow();
+    byte[] content = Files.readAllBytes(manifest);
+    byte[] flipped = content.clone();
+    flipped[content.length / 2] ^= 1;
+    try (var store = openStore()) {
+      store.verifySnapshot(snapshot, 7);
+      assertThat(DurableFiles.listDirectory(snapshot)).isEqualTo(files);
+      assertThatThrownBy(() -> store.verifySnapshot(snapshot, 8)).hasMessageContaining("ends before log index 8");
+
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, content.length / 2))) {
+        Files.write(manifest, damaged);
+        assertThatThrownBy(() -> store.verifySnapshot(snapshot, 7)).isInstanceOf(StoreException.class);
+      }
+      assertThat(store.findCorruption()).isPresent();
     }
   }
 
