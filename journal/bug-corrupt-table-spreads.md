@@ -14,13 +14,14 @@ The store remembers a failed read. The sender of a snapshot verifies it: a backu
 
 ## Mistakes in the first fix
 
-The tester of this fix (a model) saw the first case end with 3 failed GETs and a new leader after 2 s, and found these by reading.
+The tester of this fix (a model) saw the first case end with 3 failed GETs and a new leader after 2 s, and found these.
 
 - A corrupt replica sent no snapshot even if it was the only copy, as after a recovery or the restore of an earlier backup. The shard then never started. It now sends one if no intact voter can take over, and a recovery prefers an intact survivor among equally advanced ones.
-- Only tables were verified, but a snapshot also copies the manifest.
+- Only tables were verified, but a snapshot also copies the manifest. With one damaged byte there, backup and restore succeeded, and none of 200 files was readable.
 - An unreadable sector did not count as damage. That correction has no test.
+- A corrupt replica stopped although the old half of a joint configuration needed it. It now stops only while an intact voter leads without it (`GroupSurveyTest`, which failed without that).
 
-The test of the first showed a fourth: the corrupt replica stopped in favour of voters that could not be elected yet.
+The test of the first showed another: the corrupt replica stopped in favour of voters that could not be elected yet.
 
 ## Rejected
 

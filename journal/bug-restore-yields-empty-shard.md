@@ -11,7 +11,7 @@ A group that is not placed on the restored node starts with four voters: three e
 ## Fix
 
 - Replicas whose logs are all empty suspend no voter.
-- A replica deletes itself after a move only once it has opened its log, and only if the new leader's term reaches that log's. Otherwise a recovered replica outside the placement was deleted too, if the other voters had gone on without the recovery.
+- A replica deletes itself after a move only once it has opened its log, and only if the new leader's term reaches that log's. Otherwise a recovered replica outside the placement was deleted too, if the other voters had gone on without the recovery. The tester of this fix (a model) read that a failed replica reports no log; its fence now counts too, without a test.
 
 ## Cost
 

@@ -123,7 +123,12 @@ public final class GroupRecovery {
         .anyMatch(replica -> replica.getPhase() == Phase.STARTING)) {
       return new Result(groupIndex, Outcome.REPLICA_STARTING, "");
     }
-    ReplicaStatus survivor = ReplicaStatuses.findMostAdvanced(replicas.stream().sorted(Comparator.comparing(ReplicaStatus::getStateCorrupt)).toList()).orElse(null);
+    ReplicaStatus survivor =
+        ReplicaStatuses.findMostAdvanced(
+                replicas.stream()
+                    .sorted(Comparator.comparing(ReplicaStatus::getStateCorrupt))
+                    .toList())
+            .orElse(null);
     if (survivor == null) {
       return new Result(groupIndex, Outcome.NO_SURVIVOR, "");
     }

@@ -105,13 +105,21 @@ record GroupSurvey(
     return replicas.values().stream()
         .filter(replica ->
             replica.getPhase() == ReplicaStatus.Phase.ACTIVE
-                && !replica.getStateCorrupt() && StartupRules.reachesFence(replica.getFence(), replica.getLastPosition())
+                && !replica.getStateCorrupt()
+                && StartupRules.reachesFence(replica.getFence(), replica.getLastPosition())
                 && voterIds.contains(replica.getReplicaId()))
         .toList();
   }
 
+  /** Returns whether an intact voter leads, and needs no corrupt one in any configuration. */
   boolean hasIntactMajority() {
-    return 2 * listIntactVoters().size() > listVoterIds().size();
+    List<String> intactIds = listIntactVoters().stream().map(ReplicaStatus::getReplicaId).toList();
+    return findLeader()
+        .filter(leader -> intactIds.contains(leader.getReplicaId()))
+        .filter(leader ->
+            ReplicaStatuses.listConfigurations(leader).stream()
+                .allMatch(ids -> 2 * ids.stream().filter(intactIds::contains).count() > ids.size()))
+        .isPresent();
   }
 
   private List<String> listVoterIds() {

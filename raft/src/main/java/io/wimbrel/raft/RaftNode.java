@@ -1,6 +1,5 @@
 package io.wimbrel.raft;
 
-import java.util.Optional;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -221,7 +221,8 @@ final class RaftNode<R> {
   void transferToIntactVoter(List<ReplicaStatus> intactVoters) {
     Optional<ReplicaStatus> successor =
         ReplicaStatuses.findMostAdvanced(intactVoters)
-            .filter(voter -> voter.getLastPosition().getIndex() >= logManager.getFirstLogIndex() - 1);
+            .filter(
+                voter -> voter.getLastPosition().getIndex() >= logManager.getFirstLogIndex() - 1);
     corruptTransferAllowed = successor.isEmpty();
     if (successor.isPresent() && isLeader()) {
       transferLeadership(successor.get().getReplicaId());
@@ -288,7 +289,9 @@ final class RaftNode<R> {
 
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
-    if (request instanceof GetFileRequest file && !corruptTransferAllowed && !verifier.awaitVerification(file.getReaderId())) {
+    if (request instanceof GetFileRequest file
+        && !corruptTransferAllowed
+        && !verifier.awaitVerification(file.getReaderId())) {
       // The receiver repeats a request without limit after EAGAIN.
       responder.accept(
           RaftMessages.createError("the snapshot is being verified").toBuilder()

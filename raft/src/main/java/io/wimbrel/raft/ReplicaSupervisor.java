@@ -260,8 +260,8 @@ final class ReplicaSupervisor<R> {
   }
 
   /**
-   * Returns whether the placed replicas supersede this one. A log of a later term than theirs was
-   * rebuilt without them, which a replica knows only once it has opened that log.
+   * Returns whether the placed replicas supersede this one. A log or fence of a later term than
+   * theirs comes from a rebuild without them, so a starting replica opens its log first.
    */
   private boolean hasGroupMoved() {
     List<Endpoint> placement = group.getPlacement();
@@ -274,7 +274,9 @@ final class ReplicaSupervisor<R> {
             .queryPlacedNodes(placement)
             .filter(survey -> StartupRules.isPlacementComplete(survey, placement))
             .flatMap(GroupSurvey::findLeader)
-            .filter(leader -> leader.getTerm() >= status.getLastPosition().getTerm())
+            .filter(leader ->
+                leader.getTerm()
+                    >= StartupRules.computeFence(List.of(status)).getPosition().getTerm())
             .isPresent();
   }
 

@@ -7,7 +7,6 @@ import com.google.common.cache.LoadingCache;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -166,7 +166,9 @@ class RaftRuntimeTest extends GroupTestBase {
             .hasMessageContaining("injected corruption"));
     group.configureNodes(1, 2);
     group.awaitVoters();
-    assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.FAILED);
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(0).getStatus().getPhase()).isEqualTo(Phase.FAILED));
+    group.stopNodes(0);
 
     group.getMember(1).state().corruptionFound = true;
     group.awaitAlert(1, "metadata_replica_failed");

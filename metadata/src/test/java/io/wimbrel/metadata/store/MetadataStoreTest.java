@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.store;
 
-import java.util.Arrays;
 import static io.wimbrel.metadata.store.ReadPurpose.CLIENT;
 import static io.wimbrel.metadata.store.ReadPurpose.REPAIR;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -189,18 +189,24 @@ class MetadataStoreTest {
   void verificationChangesNoFileAndReportsDamagedManifest() throws IOException {
     Path snapshot = saveSnapshot("value", 7);
     List<Path> files = DurableFiles.listDirectory(snapshot);
-    Path manifest = files.stream().filter(file -> file.toString().contains("MANIFEST")).findFirst().orElseThrow();
+    Path manifest =
+        files.stream()
+            .filter(file -> file.toString().contains("MANIFEST"))
+            .findFirst()
+            .orElseThrow();
     byte[] content = Files.readAllBytes(manifest);
     byte[] flipped = content.clone();
     flipped[content.length / 2] ^= 1;
     try (var store = openStore()) {
       store.verifySnapshot(snapshot, 7);
       assertThat(DurableFiles.listDirectory(snapshot)).isEqualTo(files);
-      assertThatThrownBy(() -> store.verifySnapshot(snapshot, 8)).hasMessageContaining("ends before log index 8");
+      assertThatThrownBy(() -> store.verifySnapshot(snapshot, 8))
+          .hasMessageContaining("ends before log index 8");
 
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, content.length / 2))) {
         Files.write(manifest, damaged);
-        assertThatThrownBy(() -> store.verifySnapshot(snapshot, 7)).isInstanceOf(StoreException.class);
+        assertThatThrownBy(() -> store.verifySnapshot(snapshot, 7))
+            .isInstanceOf(StoreException.class);
       }
       assertThat(store.findCorruption()).isPresent();
     }
