@@ -6,4 +6,4 @@ Raised by a review of the manual (a model). This verdict is from reading `Failur
 
 Chunks that are known to be degraded are still repaired, in order. Only a new outage stays undetected, and `status` then says `unknown`. The brief orders chunks by what the scheduler knows, so no promise is broken.
 
-A lone observer cannot tell a host's outage from its own partition. Audits did trust one, and [quarantined 17 healthy hosts](bug-one-node-quarantines-hosts.md).
+A lone observer cannot tell a host's outage from its own partition. Audits did trust one, and [quarantined 17 healthy hosts](bug-partitioned-node-quarantines-hosts.md).
