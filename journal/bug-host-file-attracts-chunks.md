@@ -30,4 +30,4 @@ Large or empty hosts fill at most twice as fast as the median host, so small hos
 
 ## Tests
 
-`PlacementTest.boundsTheWeightOfHostsThatClaimAHugeCapacity` and `boundsThePiecesAtOneAddressWhateverItsHostsClaim` failed without the fix, and so did `MultiAddressPlacementTest`. `HostRemovalIT` covers the import.
+`PlacementTest.boundsTheWeightOfHostsThatClaimAHugeCapacity` and `boundsThePiecesAtOneAddressWhateverItsHostsClaim` failed without the fix, and so did `MultiAddressPlacementTest`. `HostRemovalIT` covers the import. On real processes, a list of one machine with 30 labels was imported without that check, and refused with it.

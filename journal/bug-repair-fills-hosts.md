@@ -16,7 +16,9 @@ Uploads stop at 5% free, and repair at 0%, even for chunks that are already safe
 
 ## Options
 
-None was built.
+Only the first was built, as a check in the host. The expected-failure test then passed, but a host that uploads had filled refused the next routine repair, so the change was dropped. It would break the documented rule that a host below 5% free refuses uploads and not repairs.
+
+Every option has that cost in some measure. Once repair needs more space than remains, each byte left for uploads is redundancy withheld from saved files, and uploads still stop when their share is used.
 
 | Option | Assessment |
 | --- | --- |

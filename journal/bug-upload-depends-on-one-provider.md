@@ -32,4 +32,4 @@ Uploads stop while fewer than 10 hosts outside the largest provider work, and ar
 
 ## Tests
 
-In `UploadSpreadTest`, `rejectsAChunkThatDependsOnOneProvider`, `rejectsSuchAChunkWhileTheFailingHostsCountAsOnline` and `waitsForSlowProviders` failed without the fix.
+In `UploadSpreadTest`, `rejectsAChunkThatDependsOnOneProvider`, `rejectsSuchAChunkWhileTheFailingHostsCountAsOnline` and `waitsForSlowProviders` failed without the fix. With it, the same uploads got 503 on real processes.
