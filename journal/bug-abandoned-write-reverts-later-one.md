@@ -1,6 +1,6 @@
 # An abandoned write reverted a later, acknowledged one
 
-Status: fixed
+Status: fixed, within the limits below
 
 ## Symptom
 
@@ -16,10 +16,12 @@ The check now also runs once a body has been read, and before the commit of a PU
 
 The first version checked only requests of 10 s, and its rerun still failed. That script left room for the PUT, which was presumably only slow, on a cold gateway.
 
+The second version checked once, before the commit. The tester of the gateway fixes (a model) cut a gateway off for 15 s, and the commit's retries then reverted or deleted 6 of 6 newer versions. The check now repeats every second of a commit, and ends its retries.
+
 ## Cost and limits
 
-A client that half-closes a long write waits one more second. With HTTP/1.0, which proxies use and which cannot be probed, that write fails; the tester of the gateway fixes (a model) found that it was still committed. A write can still take effect after its client has given up: if it is younger than 1 s, if it had been half-closed for all four probes, if it is a copy that is already sending keep-alives, if its commit has begun, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
+A commit takes one more thread handoff. A client that half-closes a long write waits one more second. With HTTP/1.0, which proxies use and which cannot be probed, that write fails; the tester of the gateway fixes (a model) found that it was still committed. A write can still take effect after its client has given up: if it is younger than 1 s, if it had been half-closed for all four probes, if it is a copy that is already sending keep-alives, if an attempt to commit it has already been sent, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
 
 ## Test
 
-`SlowRequestTest.commitsDelayedUploadOnlyIfItsClientStillWaits` failed without the fix, for the closed connection.
+`SlowRequestTest.commitsDelayedUploadOnlyIfItsClientStillWaits` failed without the fix, for the closed connection. So did `cancelsDelayedCommitWhenItsClientDisconnects`.

@@ -1,5 +1,6 @@
 package io.wimbrel.gateway;
 
+import io.grpc.MethodDescriptor;
 import io.micrometer.core.instrument.Gauge;
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.gateway.api.S3Handler;
@@ -7,6 +8,7 @@ import io.wimbrel.gateway.auth.ClusterSubscriberDirectory;
 import io.wimbrel.gateway.storage.EpochHolds;
 import io.wimbrel.gateway.storage.ObjectStore;
 import io.wimbrel.gateway.storage.ReadRetryPolicy;
+import io.wimbrel.gateway.storage.ShardCaller;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
@@ -15,6 +17,7 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Node;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.transfer.Transfers;
 import java.nio.file.Path;
@@ -26,6 +29,19 @@ import org.jspecify.annotations.Nullable;
 /** The gateway role: serves S3, over TLS unless it is on loopback without s3_certificate_file. */
 public final class GatewayNode implements Node {
   private final ResourceStack resources = new ResourceStack();
+
+  private record RemoteShards(MetadataClient metadata) implements ShardCaller {
+    @Override
+    public <Q, R> R callShard(int shardId, MethodDescriptor<Q, R> method, Q request) {
+      return metadata.awaitShardCall(shardId, method, request);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> startCall(
+        int shardId, MethodDescriptor<Q, R> method, Q request) {
+      return metadata.callShard(shardId, method, request);
+    }
+  }
 
   private GatewayNode() {}
 
@@ -74,7 +90,7 @@ public final class GatewayNode implements Node {
     var handler =
         new S3Handler(
             subscribers,
-            context.metadata()::awaitShardCall,
+            new RemoteShards(context.metadata()),
             store,
             GatewayLimits.DEFAULT,
             context.metrics());

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A single-replica model of NamespaceService. */
@@ -81,6 +82,16 @@ final class InMemoryNamespace implements ShardCaller {
 
   synchronized int getOpenUploadCount() {
     return uploads.size();
+  }
+
+  /** A call that is cancelled during requestInterceptor has no effect, like an unsent retry. */
+  @Override
+  @SuppressWarnings("unchecked")
+  public <Q, R> CompletableFuture<R> startCall(
+      int shardId, MethodDescriptor<Q, R> method, Q message) {
+    return CompletableFuture.runAsync(
+            () -> requestInterceptor.accept(message), Thread::startVirtualThread)
+        .thenApply(_ -> (R) answerCall(method.getBareMethodName(), message));
   }
 
   @Override

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
+import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EpochLease;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -122,6 +123,32 @@ class SlowRequestTest {
 
     await().atMost(TIMEOUT).until(() -> activeRequests.value() == 0);
     assertThat(gateway.getContent("key")).hasSize(halfClosed ? 1 : 2);
+  }
+
+  @Test
+  void cancelsDelayedCommitWhenItsClientDisconnects() throws IOException {
+    gateway.putObject("key", new byte[1]);
+    var commitStarted = new CompletableFuture<Void>();
+    var shardReachable = new CompletableFuture<Void>();
+    gateway.namespace.requestInterceptor =
+        message -> {
+          if (message instanceof DeleteFilesRequest) {
+            commitStarted.complete(null);
+            shardReachable.join();
+          }
+        };
+    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+
+    try {
+      try (var _ = new RawRequest(gateway.endpoint, "DELETE", BUCKET, "key", Map.of())) {
+        assertThat(commitStarted).succeedsWithin(TIMEOUT);
+      }
+      await().atMost(TIMEOUT).until(() -> activeRequests.value() == 0);
+    } finally {
+      shardReachable.complete(null);
+    }
+
+    assertThat(gateway.getContent("key")).hasSize(1);
   }
 
   @Test

@@ -18,7 +18,6 @@ final class DeleteOperations {
   private DeleteOperations() {}
 
   static void deleteObject(Exchange exchange) {
-    exchange.requester().connection().verifyConnected();
     exchange.getBucket().deleteFiles(List.of(exchange.getKey()));
     exchange.response().setStatus(204);
   }
@@ -35,7 +34,6 @@ final class DeleteOperations {
 
   /** Reserves the response first, so that SlowDown means that nothing has changed. */
   private static Exchange.ReservedDocument deleteBatch(Exchange exchange, Batch batch) {
-    exchange.requester().connection().verifyConnected();
     XmlWriter document = XmlWriter.startDocument("DeleteResult");
     if (!batch.quiet()) {
       batch

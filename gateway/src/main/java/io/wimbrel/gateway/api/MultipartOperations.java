@@ -100,7 +100,6 @@ final class MultipartOperations {
       UploadInfo upload = fetchDeclaredParts(exchange, declaredParts);
       List<PartInfo> parts = upload.getPartsList();
       FileInfo file = PartAssembly.createFileInfo(exchange.request(), upload, parts);
-      exchange.requester().connection().verifyConnected();
       bucket.completeUpload(exchange.getUploadId(), parts, file, condition);
       return file;
     } catch (GatewayException e) {

@@ -80,7 +80,8 @@ public final class S3Handler extends Handler.Abstract {
           authenticator.authenticateRequest(request, connection.openRequestBody());
       Operation operation = Operation.routeRequest(request);
       operationName = operation.name();
-      var bucket = new Bucket(shards, epochs, caller.subscriber(), authenticator::checkKey);
+      var bucket =
+          new Bucket(shards, epochs, caller.subscriber(), authenticator::checkKey, connection);
       authorizer.checkOperation(operation, bucket, request.address().bucket());
       SupportedHeaders.checkHeaders(operation, request);
       if (operation.reportsEncryption()) {

@@ -161,7 +161,6 @@ final class WriteOperations {
             .clearAttributes()
             .putAllAttributes(attributes)
             .build();
-    exchange.requester().connection().verifyConnected();
     exchange.getBucket().updateAttributes(source, file);
     sendCopyResult(exchange, "CopyObjectResult", file);
   }

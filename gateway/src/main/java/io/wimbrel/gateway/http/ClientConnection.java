@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
@@ -162,20 +163,40 @@ public final class ClientConnection {
       } catch (IOException _) {
         throw createDisconnectException();
       }
-      Rpcs.await(
-          future
-              .thenApply(_ -> true)
-              .completeOnTimeout(false, DISCONNECT_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+      awaitCheckInterval(future);
       checkConnected(true);
     }
     return Rpcs.await(future);
   }
 
   /**
-   * Throws if the client of a late request has left. Call it before a commit, which could otherwise
+   * Starts a commit and waits for it, but cancels it once the client has left. It could otherwise
    * revert what that client has written since its timeout.
    */
-  public void verifyConnected() {
+  public <T> T commitWhileConnected(Supplier<CompletableFuture<T>> starter) {
+    verifyConnected();
+    CompletableFuture<T> commit = starter.get();
+    try {
+      while (!awaitCheckInterval(commit)) {
+        verifyConnected();
+      }
+    } catch (GatewayException _) {
+      commit.cancel(false);
+      throw S3Error.SERVICE_UNAVAILABLE.createException(
+          "client closed the connection during the commit, whose outcome is unknown");
+    }
+    return Rpcs.await(commit);
+  }
+
+  /** Returns whether future has succeeded within DISCONNECT_CHECK_INTERVAL. Throws its failure. */
+  private static boolean awaitCheckInterval(CompletableFuture<?> future) {
+    return Rpcs.await(
+        future
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, DISCONNECT_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  private void verifyConnected() {
     if (!response.isCommitted() && hasInputEnded()) {
       if (!acceptsProbes()) {
         throw createDisconnectException();

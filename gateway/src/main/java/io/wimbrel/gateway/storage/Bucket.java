@@ -3,6 +3,7 @@ package io.wimbrel.gateway.storage;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.GatewayException;
 import io.wimbrel.gateway.http.PercentEncoding;
 import io.wimbrel.gateway.http.S3Error;
@@ -34,12 +35,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
   private final ShardCaller shards;
   private final WriteEpochCache epochs;
   private final Subscriber subscriber;
+  private final ClientConnection connection;
   private final Consumer<Subscriber> keyCheck;
 
   /**
@@ -50,7 +53,9 @@ public final class Bucket {
       ShardCaller shards,
       WriteEpochCache epochs,
       Subscriber subscriber,
-      Consumer<Subscriber> keyCheck) {
+      Consumer<Subscriber> keyCheck,
+      ClientConnection connection) {
+    this.connection = connection;
     this.epochs = epochs;
     this.keyCheck = keyCheck;
     this.shards = shards;
@@ -102,7 +107,7 @@ public final class Bucket {
 
   void putFile(NewFile file) {
     String rejection =
-        callShard(
+        commitWrite(
                 NamespaceServiceGrpc.getPutFilesMethod(),
                 PutFilesRequest.newBuilder().setHeader(createWriteHeader()).addFiles(file).build())
             .getErrors(0);
@@ -113,7 +118,7 @@ public final class Bucket {
 
   /** Stores the attributes and modification time of file, if the key still holds source. */
   public void updateAttributes(FileInfo source, FileInfo file) {
-    callShard(
+    commitWrite(
         NamespaceServiceGrpc.getUpdateAttributesMethod(),
         UpdateAttributesRequest.newBuilder()
             .setHeader(createWriteHeader())
@@ -123,7 +128,7 @@ public final class Bucket {
   }
 
   public void deleteFiles(List<String> keys) {
-    callShard(
+    commitWrite(
         NamespaceServiceGrpc.getDeleteFilesMethod(),
         DeleteFilesRequest.newBuilder().setHeader(createWriteHeader()).addAllKeys(keys).build());
   }
@@ -172,14 +177,17 @@ public final class Bucket {
   }
 
   void appendChunks(String key, String uploadId, AppendChunksRequest.Builder request) {
-    callShard(
-        NamespaceServiceGrpc.getAppendChunksMethod(),
-        request.setUpload(createUploadRequest(key, uploadId)).build());
+    request.setUpload(createUploadRequest(key, uploadId));
+    if (request.hasCompletedPart()) {
+      commitWrite(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
+    } else {
+      callShard(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
+    }
   }
 
   public void completeUpload(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
-    callShard(
+    commitWrite(
         NamespaceServiceGrpc.getCompleteUploadMethod(),
         CompleteUploadRequest.newBuilder()
             .setUpload(createUploadRequest(file.getKey(), uploadId))
@@ -228,8 +236,18 @@ public final class Bucket {
   }
 
   private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
+    return translateRejection(() -> shards.callShard(getShardId(), method, request));
+  }
+
+  /** Sends a write that replaces or deletes data. Call it on the request's thread. */
+  private <Q, R> R commitWrite(MethodDescriptor<Q, R> method, Q request) {
+    return translateRejection(() ->
+        connection.commitWhileConnected(() -> shards.startCall(getShardId(), method, request)));
+  }
+
+  private static <R> R translateRejection(Supplier<R> call) {
     try {
-      return shards.callShard(getShardId(), method, request);
+      return call.get();
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
         throw parseRejection(String.valueOf(e.getStatus().getDescription()));

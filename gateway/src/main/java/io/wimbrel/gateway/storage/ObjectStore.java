@@ -196,7 +196,6 @@ public final class ObjectStore {
     try (var pipeline =
         new WritePipeline(uploads, budget, requester, payload, target::appendChunks)) {
       WritePipeline.Result result = pipeline.storePayload();
-      requester.connection().verifyConnected();
       var stored =
           new StoredPayload(
               length,

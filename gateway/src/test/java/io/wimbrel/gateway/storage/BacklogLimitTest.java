@@ -34,7 +34,8 @@ class BacklogLimitTest {
             new MemoryBudget.Grouping(
                 Requester::download, 3, () -> new BacklogLimit(TRANSFER_BYTES, clock)));
     var requester =
-        new Requester(new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}), null, true);
+        new Requester(
+            new Bucket(null, null, Subscriber.getDefaultInstance(), _ -> {}, null), null, true);
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (int index = 0; index < 1000; index++) {
       var transfer = new CompletableFuture<Boolean>();

@@ -18,7 +18,8 @@ class MemoryBudgetTest {
     List<String> grantedNames = new ArrayList<>();
     Deque<CompletableFuture<Boolean>> running = new ArrayDeque<>();
     for (String name : List.of("a", "a", "a", "a", "b", "b", "c")) {
-      var bucket = new Bucket(null, null, Subscriber.newBuilder().setName(name).build(), _ -> {});
+      var bucket =
+          new Bucket(null, null, Subscriber.newBuilder().setName(name).build(), _ -> {}, null);
       var lifetime = new CompletableFuture<Boolean>();
       var _ =
           budget
