@@ -2,7 +2,7 @@
 
 Status: open
 
-An avoidable part is fixed. Found by a developer (a model); the runs are in [sustained operation](sustained-operation.md). With 2.8 of 200 hosts failing for good each second, two cores completed 350 to 1,000 of the 4,400 repairs per second that were needed, and chunks were lost.
+One avoidable cause is fixed, and others may remain. Found by a developer (a model); the runs are in [sustained operation](sustained-operation.md). With 2.8 of 200 hosts failing for good each second, two cores completed 350 to 1,000 of the 4,400 repairs per second that were needed, and chunks were lost.
 
 ## Method
 
@@ -26,6 +26,12 @@ Wrong guesses:
 - **Holds and discarded queues.** No sample had a blocked chunk, and over 70 repairs ran in every sample with losses.
 - **Too many repairs in progress.** A third as many shortened a repair from 14 to 5 s, but 266 and 298 of 700 chunks were lost within 210 s. That change was dropped.
 - **Stopping at safety wastes downloads.** Here uploads are the limit: the reference lost 211 to 238 with it, and 244 to 286 without.
+
+## On real processes
+
+One scenario ran that churn for 200 s after the fix, with 700 chunks of 32 KiB pieces and two workers of 17 Mbit/s, at a load average of about 55. **It lost 350 chunks, more than the simulation or the reference.** It kept `priority_order`, made 2.3 reads per repair, and stored 84 to 112 pieces per second once chunks were at risk. A third of its traffic was wasted, protocol overhead included, and 331 of 1,599 grants failed; the causes of that difference were not separated. One granted chunk had no commit for 74 s, which violated `no_stall`; it probably waited behind worse chunks on its worker's link.
+
+That scenario was not run without the fix, and the original one on two cores was not repeated.
 
 ## What no fix can change
 

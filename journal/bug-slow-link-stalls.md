@@ -41,6 +41,7 @@ The unchanged scenarios, on a shared 8-core machine:
 | | With the fix | About 55 | 16.25 | Passed |
 | `4005` | fefca08a | 45 to 115 | 27.5 | Passed |
 | | With the fix | 45 to 90 | 36.5 | Violated `no_stall` |
+| | With the fix, and later ones of downloads and gateways | 65 to 90 | 12.25 | Passed |
 
 In that violation, no repair began for the first 14 s, because the scheduler lost its lease and was then killed. The first download took 12 s, and the first upload 8.5 s.
 
