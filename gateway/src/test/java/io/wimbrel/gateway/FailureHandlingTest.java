@@ -6,6 +6,7 @@ import static io.wimbrel.gateway.GatewayFixture.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.wimbrel.protocol.v1.GetFileRequest;
 import io.wimbrel.transfer.TransferException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -153,6 +154,29 @@ class FailureHandlingTest {
         };
 
     assertThat(gateway.getContent("key")).isEqualTo(createContent(200));
+  }
+
+  @Test
+  void copiesNewVersionWhenOldOneDisappearsBeforeItIsLocated() throws Exception {
+    try (var small = new GatewayFixture(1000, 1 << 20, null)) {
+      small.putObject("key", createContent(9000));
+      var lookupCount = new AtomicInteger();
+      small.namespace.requestInterceptor =
+          request -> {
+            if (request instanceof GetFileRequest && lookupCount.incrementAndGet() == 2) {
+              small.putObject("key", createContent(200));
+            }
+          };
+
+      small.client.copyObject(request ->
+          request
+              .sourceBucket(BUCKET)
+              .sourceKey("key")
+              .destinationBucket(BUCKET)
+              .destinationKey("copy"));
+
+      assertThat(small.getContent("copy")).isEqualTo(createContent(200));
+    }
   }
 
   @ParameterizedTest

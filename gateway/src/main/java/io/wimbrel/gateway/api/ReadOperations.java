@@ -8,7 +8,6 @@ import io.wimbrel.gateway.http.S3Request;
 import io.wimbrel.gateway.http.S3Response;
 import io.wimbrel.gateway.http.XmlWriter;
 import io.wimbrel.gateway.storage.ReadPipeline;
-import io.wimbrel.gateway.storage.VersionChangedException;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.GetFileResponse;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import org.eclipse.jetty.http.DateGenerator;
 
 /** GetObject, HeadObject and GetObjectTagging. */
 final class ReadOperations {
-  private static final int MAX_VERSION_ATTEMPTS = 5;
   private static final ByteRange UNBOUNDED_RANGE = new ByteRange(0, Long.MAX_VALUE);
 
   private final GatewayMetrics metrics;
@@ -26,18 +24,8 @@ final class ReadOperations {
     this.metrics = metrics;
   }
 
-  /** Restarts on the new version after an overwrite, but only while nothing has been sent. */
   void getObject(Exchange exchange) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        sendCurrentVersion(exchange);
-        return;
-      } catch (VersionChangedException e) {
-        if (attempt == MAX_VERSION_ATTEMPTS || !exchange.response().canSendError()) {
-          throw e;
-        }
-      }
-    }
+    VersionRetry.runAttempts(exchange, this::sendCurrentVersion);
   }
 
   void headObject(Exchange exchange) {

@@ -142,9 +142,9 @@ public final class S3Handler extends Handler.Abstract {
       case GET_OBJECT_TAGGING -> reads.getTagging(exchange);
       case GET_OBJECT_ATTRIBUTES -> AttributeOperations.getAttributes(exchange);
       case PUT_OBJECT -> writes.putObject(exchange);
-      case COPY_OBJECT -> writes.copyObject(exchange);
+      case COPY_OBJECT -> VersionRetry.runAttempts(exchange, writes::copyObject);
       case UPLOAD_PART -> writes.uploadPart(exchange);
-      case UPLOAD_PART_COPY -> writes.copyPart(exchange);
+      case UPLOAD_PART_COPY -> VersionRetry.runAttempts(exchange, writes::copyPart);
       case DELETE_OBJECT -> DeleteOperations.deleteObject(exchange);
       case DELETE_OBJECTS -> DeleteOperations.deleteObjects(exchange);
       case CREATE_MULTIPART_UPLOAD -> MultipartOperations.createUpload(exchange);
