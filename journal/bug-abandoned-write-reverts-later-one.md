@@ -16,7 +16,7 @@ The check now also runs once a body has been read, and before the commit of a PU
 
 The first version checked only requests of 10 s, and its rerun still failed. That script left room for the PUT, which was presumably only slow, on a cold gateway.
 
-The second version checked once, before the commit. The tester of the gateway fixes (a model) cut a gateway off for 15 s, and the commit's retries then reverted or deleted 6 of 6 newer versions. The check now repeats every second of a commit, and ends its retries.
+The second version checked once, before the commit. The tester of the gateway fixes (a model) cut a gateway off for 15 s, and the commit's retries then reverted or deleted 6 of 6 newer versions. The check now repeats every second of a commit, and ends its retries. A rerun of that case kept all 6, and one of the tester's 15 cases of waiting for memory kept all of those.
 
 ## Cost and limits
 
