@@ -20,6 +20,8 @@ A whole visit from every node was rejected: five nodes would take 55 kB/s of eac
 
 The same tester suspected another visit that never happened: the auditor forgot a removed host, so one that was imported again counted as new. It now keeps that state.
 
+A tester of this fix (a model) found a third by reading. Pieces marked unreadable were drawn and then discarded, so a host that had once lost its pieces got almost no reads of its new ones. They are now excluded before the draw. `drawsSamplesOnlyFromPiecesThatAreNotMarkedUnreadable` failed without that.
+
 ## Cost
 
 One message of a few bytes per host, for each shard, node and round. Until the cluster reaches feature level 3, every node does make a whole visit.

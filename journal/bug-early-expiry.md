@@ -1,6 +1,6 @@
 # Early expiry deleted a chunk's only pieces, and those of backups and downloads
 
-Status: fixed
+Status: open where stale copies count as kept (expected failure `BackupTrashRetentionTest.countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted`), and otherwise fixed
 
 Found by reviews of the journal and of the code (models). Each case was reproduced with a real shard and real hosts in one process.
 
@@ -21,6 +21,10 @@ Found by reviews of the journal and of the code (models). Each case was reproduc
 Deleting the indexes from 20 without a listing, the first step of the earlier fix, is not safe: space is short when many hosts are gone, and fewer than 10 of the lower indexes may remain. Never deleting needed trash was rejected too: a chunk with 11 pieces would wait for up to two days beside deleted ones with 30. Taking pieces from healthy saved chunks was not built; it frees at most 2 of 30 before they need repair themselves.
 
 On real processes, 45 full hosts held about 140 files. One in 20 was deleted after a backup, 15 hosts were killed, and the backup was restored. Before the fourth fix, 8 files were unreadable; with it, none. The least healthy remaining chunk had 18 pieces before, and 15 with the fix. Each build ran once.
+
+A tester of the fourth fix (a model) found three faults in it by reading. Its pass over all hosts also deleted trash and surplus pieces on hosts with ample space; those are now only listed. And the lowest 15 indexes could depend on one provider; a chunk now keeps 10 outside each, if it had them. `keepsAllTrashOnHostsThatAreNotLowOnSpace` and `keepsAPieceThatTheChunkNeedsWithoutItsLargestProvider` failed without these corrections.
+
+The third is open, and no fix was attempted. A copy that was trashed long before its chunk was deleted counts as kept, but expires before the backups that need the chunk. Six such copies among the lowest 15 indexes lose it. Listings carry no trash times, so a fix needs them, or dry runs with falling ages on every host.
 
 ## Cost
 

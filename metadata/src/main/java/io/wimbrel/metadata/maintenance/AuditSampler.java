@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /**
  * Draws random chunks of each host in one shard. One chunk record supplies a sample to each of its
@@ -64,10 +65,10 @@ final class AuditSampler {
     return pieceEstimates;
   }
 
-  /** Returns 0 only for a host without a piece. */
+  /** Returns 0 only for a host without a readable piece. */
   long estimatePieceCount(int hostId) {
     long estimate = pieceEstimates.getOrDefault(hostId, 0L);
-    return estimate > 0 ? estimate : shard.callLocked(health -> health.countHostPieces(hostId));
+    return estimate > 0 ? estimate : listReadableChunks(hostId).length;
   }
 
   /** Returns up to count distinct pieces of the host that are not already marked unreadable. */
@@ -79,10 +80,23 @@ final class AuditSampler {
             .toArray();
     // A second visit in the same round needs other pieces.
     samplesByHost.remove(hostId);
-    int[] source =
-        candidates.length >= count
-            ? candidates
-            : shard.callLocked(health -> health.listHostChunks(hostId, 0, Integer.MAX_VALUE));
+    List<PieceLocation> pieces =
+        candidates.length >= count ? drawPieces(host, candidates, count) : List.of();
+    return pieces.size() == count ? pieces : drawPieces(host, listReadableChunks(hostId), count);
+  }
+
+  private int[] listReadableChunks(int hostId) {
+    return shard.callLocked(health -> {
+      int[] chunkIndexes = health.listHostChunks(hostId, 0, Integer.MAX_VALUE);
+      int[] readableCounts = health.countReadablePieces(new int[] {hostId}, chunkIndexes);
+      return IntStream.range(0, chunkIndexes.length)
+          .filter(index -> readableCounts[index] > 0)
+          .map(index -> chunkIndexes[index])
+          .toArray();
+    });
+  }
+
+  private List<PieceLocation> drawPieces(HostRecord host, int[] source, int count) {
     int[] chunkIndexes =
         source.length <= count
             ? source

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -51,6 +52,12 @@ final class EarlyExpiry {
     this.shard = shard;
     this.neededTrashListener = neededTrashListener;
     chunks = new ScannedChunks(HostStatusTable.EMPTY, hostCheck, 0);
+  }
+
+  /** A pass only lists the other hosts: they keep their trash and their surplus pieces. */
+  static boolean isLowOnSpace(HostRecord host) {
+    HostSpace space = HostSpace.of(host);
+    return space.isLow() || (host.getStatus().getFull() && space.trashBytes() > 0);
   }
 
   /** No host may be in progress from this call until {@link #finishScan}. */
@@ -113,8 +120,12 @@ final class EarlyExpiry {
       this.report = report;
     }
 
-    /** Deletes and returns the entries that have been in the trash for minAge. */
+    /**
+     * Returns the entries that have been in the trash for minAge, and deletes them if the host is
+     * low on space.
+     */
     List<InventoryEntry> expirePieces(Iterable<InventoryEntry> entries, Duration minAge) {
+      boolean dryRun = !isLowOnSpace(host);
       List<InventoryEntry> expired = new ArrayList<>();
       for (List<InventoryEntry> page : Iterables.partition(entries, REQUEST_ENTRY_COUNT)) {
         InventoryPass.checkLeadership(shard);
@@ -127,15 +138,17 @@ final class EarlyExpiry {
                         shard.getShardId(),
                         page,
                         minAge,
-                        false,
+                        dryRun,
                         HostReconciliation.REQUEST_TIMEOUT))
             .stream()
             .limit(page.size())
             .forEach(expired::add);
       }
-      report.setDeletedPieces(report.getDeletedPieces() + expired.size());
-      report.setDeletedBytes(
-          report.getDeletedBytes() + expired.stream().mapToLong(InventoryEntry::length).sum());
+      if (!dryRun) {
+        report.setDeletedPieces(report.getDeletedPieces() + expired.size());
+        report.setDeletedBytes(
+            report.getDeletedBytes() + expired.stream().mapToLong(InventoryEntry::length).sum());
+      }
       return expired;
     }
   }

@@ -1,6 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -9,14 +12,16 @@ import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.HostException;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -82,11 +87,11 @@ final class ExcessTrashExpiry {
 
   /** Starts the deletions on the hosts of hostIds. Call it after the pass has ended. */
   void startDeletions(Set<Integer> hostIds) {
-    Long2LongOpenHashMap masksByChunkId = computeListedMasks();
+    Map<Long, Integer> lastKeptIndexes =
+        new HashMap<>(Maps.transformValues(collectListedProviders(), this::findLastKeptIndex));
     Predicate<InventoryEntry> isExcess =
         entry ->
-            Long.bitCount(masksByChunkId.get(entry.chunkId()) & ((1L << entry.pieceIndex()) - 1))
-                >= keptPieceCount;
+            entry.pieceIndex() > lastKeptIndexes.getOrDefault(entry.chunkId(), Integer.MAX_VALUE);
     trashByHost.forEach((host, trash) -> {
       List<InventoryEntry> excess = trash.stream().filter(isExcess).toList();
       if (!excess.isEmpty() && hostIds.contains(host.getStatus().getHostId())) {
@@ -95,9 +100,32 @@ final class ExcessTrashExpiry {
     });
   }
 
-  /** A host counts for only its lowest index of a chunk, whatever else it lists. */
-  private Long2LongOpenHashMap computeListedMasks() {
-    var masksByChunkId = new Long2LongOpenHashMap();
+  /** A chunk that can be rebuilt without any one provider keeps enough pieces for that too. */
+  private int findLastKeptIndex(SortedMap<Integer, String> providersByIndex) {
+    boolean spreadRequired = survivesProviderLoss(HashMultiset.create(providersByIndex.values()));
+    Multiset<String> keptProviders = HashMultiset.create();
+    for (Map.Entry<Integer, String> piece : providersByIndex.entrySet()) {
+      keptProviders.add(piece.getValue());
+      if (keptProviders.size() >= keptPieceCount
+          && (!spreadRequired || survivesProviderLoss(keptProviders))) {
+        return piece.getKey();
+      }
+    }
+    return Integer.MAX_VALUE;
+  }
+
+  private boolean survivesProviderLoss(Multiset<String> providers) {
+    return providers.entrySet().stream()
+        .allMatch(
+            provider -> providers.size() - provider.getCount() >= context.config().dataPieces());
+  }
+
+  /**
+   * Returns the providers by chunk id and piece index. A host counts for only its lowest index of a
+   * chunk, whatever else it lists.
+   */
+  private Map<Long, SortedMap<Integer, String>> collectListedProviders() {
+    Map<Long, SortedMap<Integer, String>> providersByChunkId = new HashMap<>();
     HostStatusTable statuses = shard.getHostTable();
     trashByHost.forEach((host, trash) -> {
       HostStatus status = statuses.getStatus(host.getStatus().getHostId());
@@ -105,13 +133,14 @@ final class ExcessTrashExpiry {
         var chunkIds = new LongOpenHashSet();
         for (InventoryEntry entry : trash) {
           if (chunkIds.add(entry.chunkId())) {
-            masksByChunkId.put(
-                entry.chunkId(), masksByChunkId.get(entry.chunkId()) | (1L << entry.pieceIndex()));
+            providersByChunkId
+                .computeIfAbsent(entry.chunkId(), _ -> new TreeMap<>())
+                .put(entry.pieceIndex(), host.getProvider());
           }
         }
       }
     });
-    return masksByChunkId;
+    return providersByChunkId;
   }
 
   private void deletePieces(HostRecord host, List<InventoryEntry> entries) {

@@ -200,8 +200,7 @@ final class SpaceReclamation {
     Set<Integer> lowHostIds = new HashSet<>();
     for (HostRecord host : context.cluster().listReachableHosts()) {
       HostSpace space = HostSpace.of(host);
-      boolean blockedByTrash = host.getStatus().getFull() && space.trashBytes() > 0;
-      if (!space.isLow() && !blockedByTrash) {
+      if (!EarlyExpiry.isLowOnSpace(host)) {
         continue;
       }
       int hostId = host.getStatus().getHostId();

@@ -2,6 +2,8 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four files were deleted after a backup. A full host holds piece 0 of chunk 1, piece 1 of chunk 2,
@@ -120,6 +123,61 @@ class BackupTrashRetentionTest {
     assertNoTrashIsDeleted();
   }
 
+  @Test
+  void keepsAllTrashOnHostsThatAreNotLowOnSpace() {
+    fixture.updateHost(HostChange.newBuilder().setHostId(5).setFull(false).build());
+    fixture.publishSpace(5);
+    fixture.oldestBackupAge = Optional.empty();
+    fixture.stallRequests("expirePieces", SMALL_HOST_ID);
+    addChunkAtRiskToOtherShard();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+
+    assertThat(listTrashedChunkIds(5)).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void keepsAPieceThatTheChunkNeedsWithoutItsLargestProvider() {
+    fixture.setProvider("shared", 5, 6);
+    fixture.setProvider("second", 7);
+    fixture.setProvider("third", SMALL_HOST_ID);
+    fixture.runJobs(Duration.ofSeconds(6));
+    addChunkAtRiskToOtherShard();
+
+    assertNoTrashIsDeleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Listings have no trash times, so a copy that will expire sooner counts as kept",
+      withExceptions = AssertionError.class)
+  void countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted() {
+    addChunkAtRiskToOtherShard();
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+    fixture.storeChunk(21, 100, 5);
+    fixture.commitFile("file-21", fixture.storeChunk(21, 100, 0, 6, 7, SMALL_HOST_ID));
+    fixture
+        .context
+        .client()
+        .trashPieces(
+            fixture.getHost(5),
+            0,
+            List.of(new InventoryEntry(21, 0, 0, false)),
+            Long.MAX_VALUE,
+            false,
+            Duration.ofSeconds(30))
+        .join();
+    // Hosts record trash times in whole seconds.
+    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+    fixture.deleteFile("file-21");
+    fixture.runPass(InventoryPassRequest.Mode.COLLECT, 0);
+    Preconditions.checkState(listTrashedChunkIds().contains(21L), "chunk 21 is not in the trash");
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 30);
+
+    assertThat(listTrashedChunkIds()).contains(21L);
+  }
+
   @ParameterizedTest
   @CsvSource({"10, 15", "15, 16", "19, 20"})
   void keepsADeletedChunkHealthierThanTheWorstChunk(int worstHealth, int expectedCount) {
@@ -153,10 +211,14 @@ class BackupTrashRetentionTest {
   }
 
   private List<Long> listTrashedChunkIds() {
+    return listTrashedChunkIds(SMALL_HOST_ID);
+  }
+
+  private List<Long> listTrashedChunkIds(int hostId) {
     return fixture
         .context
         .client()
-        .listPieces(fixture.getHost(SMALL_HOST_ID), 0, 0, Duration.ofSeconds(30))
+        .listPieces(fixture.getHost(hostId), 0, 0, Duration.ofSeconds(30))
         .join()
         .entries()
         .stream()

@@ -405,6 +405,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             updateHost(HostChange.newBuilder().setHostId(hostId).setOnline(online).build()));
   }
 
+  void setProvider(String provider, int... hostIds) {
+    IntStream.of(hostIds)
+        .forEach(hostId -> publishHost(getHost(hostId).toBuilder().setProvider(provider)));
+  }
+
   void injectFault(int hostId, HostFault.Action action, double fraction) {
     control.injectFault(
         HostFault.newBuilder()

@@ -168,6 +168,19 @@ class UntrustedHostTest {
   }
 
   @Test
+  void drawsSamplesOnlyFromPiecesThatAreNotMarkedUnreadable() {
+    fixture.injectFault(1, Action.DROP_PIECES, 1);
+    fixture.runPass(Mode.RECONCILE, 0);
+    fixture.saveFiles(61, 62);
+
+    var sampler = new AuditSampler(fixture.shard, 8, 9, 4);
+
+    for (int visit = 0; visit < 10; visit++) {
+      assertThat(sampler.drawSamples(fixture.getHost(1), 9)).hasSize(2);
+    }
+  }
+
+  @Test
   void blamesNoHostThatThisNodeCannotProbe() {
     fixture.interceptor =
         (_, hostId, _) ->
