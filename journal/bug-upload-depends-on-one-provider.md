@@ -20,6 +20,8 @@ An upload gives one provider at most 20 pieces, and succeeds only if 10 are conf
 
 Refusing every upload above the cap of 5 was rejected: three of six providers would then stop all backups, although 10 pieces at each survive the loss of two.
 
+The tester of this fix (a model) read that the shard drops the pieces of hosts that restart before the commit, which could undo the spread. From feature level 3 it then rejects the upload. `FileCommandsTest.rejectsChunkThatHostRestartsLeaveDependentOnOneProvider` failed without that.
+
 ## What remains
 
 With one provider answering, no placement survives its loss, so an upload can only be refused or accept the risk. It is refused where the registered hosts could meet `max_pieces_per_provider`, by default from six providers. Applying the rule from three was rejected: `ProviderSpreadIT`, `scenarios/provider-outages.json` and [another fix](bug-failing-provider-fails-uploads.md) require that clusters of two to five providers keep accepting backups on their last one. Such a chunk is moved once the others answer. An operator who sets the cap to the attainable one gets the refusal.

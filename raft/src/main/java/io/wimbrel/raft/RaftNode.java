@@ -209,24 +209,25 @@ final class RaftNode<R> {
     }
   }
 
-  void transferLeadership(String replicaId) {
+  boolean transferLeadership(String replicaId) {
     var status = node.transferLeadershipTo(PeerId.parsePeer(replicaId));
     LOGGER.info("Transferring leadership of {} to {}: {}", group.name(), replicaId, status);
+    return status.isOk();
   }
 
   /**
    * On a corrupt replica, transfers any leadership to the most advanced of intactVoters. If each
    * would need a snapshot first, it may send its own, in which most records are readable.
+   *
+   * @return false if the library refused the transfer, as it does during a change of voters
    */
-  void transferToIntactVoter(List<ReplicaStatus> intactVoters) {
+  boolean transferToIntactVoter(List<ReplicaStatus> intactVoters) {
     Optional<ReplicaStatus> successor =
         ReplicaStatuses.findMostAdvanced(intactVoters)
             .filter(
                 voter -> voter.getLastPosition().getIndex() >= logManager.getFirstLogIndex() - 1);
     corruptTransferAllowed = successor.isEmpty();
-    if (successor.isPresent() && isLeader()) {
-      transferLeadership(successor.get().getReplicaId());
-    }
+    return successor.isEmpty() || !isLeader() || transferLeadership(successor.get().getReplicaId());
   }
 
   boolean canSendSnapshot() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.GroupRebuild;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import io.wimbrel.raft.GroupRecovery.Outcome;
@@ -20,6 +21,7 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRecoveryTest extends GroupTestBase {
   @Test
@@ -152,6 +154,25 @@ class GroupRecoveryTest extends GroupTestBase {
 
     group.configureNodes(1, 2);
     assertThat(group.awaitConvergence()).containsExactly("restored");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recovery does not verify the survivors' files",
+      withExceptions = AssertionError.class)
+  void recoveryFindsCorruptionThatNoReadHasReached() {
+    startGroup();
+    Rpcs.await(group.getMember(1).runtime().getReplica(0).getActiveNode().saveSnapshot());
+    group.stopNodes(0, 1, 2);
+    group.startNodes(1, 2);
+    group.getMember(1).state().snapshotCorrupt = true;
+    waitUntilAsserted(() ->
+        assertThat(List.of(1, 2))
+            .allMatch(index -> ReplicaStatuses.isLogOpen(group.getMember(index).getStatus())));
+
+    new GroupRecovery(group.getMember(2).context(), Duration.ZERO, true, 0).recoverGroup(0, true);
+
+    assertThat(group.getMember(1).getStatus().getStateCorrupt()).isTrue();
   }
 
   @Test

@@ -139,6 +139,12 @@ class RaftRuntimeTest extends GroupTestBase {
   void emptyReplicaReceivesSnapshotOfIntactVoterInsteadOfCorruptLeader() throws IOException {
     startGroup();
     eraseNodes(2);
+    // The library adds a voter without waiting for it if it lacks fewer than 1,000 entries.
+    waitUntilAsserted(() -> {
+      RaftNode<?> leader = group.getMember(0).runtime().getReplica(0).getActiveNode();
+      IntStream.range(0, 200).forEach(_ -> leader.appendEmptyEntry());
+      assertThat(group.writeValue("marker")).isGreaterThan(1_100);
+    });
     truncateLogs();
     group.getMember(0).state().snapshotCorrupt = true;
     try (var snapshot = group.getMember(0).runtime().getReplica(0).getActiveNode().openSnapshot()) {

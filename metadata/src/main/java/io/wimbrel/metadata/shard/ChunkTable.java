@@ -2,9 +2,11 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.StoredPiece;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +73,35 @@ final class ChunkTable {
     }
     ChunkRecord record = builder.build();
     requireUploadHealth(record);
+    if (context.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
+      requireConfirmedSpread(chunk.getPiecesList());
+    }
     return record;
+  }
+
+  /** Rejects pieces that would survive any provider's loss only with those of restarted hosts. */
+  private void requireConfirmedSpread(List<StoredPiece> pieces) {
+    if (pieces.stream().allMatch(context.hosts::matchesBootId)) {
+      return;
+    }
+    int requiredCount = context.counters.getDataPieces();
+    int count =
+        countPiecesOutsideLargestProvider(
+            pieces.stream().filter(context.hosts::matchesBootId).toList());
+    if (count < requiredCount && countPiecesOutsideLargestProvider(pieces) >= requiredCount) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "host restarts left a chunk %d pieces outside one provider, but data_pieces is %d",
+          count,
+          requiredCount);
+    }
+  }
+
+  private int countPiecesOutsideLargestProvider(List<StoredPiece> pieces) {
+    var pieceCounts = new Int2IntOpenHashMap();
+    pieces.forEach(
+        piece -> pieceCounts.addTo(context.hosts.getStatus(piece.getHostId()).getProviderId(), 1));
+    return pieces.size() - pieceCounts.values().intStream().max().orElse(0);
   }
 
   /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */

@@ -115,6 +115,22 @@ class FileCommandsTest extends ShardFixture {
   }
 
   @Test
+  void rejectsChunkThatHostRestartsLeaveDependentOnOneProvider() {
+    shard.updateHosts(status -> status.setProviderId(1), 1, 2, 3, 4);
+    shard.updateHosts(status -> status.setProviderId(2), 5, 6);
+    NewChunk dependent = shard.createChunk(1, 2, 3, 4, 5, 6);
+    shard.updateHosts(status -> status.setBootId(2), 6);
+
+    assertThat(shard.tryPutFile(TestShard.createFile("a", dependent)))
+        .contains("outside one provider");
+
+    NewChunk spread = shard.createChunk(1, 2, 3, 4, 5, 6);
+    shard.updateHosts(status -> status.setBootId(2), 1);
+    shard.putFile("a", spread);
+    assertThat(shard.getHealth("a")).isEqualTo(5);
+  }
+
+  @Test
   void appliesPendingHostEventsBeforeJudgingWrite() {
     shard.updateCluster(status -> status.setOnline(true).setBootId(7), 1, 50);
 
