@@ -29,3 +29,5 @@ One message of a few bytes per host, for each shard, node and round. Until the c
 ## Tests
 
 `UntrustedHostTest.auditsAHostWhosePiecesAreAllInASmallShard` and `distrustsARemovedHostThatIsRegisteredAgain` failed without the fix.
+
+With the fix, the first tester's script, on one metadata node, reported `unknown` and then `unavailable`.

@@ -25,3 +25,5 @@ Health may be unknown during such a partition. A host that ignores one node comp
 ## Tests
 
 `UntrustedHostTest.blamesNoHostThatThisNodeCannotProbe` failed without the fix. So did `raisesAnAlertAndQuarantinesNothingWhenMostHostsAreUnanswered`, which now also requires `hosts_unverified`.
+
+With the fix, the tester's script had no quarantine and no failed request in a partition of four minutes; health was unknown.
