@@ -18,11 +18,13 @@ The tester of this fix (a model) saw the first case end with 3 failed GETs and a
 
 - A corrupt replica sent no snapshot even if it was the only copy, as after a recovery or the restore of an earlier backup. The shard then never started. It now sends one if no intact voter can take over, and a recovery prefers an intact survivor among equally advanced ones.
 - Only tables were verified, but a snapshot also copies the manifest. With one damaged byte there, backup and restore succeeded, and none of 200 files was readable.
-- A leader that found its damage while it added a replica led for 47 s, until the tester paused it. SOFAJRaft refuses a transfer during a change of voters, so it now restarts. The first test had missed that, because the library does not wait for a replica that lacks under 1,000 entries; with more, it failed.
+- A leader that found its damage while it added a replica led for 47 s, until the tester paused it. SOFAJRaft refuses a transfer during a change of voters, so it now steps down. The first test had missed that, because the library does not wait for a replica that lacks under 1,000 entries; with more, it failed.
 - An unreadable sector did not count as damage. That correction has no test.
 - A corrupt replica stopped although the old half of a joint configuration needed it. It now stops only while an intact voter leads without it (`GroupSurveyTest`, which failed without that).
 
 The test of the first showed another: the corrupt replica stopped in favour of voters that could not be elected yet.
+
+A second tester (a model) read three more, whose corrections have no test of their own. That leader first restarted instead of stepping down, and its startup check could then wait for a lost voter. A truncated table failed the size check without counting as corruption. The permission to send corrupt state outlived the corruption.
 
 ## Rejected
 
@@ -31,7 +33,7 @@ The test of the first showed another: the corrupt replica stopped in favour of v
 
 ## Cost
 
-A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown, and a restart forgets it until the next read, so a recovery may still choose that replica, and copy it over an intact one. Verifying the survivors first has not been tried. A temporary read error stops a replica until its process restarts. An operator still has to empty the node.
+A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown, and a restart forgets it until the next read, so a recovery may still choose that replica, and copy it over an intact one. Verifying the survivors first has not been tried. A corrupt leader also sends its state while the only intact voter is briefly unreachable. A temporary read error stops a replica until its process restarts. An operator still has to empty the node.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package io.wimbrel.raft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -35,6 +36,24 @@ final class NodeInternals {
       return node.isLeader(false)
           && replicators.stopReplicator(peerId)
           && replicators.addReplicator(peerId);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Ends the node's leadership, and asks its most advanced follower to start an election. */
+  static void stepDown(NodeImpl node, Status reason) {
+    var lock = (Lock) readField(node, "writeLock");
+    lock.lock();
+    try {
+      if (node.isLeader(false)) {
+        Method method =
+            NodeImpl.class.getDeclaredMethod("stepDown", long.class, boolean.class, Status.class);
+        method.setAccessible(true);
+        method.invoke(node, getTerm(node), true, reason);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call NodeImpl.stepDown", e);
     } finally {
       lock.unlock();
     }

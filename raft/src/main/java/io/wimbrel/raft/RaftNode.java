@@ -218,16 +218,20 @@ final class RaftNode<R> {
   /**
    * On a corrupt replica, transfers any leadership to the most advanced of intactVoters. If each
    * would need a snapshot first, it may send its own, in which most records are readable.
-   *
-   * @return false if the library refused the transfer, as it does during a change of voters
    */
-  boolean transferToIntactVoter(List<ReplicaStatus> intactVoters) {
+  void transferToIntactVoter(List<ReplicaStatus> intactVoters) {
     Optional<ReplicaStatus> successor =
         ReplicaStatuses.findMostAdvanced(intactVoters)
             .filter(
                 voter -> voter.getLastPosition().getIndex() >= logManager.getFirstLogIndex() - 1);
     corruptTransferAllowed = successor.isEmpty();
-    return successor.isEmpty() || !isLeader() || transferLeadership(successor.get().getReplicaId());
+    if (successor.isPresent()
+        && isLeader()
+        && !transferLeadership(successor.get().getReplicaId())) {
+      // The library refuses a transfer during a change of voters, which may await this snapshot.
+      NodeInternals.stepDown(
+          node, new com.alipay.sofa.jraft.Status(RaftError.EIO, "its state is corrupt"));
+    }
   }
 
   boolean canSendSnapshot() {
@@ -291,7 +295,7 @@ final class RaftNode<R> {
   /** Answers a peer's request. Every type except an append may block. */
   void handleRequest(Message request, Consumer<Message> responder) {
     if (request instanceof GetFileRequest file
-        && !corruptTransferAllowed
+        && !(corruptTransferAllowed && isStateCorrupt())
         && !verifier.awaitVerification(file.getReaderId())) {
       // The receiver repeats a request without limit after EAGAIN.
       responder.accept(

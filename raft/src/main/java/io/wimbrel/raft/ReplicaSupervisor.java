@@ -168,9 +168,10 @@ final class ReplicaSupervisor<R> {
         "The replica of %s on %s has a damaged file: %s."
             .formatted(group.name(), context.name(), corruption.get()));
     GroupSurvey survey = queryNodes(listKnownNodes());
-    // A leader that cannot transfer restarts, which ends a change that awaits its snapshot.
-    if (!survey.hasIntactMajority()
-        && (node == null || node.transferToIntactVoter(survey.listIntactVoters()))) {
+    if (!survey.hasIntactMajority()) {
+      if (node != null) {
+        node.transferToIntactVoter(survey.listIntactVoters());
+      }
       return false;
     }
     replica.setFailed(true);

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Saves and loads a state machine's snapshot. The library ignores errors when it closes and syncs a
@@ -40,7 +42,13 @@ final class SnapshotFiles {
 
   static void loadSnapshot(ReplicatedStateMachine<?> stateMachine, SnapshotReader reader)
       throws IOException {
-    long expectedIndex = checkFileSizes(reader);
+    for (var file : readFileMetadata(reader).entrySet()) {
+      requireEqual(
+          "the size of " + file.getKey(),
+          file.getValue().getLong(0),
+          Files.size(Path.of(reader.getPath(), file.getKey())));
+    }
+    long expectedIndex = readAppliedIndex(reader);
     Path directory = Path.of(reader.getPath(), STATE_DIRECTORY);
     DurableFiles.syncDirectoryContents(directory);
     stateMachine.loadSnapshot(directory);
@@ -51,22 +59,27 @@ final class SnapshotFiles {
 
   static void verifySnapshot(ReplicatedStateMachine<?> stateMachine, SnapshotReader reader)
       throws IOException {
-    stateMachine.verifySnapshot(Path.of(reader.getPath(), STATE_DIRECTORY), checkFileSizes(reader));
+    stateMachine.verifySnapshot(
+        Path.of(reader.getPath(), STATE_DIRECTORY), readAppliedIndex(reader));
   }
 
-  /** Returns the applied index that was stored with the sizes, or 0 if there is none. */
-  private static long checkFileSizes(SnapshotReader reader) throws IOException {
-    long expectedIndex = 0;
+  /** Returns 0 for a snapshot without file metadata. */
+  private static long readAppliedIndex(SnapshotReader reader) {
+    return readFileMetadata(reader).values().stream()
+        .mapToLong(metadata -> metadata.getLong(Long.BYTES))
+        .findAny()
+        .orElse(0);
+  }
+
+  private static Map<String, ByteBuffer> readFileMetadata(SnapshotReader reader) {
+    Map<String, ByteBuffer> metadataByName = new HashMap<>();
     for (String name : reader.listFiles()) {
       // Snapshots of release 0.1.0 have no file metadata.
       if (reader.getFileMeta(name) instanceof LocalFileMeta file && file.hasUserMeta()) {
-        ByteBuffer metadata = file.getUserMeta().asReadOnlyByteBuffer();
-        requireEqual(
-            "the size of " + name, metadata.getLong(), Files.size(Path.of(reader.getPath(), name)));
-        expectedIndex = metadata.getLong();
+        metadataByName.put(name, ByteBuffer.wrap(file.getUserMeta().toByteArray()));
       }
     }
-    return expectedIndex;
+    return metadataByName;
   }
 
   private static void requireEqual(String name, long expected, long actual) throws IOException {
