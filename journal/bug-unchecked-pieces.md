@@ -29,3 +29,5 @@ Rejected: removing such releases from a worker's commit, which would grant the c
 ## Tests
 
 `UntrustedHostTest`: `reportsOneReturnedHostOnlyIfSafetyDependsOnIt`, `distrustsAHostThatIgnoresReadsBeforeItIsSuspect` and `auditsAReturnWithAWholeVisitAlthoughOtherNodesLeadMostChunks`. `SpaceReclamationTest.releasesNoPieceUntilAReturnedHostIsAuditedAndListed`. All failed on the old code. `ReturnedPiecesTest` covers the replicated rule and the drain, whose test failed without the coordinator's mask. `HostRemovalIT` covers `host remove`, and failed without the second check.
+
+`HostRemovalIT` failed twice under load, because a removal beside a suspect host succeeded. By reading, audits clear that intact host after 24 s, and the command was still retrying; no log confirms it. The test now makes another host suspect every 12 s.

@@ -16,6 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,17 +84,28 @@ class HostRemovalIT {
 
   private static void assertRemovalIgnoresSuspectHost(LocalCluster cluster, String config) {
     awaitUnverifiedHosts(cluster, Set.of());
+    markSuspect(cluster, 30);
+    awaitUnverifiedHosts(cluster, Set.of(30));
+
+    // Audits clear an intact host after 24 s, which the command's retries can outlast.
+    var hostId = new AtomicInteger(30);
+    try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleAtFixedRate(
+              () -> markSuspect(cluster, hostId.decrementAndGet()), 12, 12, TimeUnit.SECONDS);
+      CommandResult.runCommand(List.of("host", "remove", "1,2,3,4,5,6,7,8,9,10", config))
+          .assertFailure(1, "safe only with hosts that are suspect");
+    }
+  }
+
+  private static void markSuspect(LocalCluster cluster, int hostId) {
     cluster
         .getClient()
         .callCluster(
             ClusterServiceGrpc.getUpdateHostsMethod(),
             UpdateHostsRequest.newBuilder()
-                .addChanges(HostChange.newBuilder().setHostId(30).setFailedAuditCount(1))
+                .addChanges(HostChange.newBuilder().setHostId(hostId).setFailedAuditCount(1))
                 .build());
-    awaitUnverifiedHosts(cluster, Set.of(30));
-
-    CommandResult.runCommand(List.of("host", "remove", "1,2,3,4,5,6,7,8,9,10", config))
-        .assertFailure(1, "safe only with hosts that are suspect");
   }
 
   private static void awaitUnverifiedHosts(LocalCluster cluster, Set<Integer> expectedIds) {
