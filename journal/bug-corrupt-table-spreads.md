@@ -24,7 +24,7 @@ The tester of this fix (a model) saw the first case end with 3 failed GETs and a
 
 The test of the first showed another: the corrupt replica stopped in favour of voters that could not be elected yet.
 
-A second tester (a model) read three more, whose corrections have no test of their own. That leader first restarted instead of stepping down, and its startup check could then wait for a lost voter. A truncated table failed the size check without counting as corruption. The permission to send corrupt state outlived the corruption.
+A second tester (a model) reran those cases. All passed, except that the recovery left 33 of 200 files unreadable beside an intact survivor. That tester found three more mistakes, whose corrections have no test of their own. That leader first restarted instead of stepping down, and its startup check then waited for a lost voter; the script that showed it has since passed twice. A truncated table failed the size check without counting as corruption. The permission to send corrupt state outlived the corruption.
 
 ## Rejected
 

@@ -20,10 +20,10 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | Long keys | Tester | 8fb6776b | Deletion held; [`health` was wrong below depth 32](bug-deep-keys-stop-shard.md); regression test |
 | Audits and quarantine | Tester | fefca08a | Broken for small shards and [by a partitioned node](bug-partitioned-node-quarantines-hosts.md); regression tests |
 | Early expiry keeps what a backup needs | Tester | eaddef60 | [Broken by a fix](bug-early-expiry.md); regression test |
-| Provider cap | Tester | 9de10286 | [Broken by a fix](bug-machine-cap-exceeds-provider-cap.md); the script passes since |
+| Provider spread of uploads; `host import` | Tester: 128 PUTs with failing providers | eaddef60 | Held |
 | `metadata recover`, interrupted or with a stale survivor; damaged logs | Tester | fefca08a | Held |
 | Restore on five nodes with pauses and kills; replacement; retirement | Tester | 8fb6776b | Held; [broken before](bug-restore-yields-empty-shard.md) |
-| Corrupt metadata files | Tester | 8fb6776b | [Five gaps](bug-corrupt-table-spreads.md); regression tests |
+| Corrupt metadata files | Tester | 5a391fe6 | [Open for `metadata recover`](bug-corrupt-table-spreads.md); one hang, whose script passes since |
 | Full metadata disks; a restart during a retirement | Tester | 905709d | Broken; regression tests |
 | Restore: revoked keys, ids, moved pieces, deleted subscribers | Tester | f3a5cd16 | Held; [a rotation locked a subscriber out](bug-restore-revives-key.md); regression test |
 | `status`, `impact`, `loss`, `incidents`, `fsck`, drains, collection without kills | Tester | 905709d | Held |
