@@ -1,6 +1,6 @@
 # Early expiry deleted a chunk's only pieces, and those of backups and downloads
 
-Status: open where stale copies count as kept (expected failure `BackupTrashRetentionTest.countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted`), and otherwise fixed
+Status: fixed
 
 Found by reviews of the journal and of the code (models). Each case was reproduced with a real shard and real hosts in one process.
 
@@ -24,11 +24,17 @@ On real processes, 45 full hosts held about 140 files. One in 20 was deleted aft
 
 A tester of the fourth fix (a model) found three faults in it by reading. Its pass over all hosts also deleted trash and surplus pieces on hosts with ample space; those are now only listed. And the lowest 15 indexes could depend on one provider; a chunk now keeps 10 outside each, if it had them. `keepsAllTrashOnHostsThatAreNotLowOnSpace` and `keepsAPieceThatTheChunkNeedsWithoutItsLargestProvider` failed without these corrections.
 
-The third is open, and no fix was attempted. A copy that was trashed long before its chunk was deleted counts as kept, but expires before the backups that need the chunk. Six such copies among the lowest 15 indexes lose it. Listings carry no trash times, so a fix needs them, or dry runs with falling ages on every host.
+The third was that a copy trashed long before its chunk's deletion counted as kept, but expires before the backups that need the chunk. Six such copies among the lowest 15 indexes lost it. Nodes now report the ages of all their backups, also of one that is being written, and dry runs bisect each host's trash between those ages. A piece justifies another's deletion only if every backup that retains the other retains it too. The ages are exact only to 25 s, so expiry keeps trash for 25 s longer.
+
+Two other fixes were considered. Keeping the 15 newest pieces needs no backup ages, but two passes that measure slightly different ages could delete each other's kept pieces. Trashing the kept pieces again would hold their space for two more days, and for ever if a host only pretended to delete its excess.
+
+A running download of a deleted file knows only the pieces of its record. It can still end with an error if most of the kept pieces are replaced copies; a restore adopts those.
+
+That tester's scripts `expiry_on_empty_hosts.py` and `expiry_keeps_backup.py` each passed once on 2d4cf5dd.
 
 ## Cost
 
-On nearly full hosts, the trash that a backup needs now also delays the repair of safe chunks, and once its redundancy is used that of chunks at risk, until the backup is deleted or hosts are added. No rule avoids that: space that cannot hold both must either delay a repair or lose a file. One long download holds back all newer trash of deleted chunks in its shard, and such trash always stays for 20 s. A pass needs up to 35 MB more.
+On nearly full hosts, the trash that a backup needs now also delays the repair of safe chunks, and once its redundancy is used that of chunks at risk, until the backup is deleted or hosts are added. No rule avoids that: space that cannot hold both must either delay a repair or lose a file. One long download holds back all newer trash of deleted chunks in its shard, and such trash always stays for 20 s. A pass needs up to 55 MB more. While a metadata node does not answer or runs 905709d, its backups are unknown, and no needed trash gives up redundancy.
 
 ## Tests
 
@@ -37,3 +43,5 @@ On nearly full hosts, the trash that a backup needs now also delays the repair o
 The first replaces a test that asserted the wait itself; it makes the same checks of the pieces, and adds overdue hosts.
 
 `BackupTrashRetentionTest` covers cases 2 and 4, and restores the backup. Its `keepsTrashThatABackupNeedsWhileChunksAreAtRisk` was the expected failure of case 4. It replaces the test of oldest-first deletion, which required the loss, and keeps that test's checks of the delay and the alert.
+
+`countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted` was the expected failure of the stale copies. It had no backup between the copy's replacement and the deletion, and without one both expire together. It now has one, and fails if the trash ages are ignored. `BackupAgesTest` covers silent and older nodes.

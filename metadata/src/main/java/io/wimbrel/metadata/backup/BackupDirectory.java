@@ -18,15 +18,19 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A directory of backup files, each named after the UTC time at which it was started. */
 public record BackupDirectory(Path path) {
+  public static final Instant UNKNOWN_START_TIME = Instant.EPOCH;
+
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("'metadata-'uuuuMMdd'T'HHmmss.SSS'Z.backup'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
-  private static final String NAME_PATTERN = "metadata-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile("metadata-\\d{8}T\\d{6}\\.\\d{3}Z\\.backup");
 
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -35,7 +39,7 @@ public record BackupDirectory(Path path) {
 
   /** Returns the complete backups, oldest first. */
   public List<Path> listBackups() throws IOException {
-    return listFiles(NAME_PATTERN);
+    return listFiles(NAME_PATTERN.pattern());
   }
 
   private List<Path> listFiles(String namePattern) throws IOException {
@@ -67,14 +71,16 @@ public record BackupDirectory(Path path) {
     }
   }
 
-  /** Returns a time before which no backup here started, or empty if there is no backup. */
-  public Optional<Instant> findOldestStartTime() throws IOException {
+  /**
+   * Returns the start times of all backups, complete or not, with {@link #UNKNOWN_START_TIME} for a
+   * partial file of an older build.
+   */
+  public List<Instant> listStartTimes() throws IOException {
     // In this order, a backup that completes meanwhile is not missed.
-    boolean writing = !listPartialFiles().isEmpty();
-    return listBackups().stream()
-        .findFirst()
-        .map(BackupDirectory::getStartTime)
-        .or(() -> writing ? Optional.of(Instant.EPOCH) : Optional.empty());
+    return Stream.concat(listPartialFiles().stream(), listBackups().stream())
+        .map(file -> NAME_PATTERN.matcher(file.getFileName().toString()))
+        .map(name -> name.find() ? getStartTime(Path.of(name.group())) : UNKNOWN_START_TIME)
+        .toList();
   }
 
   Path getBackupFile(Instant startTime) {
@@ -88,14 +94,15 @@ public record BackupDirectory(Path path) {
   /**
    * Returns a name that no other writer uses, and deletes the files of writers that have stopped.
    */
-  Path allocatePartialFile() throws IOException {
+  Path allocatePartialFile(Instant startTime) throws IOException {
     long expiryMs = System.currentTimeMillis() - PARTIAL_FILE_EXPIRY.toMillis();
     for (Path file : listPartialFiles()) {
       if (file.toFile().lastModified() < expiryMs) {
         Files.deleteIfExists(file);
       }
     }
-    return path.resolve("backup-" + UUID.randomUUID() + ".partial");
+    return path.resolve(
+        "backup-%s-%s.partial".formatted(UUID.randomUUID(), NAME_FORMAT.format(startTime)));
   }
 
   private List<Path> listPartialFiles() throws IOException {

@@ -72,7 +72,7 @@ public final class MetadataBackup {
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
     ClusterVersion version = pollSubscribers(context, Long.MAX_VALUE).getVersion();
-    Path partialFile = directory.allocatePartialFile();
+    Path partialFile = directory.allocatePartialFile(startTime);
     try (var channel =
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       var writer =

@@ -1,7 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
@@ -11,13 +13,14 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryReport;
+import io.wimbrel.transfer.host.HostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes trash before trash_retention_s, during one pass over hosts that are low on space. Trash
@@ -26,31 +29,38 @@ import java.util.function.Predicate;
 final class EarlyExpiry {
   static final int REQUEST_ENTRY_COUNT = InventoryEntry.MAX_ENTRY_COUNT / 4;
 
+  /**
+   * Trash that counts as newer than a backup is at most this much older: the durations of the
+   * requests for both ages, and their rounding.
+   */
+  private static final Duration MAX_AGE_ERROR =
+      HostReconciliation.REQUEST_TIMEOUT.multipliedBy(2).plusSeconds(5);
+
   final SpaceFence fence;
 
   private final MaintenanceContext context;
   private final Shard shard;
-  private final BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener;
+  private final @Nullable ExcessTrashExpiry excessExpiry;
   private final Predicate<HostStatus> hostCheck;
   private ScannedChunks chunks;
 
-  /** The age of the oldest backup at scanEndNanos, or empty if there is no backup. */
-  private Optional<Duration> oldestBackupAge = Optional.empty();
+  /** As of scanEndNanos. */
+  private BackupAges backups = new BackupAges(List.of(), false);
 
   private long scanEndNanos;
 
-  /** The thread-safe neededTrashListener receives the remaining trash of deleted chunks. */
+  /** An excessExpiry receives the remaining trash of deleted chunks. */
   EarlyExpiry(
       MaintenanceContext context,
       Shard shard,
       Predicate<HostStatus> hostCheck,
       SpaceFence fence,
-      BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener) {
+      @Nullable ExcessTrashExpiry excessExpiry) {
     this.fence = fence;
     this.hostCheck = hostCheck;
     this.context = context;
     this.shard = shard;
-    this.neededTrashListener = neededTrashListener;
+    this.excessExpiry = excessExpiry;
     chunks = new ScannedChunks(HostStatusTable.EMPTY, hostCheck, 0);
   }
 
@@ -72,8 +82,10 @@ final class EarlyExpiry {
   /** A backup that starts after this call has no chunk that was deleted before the scan. */
   void finishScan() {
     chunks.finishScan();
+    HostDeadline timer = HostDeadline.startTimer(HostReconciliation.REQUEST_TIMEOUT);
     scanEndNanos = System.nanoTime();
-    oldestBackupAge = context.cluster().fetchOldestBackupAge();
+    BackupAges answer = context.cluster().fetchBackupAges();
+    backups = new BackupAges(answer.ages(), answer.complete() && !timer.hasExpired());
   }
 
   /**
@@ -91,11 +103,11 @@ final class EarlyExpiry {
     Set<InventoryEntry> remaining = Sets.newHashSet(Iterables.filter(trash, chunks::isChunkAbsent));
     // The host measures the age later, but within its deadline.
     Duration unneededAge =
-        oldestBackupAge
-            .map(age ->
-                age.plusNanos(System.nanoTime() - scanEndNanos)
-                    .plus(HostReconciliation.HOST_TIMEOUT))
-            .orElse(Duration.ZERO);
+        backups.ages().isEmpty()
+            ? Duration.ZERO
+            : computeBackupAge(backups.ages().size() - 1)
+                .plus(HostReconciliation.HOST_TIMEOUT)
+                .plus(MAX_AGE_ERROR);
     Duration downloadAge = shard.getOldestDownloadAge();
     if (downloadAge.isPositive()) {
       unneededAge =
@@ -105,7 +117,16 @@ final class EarlyExpiry {
         Comparators.min(unneededAge, Duration.ofSeconds(context.config().trashRetentionS()));
     requests.expirePieces(remaining, age).forEach(remaining::remove);
 
-    neededTrashListener.accept(host, remaining);
+    if (excessExpiry != null && backups.complete()) {
+      excessExpiry.addTrash(
+          host,
+          requests.countLaterBackups(
+              excessExpiry.sampleTrash(remaining), 0, backups.ages().size()));
+    }
+  }
+
+  private Duration computeBackupAge(int backupIndex) {
+    return backups.ages().get(backupIndex).plusNanos(System.nanoTime() - scanEndNanos);
   }
 
   /** The requests to one host. */
@@ -128,21 +149,7 @@ final class EarlyExpiry {
       boolean dryRun = !isLowOnSpace(host);
       List<InventoryEntry> expired = new ArrayList<>();
       for (List<InventoryEntry> page : Iterables.partition(entries, REQUEST_ENTRY_COUNT)) {
-        InventoryPass.checkLeadership(shard);
-        deadline
-            .awaitResponse(
-                context
-                    .client()
-                    .expirePieces(
-                        host,
-                        shard.getShardId(),
-                        page,
-                        minAge,
-                        dryRun,
-                        HostReconciliation.REQUEST_TIMEOUT))
-            .stream()
-            .limit(page.size())
-            .forEach(expired::add);
+        expired.addAll(requestExpiry(page, minAge, dryRun));
       }
       if (!dryRun) {
         report.setDeletedPieces(report.getDeletedPieces() + expired.size());
@@ -150,6 +157,49 @@ final class EarlyExpiry {
             report.getDeletedBytes() + expired.stream().mapToLong(InventoryEntry::length).sum());
       }
       return expired;
+    }
+
+    /**
+     * Returns for each entry how many backups started after it was trashed, which is known to be
+     * from minCount to maxCount. Listings have no trash times, so this bisects with dry runs.
+     */
+    Map<InventoryEntry, Integer> countLaterBackups(
+        Set<InventoryEntry> entries, int minCount, int maxCount) {
+      if (entries.isEmpty() || minCount == maxCount) {
+        return Maps.toMap(entries, _ -> minCount);
+      }
+      int backupIndex = (minCount + maxCount) / 2;
+      // The host measures the age within timeout, and in whole seconds.
+      Duration timeout = HostReconciliation.REQUEST_TIMEOUT;
+      HostDeadline timer = HostDeadline.startTimer(timeout);
+      Duration minAge = computeBackupAge(backupIndex).plus(timeout).plusSeconds(2);
+      Set<InventoryEntry> older = Set.copyOf(requestExpiry(List.copyOf(entries), minAge, true));
+      if (timer.hasExpired()) {
+        throw new HostException(HostException.Code.TIMEOUT, "no trash ages within " + timeout);
+      }
+      return ImmutableMap.<InventoryEntry, Integer>builder()
+          .putAll(countLaterBackups(Sets.difference(entries, older), minCount, backupIndex))
+          .putAll(countLaterBackups(Sets.intersection(entries, older), backupIndex + 1, maxCount))
+          .buildOrThrow();
+    }
+
+    private List<InventoryEntry> requestExpiry(
+        List<InventoryEntry> entries, Duration minAge, boolean dryRun) {
+      InventoryPass.checkLeadership(shard);
+      return deadline
+          .awaitResponse(
+              context
+                  .client()
+                  .expirePieces(
+                      host,
+                      shard.getShardId(),
+                      entries,
+                      minAge,
+                      dryRun,
+                      HostReconciliation.REQUEST_TIMEOUT))
+          .stream()
+          .limit(entries.size())
+          .toList();
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Multimap;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -14,9 +14,9 @@ import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.HostException;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,14 +31,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Frees space for chunks at risk by lowering the redundancy of deleted chunks that a backup or
  * download needs, during one pass over all hosts. A piece is deleted only if enough checked hosts
- * list lower indexes of its chunk. Every pass keeps the lowest indexes, so concurrent passes cannot
+ * list lower indexes of its chunk that expire no sooner, because no backup started after they were
+ * trashed and before it was. Every pass keeps the lowest indexes, so concurrent passes cannot
  * delete the pieces that justified each other's deletions.
  */
 final class ExcessTrashExpiry {
   private static final Logger LOG = LoggerFactory.getLogger(ExcessTrashExpiry.class);
 
-  /** Bounds trashByHost to about 8 MB. Later passes sample other chunks. */
+  /** Bounds trashByHost to about 18 MB. Later passes sample other chunks. */
   private static final int MAX_ENTRY_COUNT = 1 << 18;
+
+  /** laterBackupCount backups started after the piece was trashed, and do not retain it. */
+  private record ListedPiece(int pieceIndex, String provider, int laterBackupCount) {}
 
   private final MaintenanceContext context;
   private final Shard shard;
@@ -47,7 +51,8 @@ final class ExcessTrashExpiry {
   private final int keptPieceCount;
   private final int maxEntriesPerHost;
   private final long chunkIdOffset = ThreadLocalRandom.current().nextLong();
-  private final Map<HostRecord, List<InventoryEntry>> trashByHost = new ConcurrentHashMap<>();
+  private final Map<HostRecord, Map<InventoryEntry, Integer>> trashByHost =
+      new ConcurrentHashMap<>();
 
   /** The least healthy recoverable chunk of the cluster has worstHealth, and is at risk. */
   ExcessTrashExpiry(
@@ -75,25 +80,32 @@ final class ExcessTrashExpiry {
         worstHealth + 1, Math.ceilDiv(config.dataPieces() + config.minUploadPieces(), 2));
   }
 
-  /**
-   * Records the host's trash in a range of chunk ids that starts alike on all hosts. Thread-safe.
-   */
-  void addTrash(HostRecord host, Collection<InventoryEntry> trash) {
+  /** Returns the entries of trash in a range of chunk ids that starts alike on all hosts. */
+  Set<InventoryEntry> sampleTrash(Collection<InventoryEntry> trash) {
     Comparator<InventoryEntry> order =
         Comparator.<InventoryEntry>comparingLong(entry -> entry.chunkId() + chunkIdOffset)
             .thenComparingInt(InventoryEntry::pieceIndex);
-    trashByHost.put(host, trash.stream().collect(Comparators.least(maxEntriesPerHost, order)));
+    return Set.copyOf(trash.stream().collect(Comparators.least(maxEntriesPerHost, order)));
+  }
+
+  /**
+   * Records the host's sample, with the number of backups that started after each entry was
+   * trashed. Thread-safe.
+   */
+  void addTrash(HostRecord host, Map<InventoryEntry, Integer> laterBackupCounts) {
+    trashByHost.put(host, laterBackupCounts);
   }
 
   /** Starts the deletions on the hosts of hostIds. Call it after the pass has ended. */
   void startDeletions(Set<Integer> hostIds) {
-    Map<Long, Integer> lastKeptIndexes =
-        new HashMap<>(Maps.transformValues(collectListedProviders(), this::findLastKeptIndex));
-    Predicate<InventoryEntry> isExcess =
-        entry ->
-            entry.pieceIndex() > lastKeptIndexes.getOrDefault(entry.chunkId(), Integer.MAX_VALUE);
+    Multimap<Long, ListedPiece> piecesByChunkId = collectListedPieces();
     trashByHost.forEach((host, trash) -> {
-      List<InventoryEntry> excess = trash.stream().filter(isExcess).toList();
+      List<InventoryEntry> excess = new ArrayList<>();
+      trash.forEach((entry, laterBackupCount) -> {
+        if (isExcess(entry.pieceIndex(), laterBackupCount, piecesByChunkId.get(entry.chunkId()))) {
+          excess.add(entry);
+        }
+      });
       if (!excess.isEmpty() && hostIds.contains(host.getStatus().getHostId())) {
         context.executor().execute(() -> deletePieces(host, excess));
       }
@@ -101,46 +113,39 @@ final class ExcessTrashExpiry {
   }
 
   /** A chunk that can be rebuilt without any one provider keeps enough pieces for that too. */
-  private int findLastKeptIndex(SortedMap<Integer, String> providersByIndex) {
-    boolean spreadRequired = survivesProviderLoss(HashMultiset.create(providersByIndex.values()));
-    Multiset<String> keptProviders = HashMultiset.create();
-    for (Map.Entry<Integer, String> piece : providersByIndex.entrySet()) {
-      keptProviders.add(piece.getValue());
-      if (keptProviders.size() >= keptPieceCount
-          && (!spreadRequired || survivesProviderLoss(keptProviders))) {
-        return piece.getKey();
-      }
-    }
-    return Integer.MAX_VALUE;
+  private boolean isExcess(int pieceIndex, int laterBackupCount, Collection<ListedPiece> pieces) {
+    SortedMap<Integer, String> providersByIndex = new TreeMap<>();
+    pieces.stream()
+        .filter(piece -> piece.laterBackupCount() <= laterBackupCount)
+        .forEach(piece -> providersByIndex.put(piece.pieceIndex(), piece.provider()));
+    Collection<String> keptProviders = providersByIndex.headMap(pieceIndex).values();
+    int dataPieces = context.config().dataPieces();
+    return keptProviders.size() >= keptPieceCount
+        && (ProviderLoss.isSurvivable(keptProviders, dataPieces)
+            || !ProviderLoss.isSurvivable(providersByIndex.values(), dataPieces));
   }
 
-  private boolean survivesProviderLoss(Multiset<String> providers) {
-    return providers.entrySet().stream()
-        .allMatch(
-            provider -> providers.size() - provider.getCount() >= context.config().dataPieces());
-  }
-
-  /**
-   * Returns the providers by chunk id and piece index. A host counts for only its lowest index of a
-   * chunk, whatever else it lists.
-   */
-  private Map<Long, SortedMap<Integer, String>> collectListedProviders() {
-    Map<Long, SortedMap<Integer, String>> providersByChunkId = new HashMap<>();
+  /** A host counts for only its lowest index of a chunk, whatever else it lists. */
+  private Multimap<Long, ListedPiece> collectListedPieces() {
+    Multimap<Long, ListedPiece> piecesByChunkId = ArrayListMultimap.create();
     HostStatusTable statuses = shard.getHostTable();
     trashByHost.forEach((host, trash) -> {
       HostStatus status = statuses.getStatus(host.getStatus().getHostId());
       if (HostStatuses.isLive(status) && !status.getDraining() && hostCheck.test(status)) {
         var chunkIds = new LongOpenHashSet();
-        for (InventoryEntry entry : trash) {
-          if (chunkIds.add(entry.chunkId())) {
-            providersByChunkId
-                .computeIfAbsent(entry.chunkId(), _ -> new TreeMap<>())
-                .put(entry.pieceIndex(), host.getProvider());
-          }
-        }
+        trash.entrySet().stream()
+            .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(InventoryEntry::pieceIndex)))
+            .forEachOrdered(piece -> {
+              InventoryEntry entry = piece.getKey();
+              if (chunkIds.add(entry.chunkId())) {
+                piecesByChunkId.put(
+                    entry.chunkId(),
+                    new ListedPiece(entry.pieceIndex(), host.getProvider(), piece.getValue()));
+              }
+            });
       }
     });
-    return providersByChunkId;
+    return piecesByChunkId;
   }
 
   private void deletePieces(HostRecord host, List<InventoryEntry> entries) {

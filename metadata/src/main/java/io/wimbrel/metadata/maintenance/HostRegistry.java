@@ -3,10 +3,8 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +25,8 @@ interface HostRegistry {
   /** Asks the shard's leader for its approximate piece count by host id. */
   CompletableFuture<Map<Integer, Long>> estimateHostPieces(int shardId);
 
-  /**
-   * Returns an upper bound of the age of the oldest retained metadata backup, or empty if there is
-   * none.
-   */
-  Optional<Duration> fetchOldestBackupAge();
+  /** Asks every metadata node for its backups. */
+  BackupAges fetchBackupAges();
 
   static boolean isReachable(HostRecord host) {
     return host.getStatus().getOnline() && !host.getStatus().getRemoved();

@@ -182,17 +182,13 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private OldestBackup findOldestBackup() {
-    var backup = OldestBackup.newBuilder();
+
     var directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
     try {
-      directory
-          .findOldestStartTime()
-          .ifPresent(
-              time -> backup.setAgeS(Duration.between(time, Instant.now()).abs().toSeconds() + 1));
+      return BackupAges.createAnswer(directory.listStartTimes(), Instant.now());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot list backup_directory " + directory.path(), e);
     }
-    return backup.build();
   }
 
   private void startTasks() {

@@ -21,10 +21,8 @@ import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -72,7 +70,7 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTranspor
   }
 
   @Override
-  public Optional<Duration> fetchOldestBackupAge() {
+  public BackupAges fetchBackupAges() {
     List<Endpoint> nodes = metadata.getPlacement().nodes();
     Collection<OldestBackup> answers =
         NodeResponses.callNodes(
@@ -83,13 +81,7 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTranspor
                 QUERY_TIMEOUT)
             .responses()
             .values();
-    // A node that does not answer may hold a backup of any age.
-    return answers.size() < nodes.size()
-        ? Optional.of(Duration.between(Instant.EPOCH, Instant.now()))
-        : answers.stream()
-            .filter(OldestBackup::hasAgeS)
-            .map(backup -> Duration.ofSeconds(backup.getAgeS()))
-            .max(Comparator.naturalOrder());
+    return BackupAges.mergeAnswers(answers, nodes.size(), Instant.now());
   }
 
   @Override

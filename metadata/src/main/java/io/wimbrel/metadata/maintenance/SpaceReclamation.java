@@ -4,7 +4,6 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
-import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -19,11 +18,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +110,7 @@ final class SpaceReclamation {
     }
     Set<Integer> escalatedHostIds = selectEscalatedHosts(startNanos);
     if (starvedHealth.isEmpty() || escalatedHostIds.isEmpty()) {
-      var _ = startPass(hosts, (_, _) -> {});
+      var _ = startPass(hosts, null);
     } else {
       // Any host's listing may show that a piece on an escalated host is excess.
       List<HostRecord> reachableHosts = context.cluster().listReachableHosts();
@@ -121,7 +120,7 @@ final class SpaceReclamation {
       var _ =
           startPass(
                   reachableHosts.stream().filter(host -> !schedule.isStarted(host)).toList(),
-                  excessExpiry::addTrash)
+                  excessExpiry)
               .thenRun(() -> excessExpiry.startDeletions(escalatedHostIds));
     }
     scanDurationNanos = clockNanos.getAsLong() - startNanos;
@@ -129,11 +128,11 @@ final class SpaceReclamation {
   }
 
   private CompletableFuture<?> startPass(
-      List<HostRecord> hosts, BiConsumer<HostRecord, Set<InventoryEntry>> neededTrashListener) {
+      List<HostRecord> hosts, @Nullable ExcessTrashExpiry excessExpiry) {
     var options =
         InventoryPass.Options.createFullPass(
             shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
-    var expiry = new EarlyExpiry(context, shard, hostCheck, fence, neededTrashListener);
+    var expiry = new EarlyExpiry(context, shard, hostCheck, fence, excessExpiry);
     return new InventoryPass(context, shard, schedule, options, hosts, expiry)
         .startScanningPass()
         .whenComplete((report, error) -> {

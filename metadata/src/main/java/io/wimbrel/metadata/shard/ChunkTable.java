@@ -2,15 +2,16 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.StoredPiece;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Adds, updates and removes chunk records, and changes cached health in the same step. */
 final class ChunkTable {
@@ -84,24 +85,19 @@ final class ChunkTable {
     if (pieces.stream().allMatch(context.hosts::matchesBootId)) {
       return;
     }
-    int requiredCount = context.counters.getDataPieces();
-    int count =
-        countPiecesOutsideLargestProvider(
-            pieces.stream().filter(context.hosts::matchesBootId).toList());
-    if (count < requiredCount && countPiecesOutsideLargestProvider(pieces) >= requiredCount) {
+    if (survivesProviderLoss(pieces.stream())
+        && !survivesProviderLoss(pieces.stream().filter(context.hosts::matchesBootId))) {
       throw new RejectedRequestException(
           "ServiceUnavailable",
-          "host restarts left a chunk %d pieces outside one provider, but data_pieces is %d",
-          count,
-          requiredCount);
+          "host restarts left a chunk fewer than data_pieces (%d) pieces outside one provider",
+          context.counters.getDataPieces());
     }
   }
 
-  private int countPiecesOutsideLargestProvider(List<StoredPiece> pieces) {
-    var pieceCounts = new Int2IntOpenHashMap();
-    pieces.forEach(
-        piece -> pieceCounts.addTo(context.hosts.getStatus(piece.getHostId()).getProviderId(), 1));
-    return pieces.size() - pieceCounts.values().intStream().max().orElse(0);
+  private boolean survivesProviderLoss(Stream<StoredPiece> pieces) {
+    return ProviderLoss.isSurvivable(
+        pieces.map(piece -> context.hosts.getStatus(piece.getHostId()).getProviderId()).toList(),
+        context.counters.getDataPieces());
   }
 
   /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */

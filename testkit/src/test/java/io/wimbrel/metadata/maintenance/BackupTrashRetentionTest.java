@@ -2,8 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Preconditions;
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.collect.Comparators;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -14,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Four files were deleted after a backup. A full host holds piece 0 of chunk 1, piece 1 of chunk 2,
@@ -44,7 +41,7 @@ class BackupTrashRetentionTest {
     long capacityBytes =
         SMALL_HOST_PIECE_COUNT * fixture.control.listHosts().getFirst().getPieceBytes();
     fixture.addHosts(1, HostSpec.newBuilder().setCapacityBytes(capacityBytes).build());
-    fixture.oldestBackupAge = Optional.of(Duration.ofHours(1));
+    fixture.backupAges = List.of(Duration.ofHours(1));
     fixture.runJobs(Duration.ofSeconds(6));
     for (int chunkId = 1; chunkId <= SMALL_HOST_PIECE_COUNT; chunkId++) {
       int[] hostIds = {5, 6, 7, 8};
@@ -127,7 +124,7 @@ class BackupTrashRetentionTest {
   void keepsAllTrashOnHostsThatAreNotLowOnSpace() {
     fixture.updateHost(HostChange.newBuilder().setHostId(5).setFull(false).build());
     fixture.publishSpace(5);
-    fixture.oldestBackupAge = Optional.empty();
+    fixture.backupAges = List.of();
     fixture.stallRequests("expirePieces", SMALL_HOST_ID);
     addChunkAtRiskToOtherShard();
 
@@ -147,11 +144,11 @@ class BackupTrashRetentionTest {
     assertNoTrashIsDeleted();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Listings have no trash times, so a copy that will expire sooner counts as kept",
-      withExceptions = AssertionError.class)
-  void countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted() {
+  /** The copy on host 5 is 30 minutes old, so a newer backup does not retain it. */
+  @ParameterizedTest
+  @CsvSource({"10, 50, true", "5, 10, true", "40, 50, false"})
+  void countsNoPieceThatWasTrashedBeforeItsChunkWasDeleted(
+      int newestBackupAgeMinutes, int secondBackupAgeMinutes, boolean expectedKept) {
     addChunkAtRiskToOtherShard();
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
     fixture.storeChunk(21, 100, 5);
@@ -167,15 +164,26 @@ class BackupTrashRetentionTest {
             false,
             Duration.ofSeconds(30))
         .join();
-    // Hosts record trash times in whole seconds.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+    increaseTrashAge(5, Duration.ofMinutes(30));
+    fixture.backupAges =
+        IntStream.of(newestBackupAgeMinutes, secondBackupAgeMinutes, 60)
+            .mapToObj(Duration::ofMinutes)
+            .toList();
     fixture.deleteFile("file-21");
     fixture.runPass(InventoryPassRequest.Mode.COLLECT, 0);
-    Preconditions.checkState(listTrashedChunkIds().contains(21L), "chunk 21 is not in the trash");
+    assertThat(listTrashedChunkIds()).contains(21L);
 
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
 
-    assertThat(listTrashedChunkIds()).contains(21L);
+    assertThat(listTrashedChunkIds().contains(21L)).isEqualTo(expectedKept);
+  }
+
+  @Test
+  void keepsExcessTrashWhileABackupMayBeUnknown() {
+    fixture.backupAgesComplete = false;
+    addChunkAtRiskToOtherShard();
+
+    assertNoTrashIsDeleted();
   }
 
   @ParameterizedTest
@@ -185,6 +193,18 @@ class BackupTrashRetentionTest {
             ExcessTrashExpiry.computeKeptPieceCount(
                 ConfigFiles.createStandaloneConfig(Map.of()), worstHealth))
         .isEqualTo(expectedCount);
+  }
+
+  /** Subtracts offset from the retention of the host's expiry requests. */
+  private void increaseTrashAge(int hostId, Duration offset) {
+    fixture.interceptor =
+        (method, requestHostId, arguments) -> {
+          if (method.equals("expirePieces") && requestHostId == hostId) {
+            arguments.set(
+                3, Comparators.max(Duration.ZERO, ((Duration) arguments.get(3)).minus(offset)));
+          }
+          return null;
+        };
   }
 
   /** Uses the space that was freed, as a repair would. */

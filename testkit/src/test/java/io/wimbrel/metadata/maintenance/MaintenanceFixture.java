@@ -63,7 +63,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -104,7 +103,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   volatile RequestInterceptor interceptor = (_, _, _) -> null;
 
-  Optional<Duration> oldestBackupAge = Optional.empty();
+  List<Duration> backupAges = List.of();
+  boolean backupAgesComplete = true;
   Duration oldestDownloadAge = Duration.ZERO;
   List<Long> otherShardHistogram = List.of(0L, 0L, 0L, 0L, 0L);
   Map<Integer, Long> otherShardPieceCounts = Map.of();
@@ -212,8 +212,8 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   @Override
-  public Optional<Duration> fetchOldestBackupAge() {
-    return oldestBackupAge;
+  public BackupAges fetchBackupAges() {
+    return new BackupAges(backupAges, backupAgesComplete);
   }
 
   int createBackup() {

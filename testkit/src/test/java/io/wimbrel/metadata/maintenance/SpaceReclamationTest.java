@@ -13,7 +13,6 @@ import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +37,7 @@ class SpaceReclamationTest {
     saveFile(100, 1);
     long pieceBytes = fixture.control.listHosts().getFirst().getPieceBytes();
     fixture.addHosts(1, HostSpec.newBuilder().setCapacityBytes(20 * pieceBytes).build());
-    fixture.oldestBackupAge = Optional.of(Duration.ofHours(1));
+    fixture.backupAges = List.of(Duration.ofHours(1));
     checkHosts();
   }
 
@@ -65,7 +64,7 @@ class SpaceReclamationTest {
   void deletesAllTrashWithoutAnAlertIfNoBackupExists() {
     saveFiles(19);
     deleteFiles(3, 4);
-    fixture.oldestBackupAge = Optional.empty();
+    fixture.backupAges = List.of();
     fixture.reclaimSpace(SMALL_HOST_ID, 1);
     assertThat(listChunkIds(true)).isEmpty();
     assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
@@ -83,7 +82,7 @@ class SpaceReclamationTest {
   void keepsTheTrashOfARunningDownload() {
     saveFiles(19);
     deleteFiles(3, 4);
-    fixture.oldestBackupAge = Optional.empty();
+    fixture.backupAges = List.of();
     fixture.oldestDownloadAge = Duration.ofHours(1);
 
     fixture.reclaimSpace(SMALL_HOST_ID, 300);
@@ -99,7 +98,7 @@ class SpaceReclamationTest {
     saveFiles(18);
     fixture.storeChunk(19, 100, SMALL_HOST_ID);
     NewChunk pending = fixture.storeChunk(20, 100, SMALL_HOST_ID, 2, 3, 4);
-    fixture.oldestBackupAge = Optional.empty();
+    fixture.backupAges = List.of();
     fixture.reclaimSpace(SMALL_HOST_ID, 50);
     assertThat(fixture.commitFile("file-20", pending)).isEmpty();
     fixture.reclaimSpace(SMALL_HOST_ID, 50);
