@@ -1,6 +1,6 @@
 # An acknowledged upload could depend on one provider
 
-Status: open for clusters that can never meet their provider cap (expected failure `UploadSpreadTest.rejectsAChunkAtOneProviderOfFour`), and otherwise fixed
+Status: fixed
 
 Found in the journal by a model that listed the known bugs. It is the rest of [an earlier bug](bug-upload-exceeds-provider-cap.md).
 
@@ -16,22 +16,28 @@ The cap was only a preference, and success depended only on the count of distinc
 
 ## Fix
 
-An upload gives one provider at most 20 pieces, and succeeds only if 10 are confirmed outside every provider that exceeds the cap. It waits for overdue requests until then, and otherwise gets 503.
+An upload gives one provider at most 20 pieces, and succeeds only if 10 are confirmed outside every provider. It waits for overdue requests until then, and otherwise gets 503.
 
 Refusing every upload above the cap of 5 was rejected: three of six providers would then stop all backups, although 10 pieces at each survive the loss of two.
 
 The tester of this fix (a model) read that the shard drops the pieces of hosts that restart before the commit, which could undo the spread. From feature level 3 it then rejects the upload. `FileCommandsTest.rejectsChunkThatHostRestartsLeaveDependentOnOneProvider` failed without that.
 
-## What remains
+## Clusters with few providers
 
-With one provider answering, no placement survives its loss, so an upload can only be refused or accept the risk. It is refused where the registered hosts could meet `max_pieces_per_provider`, by default from six providers. Applying the rule from three was rejected: `ProviderSpreadIT`, `scenarios/provider-outages.json` and [another fix](bug-failing-provider-fails-uploads.md) require that clusters of two to five providers keep accepting backups on their last one. Such a chunk is moved once the others answer. An operator who sets the cap to the attainable one gets the refusal.
+With one provider answering, no placement survives its loss, so an upload can only be refused or accept the risk. The first fix refused it only where the registered hosts could meet `max_pieces_per_provider`, by default from six providers, because three tests required that smaller clusters keep accepting backups on their last provider. That left the loss in them.
+
+The rule now applies wherever the registered hosts could survive a provider's loss: from 10 hosts outside the largest provider. Two more gaps were closed with it. Hosts with 5 to 10% free did not count although they accept uploads, so a nearly full cluster had no rule, and neither did hosts that were imported but not yet probed. The gateway, the shard and early expiry share one computation, `ProviderLoss`.
 
 Repair still exceeds the cap without a limit, because another piece never makes a chunk less safe.
 
 ## Cost
 
-Uploads stop while fewer than 10 hosts outside the largest provider work, and are as slow as the tenth of them.
+Uploads stop while fewer than 10 hosts outside the largest provider work, and are as slow as the tenth of them. With two providers, the outage of either stops them.
 
 ## Tests
 
 In `UploadSpreadTest`, `rejectsAChunkThatDependsOnOneProvider`, `rejectsSuchAChunkWhileTheFailingHostsCountAsOnline` and `waitsForSlowProviders` failed without the fix. With it, the same uploads got 503 on real processes.
+
+`rejectsAChunkAtOneProviderOfFour` was the expected failure of small clusters. `rejectsAChunkAtOneProviderOfFew` and both `countsProviders...` tests also failed without the second fix.
+
+Tests that required the unsafe upload were replaced. `ProviderSpreadIT` uploads its later files with two of four providers, and requires a refusal with one. `ChunkWriterTest.storesEveryPieceWhileLargeProvidersFailAllWrites` has two healthy providers instead of one. The history checker accepts a failed upload if faults left fewer than 10 writable hosts outside one provider.

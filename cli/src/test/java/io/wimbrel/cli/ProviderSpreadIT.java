@@ -1,6 +1,7 @@
 package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
@@ -40,17 +41,12 @@ class ProviderSpreadIT {
   @Test
   void filesSurviveTheLossOfTheProviderThatStayedOnline() {
     uploadFiles(KEYS.subList(0, 10));
-    for (int provider : List.of(1, 2, 3)) {
-      injectFault(("provider-" + provider)::equals, HostFault.Action.OFFLINE);
-      waitForStatus(
-          "the pieces of provider " + provider + " are rebuilt",
-          status ->
-              status.at("/spread/provider_cap").asInt() == 30 / (4 - provider)
-                  && status.get("hosts_offline").asInt() == 30 * provider
-                  && status.get("complete").asBoolean()
-                  && status.get("degraded_chunks").asInt() == 0);
-    }
+    stopProvider(1);
+    stopProvider(2);
     uploadFiles(KEYS.subList(10, 20));
+    stopProvider(3);
+    assertThatThrownBy(() -> uploadFiles(List.of("refused")))
+        .hasMessageContaining("outside any one provider");
     assertThat(queryJson("explain backup/file-10").get("reason").asString())
         .contains("too few providers");
 
@@ -81,6 +77,18 @@ class ProviderSpreadIT {
           .asString(StandardCharsets.UTF_8)
           .isEqualTo(key);
     }
+  }
+
+  /** The providers from 1 to provider are then offline, and their pieces rebuilt. */
+  private void stopProvider(int provider) {
+    injectFault(("provider-" + provider)::equals, HostFault.Action.OFFLINE);
+    waitForStatus(
+        "the pieces of provider " + provider + " are rebuilt",
+        status ->
+            status.at("/spread/provider_cap").asInt() == 30 / (4 - provider)
+                && status.get("hosts_offline").asInt() == 30 * provider
+                && status.get("complete").asBoolean()
+                && status.get("degraded_chunks").asInt() == 0);
   }
 
   private void uploadFiles(List<String> keys) {

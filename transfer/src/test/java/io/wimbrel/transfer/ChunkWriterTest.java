@@ -87,7 +87,7 @@ class ChunkWriterTest {
   void storesEveryPieceWhileLargeProvidersFailAllWrites(Fault fault, int failingProviderCount) {
     int hostsPerProvider = 500;
     fixture.transfers.updateHosts(
-        IntStream.range(0, (failingProviderCount + 1) * hostsPerProvider)
+        IntStream.range(0, (failingProviderCount + 2) * hostsPerProvider)
             .mapToObj(index ->
                 TransferFixture.createHostRecord(
                     index + 1, "provider-" + index / hostsPerProvider, 1000))

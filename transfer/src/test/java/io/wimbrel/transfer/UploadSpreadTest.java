@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads while only the first provider, with the hosts 1 to 30, is healthy. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -68,20 +67,58 @@ class UploadSpreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void acceptsAChunkAtOneProviderOfFew(int providerCount) {
-    addProviders(providerCount);
+  @ValueSource(ints = {0, 9})
+  void acceptsAChunkAtOneProviderIfTheOthersHaveTooFewHosts(int otherHostCount) {
+    addProviders(2);
     fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false));
+    fixture.changeStatus(listOtherHosts(otherHostCount), status -> status.setRemoved(true));
 
     assertThat(uploadChunk()).doesNotContain(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void acceptsAChunkAtTwoProviders(int otherOnlineCount) {
+    addProviders(2);
+    fixture.changeStatus(listOtherHosts(otherOnlineCount), status -> status.setOnline(false));
+
+    assertThat(uploadChunk())
+        .doesNotContain(0)
+        .filteredOn(hostId -> hostId > HOSTS_PER_PROVIDER)
+        .hasSizeBetween(10, 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void rejectsAChunkAtOneProviderOfFew(int providerCount) {
+    addProviders(providerCount);
+    fixture.injectFault(listOtherHosts(9), Fault.READ_ONLY);
+
+    assertUploadIsRejected();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A cluster that can never meet max_pieces_per_provider uploads to its last provider",
-      withExceptions = AssertionError.class)
   void rejectsAChunkAtOneProviderOfFour() {
     addProviders(4);
+    fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false));
+
+    assertUploadIsRejected();
+  }
+
+  @Test
+  void countsProvidersThatHaveNotBeenProbedYet() {
+    addProviders(6);
+    fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false).setBootId(0));
+
+    assertUploadIsRejected();
+  }
+
+  @Test
+  void countsProvidersThatAreLowOnSpaceButAcceptUploads() {
+    addProviders(6);
+    fixture.hostRecords.replaceAll(
+        (_, host) -> host.toBuilder().setStoredBytes(930).setFreeBytes(70).build());
+    fixture.transfers.updateHosts(fixture.hostRecords.values());
     fixture.changeStatus(listOtherHosts(0), status -> status.setOnline(false));
 
     assertUploadIsRejected();

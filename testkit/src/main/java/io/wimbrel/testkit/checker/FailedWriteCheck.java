@@ -1,8 +1,11 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.ClientInvoked;
 import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -37,22 +40,43 @@ final class FailedWriteCheck implements ClientOperations.Listener {
         || reachability.explainsFailure(operation, time)) {
       return;
     }
-    long hostCount = countWritableHosts(operation.invocationTime - RECOVERY_NANOS, time);
+    List<HostModel> writableHosts =
+        listWritableHosts(operation.invocationTime - RECOVERY_NANOS, time);
     if (operation.request.getOperation() == ClientInvoked.Operation.DELETE
-        || hostCount >= model.parameters.getTotalPieces()) {
+        || canStoreChunk(writableHosts)) {
       findings.addViolation(
           Rule.WRITE_AVAILABILITY,
           "%s failed after %s s although %s, the metadata and %d writable hosts were reachable: %s",
           operation,
           Times.toSeconds(time - operation.invocationTime),
           gateway,
-          hostCount,
+          writableHosts.size(),
           response.getError());
     }
   }
 
+  /** An upload is refused if only a fault keeps it from surviving the loss of one provider. */
+  private boolean canStoreChunk(List<HostModel> writableHosts) {
+    int totalPieces = model.parameters.getTotalPieces();
+    return writableHosts.size() >= totalPieces
+        && (model.parameters.getMaxPiecesPerProvider() >= totalPieces
+            || survivesProviderLoss(writableHosts)
+            || !survivesProviderLoss(model.listHosts()));
+  }
+
+  private boolean survivesProviderLoss(Collection<HostModel> hosts) {
+    return ProviderLoss.isSurvivable(
+        hosts.stream()
+            .flatMap(host -> host.shardHosts.stream().limit(1))
+            .map(copy -> copy.status)
+            .filter(status -> !isExcluded(status.toBuilder().clearQuarantined().build()))
+            .map(HostStatus::getProviderId)
+            .toList(),
+        model.parameters.getDataPieces());
+  }
+
   /** A host that is marked offline without a fault counts, because that is the cluster's error. */
-  private long countWritableHosts(long from, long to) {
+  private List<HostModel> listWritableHosts(long from, long to) {
     Set<Integer> faultyHostIds =
         outline.hostFaults.values().stream()
             .filter(fault -> fault.overlapsInterval(from, to))
@@ -68,7 +92,7 @@ final class FailedWriteCheck implements ClientOperations.Listener {
         .filter(host -> !faultyHostIds.contains(host.id))
         .filter(host -> !faultyProcesses.contains(host.processName))
         .filter(host -> host.shardHosts.stream().noneMatch(copy -> isExcluded(copy.status)))
-        .count();
+        .toList();
   }
 
   private static boolean isExcluded(HostStatus status) {

@@ -30,6 +30,18 @@ final class WriteAvailabilityTest {
   }
 
   @Test
+  void acceptsFailedUploadWithNineWritableHostsOutsideOneProvider() {
+    failUploadWithSecondProvider(9);
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsFailedUploadWithTenWritableHostsOutsideOneProvider() {
+    failUploadWithSecondProvider(10);
+    history.assertViolations(Rule.WRITE_AVAILABILITY);
+  }
+
+  @Test
   void rejectsFailedUploadAfterFalseDetections() {
     history.commitOnline(1, 50, false);
     failOperation(ClientInvoked.Operation.PUT);
@@ -72,6 +84,13 @@ final class WriteAvailabilityTest {
     failLongAfterOutage(ClientInvoked.Operation.PUT);
 
     history.assertViolations();
+  }
+
+  private void failUploadWithSecondProvider(int writableCount) {
+    history.commitStatuses(1, 30, HostStatus.newBuilder().setOnline(true).setProviderId(1));
+    history.commitStatuses(31, 60, HostStatus.newBuilder().setOnline(true).setProviderId(2));
+    history.startHostFault("hosts_offline", 31 + writableCount, 60);
+    failOperation(ClientInvoked.Operation.PUT);
   }
 
   private void failLongAfterOutage(ClientInvoked.Operation operation) {

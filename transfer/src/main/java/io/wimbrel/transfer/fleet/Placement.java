@@ -1,13 +1,14 @@
 package io.wimbrel.transfer.fleet;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.transfer.host.Direction;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -65,7 +66,6 @@ public final class Placement {
   private long divertedMask;
   private int maxProviderPieceCount = Integer.MAX_VALUE;
   private int minSurvivingPieceCount;
-  private int configuredProviderCap;
 
   /**
    * Creates an empty placement.
@@ -109,27 +109,21 @@ public final class Placement {
   }
 
   /**
-   * Requires that a new chunk can be rebuilt without any provider that exceeds the configured cap.
-   * Has no effect in a cluster that could not meet that cap even with all its hosts live.
+   * Requires that a new chunk can be rebuilt without any one provider. Has no effect if the
+   * registered hosts cannot achieve that, or max_pieces_per_provider permits a whole chunk.
    */
   public void requireSpread(ClusterConfig config) {
-    if (pool.isConfiguredCapAttainable()) {
-      configuredProviderCap = config.maxPiecesPerProvider();
+    if (pool.isProviderLossSurvivable() && config.maxPiecesPerProvider() < config.totalPieces()) {
       minSurvivingPieceCount = config.dataPieces();
-      maxProviderPieceCount =
-          Math.max(configuredProviderCap, config.totalPieces() - config.dataPieces());
+      maxProviderPieceCount = config.totalPieces() - config.dataPieces();
     }
   }
 
   /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
   public boolean isSpreadSufficient(Collection<TrackedHost> holders) {
-    if (minSurvivingPieceCount == 0) {
-      return true;
-    }
-    var pieceCounts = new Int2IntOpenHashMap(holders.size());
-    int maxCount = Math.max(configuredProviderCap, holders.size() - minSurvivingPieceCount);
-    holders.forEach(holder -> pieceCounts.addTo(holder.getProviderId(), 1));
-    return pieceCounts.values().intStream().allMatch(count -> count <= maxCount);
+    return minSurvivingPieceCount == 0
+        || ProviderLoss.isSurvivable(
+            Collections2.transform(holders, TrackedHost::getProviderId), minSurvivingPieceCount);
   }
 
   /** Excludes a host that the chunk's record names. */

@@ -2,6 +2,7 @@ package io.wimbrel.transfer.fleet;
 
 import com.google.common.math.Quantiles;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The hosts that accept pieces, sampled in constant time by free space. Immutable. */
 final class PlacementPool {
@@ -38,7 +40,7 @@ final class PlacementPool {
   private final int machineCap;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
-  private final boolean configuredCapAttainable;
+  private final boolean providerLossSurvivable;
 
   PlacementPool(List<TrackedHost> registeredHosts, ClusterConfig config) {
     List<TrackedHost> hosts =
@@ -59,11 +61,9 @@ final class PlacementPool {
       ageGroupsByHostId.put(slots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / slots.size());
     }
     ageGroupCap = (int) Math.ceil(AGE_GROUP_CAP_FACTOR * config.totalPieces() / AGE_GROUP_COUNT);
-    configuredCapAttainable =
-        countPiecesWithinCap(
-                registeredHosts.stream().filter(PlacementPool::isTargetWhenLive).toList(),
-                config.maxPiecesPerProvider())
-            >= config.totalPieces();
+    providerLossSurvivable =
+        ProviderLoss.isSurvivable(
+            spreadPiecesEvenly(registeredHosts, config.totalPieces()), config.dataPieces());
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
     providerCap =
@@ -126,18 +126,30 @@ final class PlacementPool {
     return ageGroupCap;
   }
 
-  /** Returns whether max_pieces_per_provider could be met if all hosts were live. */
-  boolean isConfiguredCapAttainable() {
-    return configuredCapAttainable;
+  /** Returns whether a chunk could survive the loss of any provider if all hosts were live. */
+  boolean isProviderLossSurvivable() {
+    return providerLossSurvivable;
   }
 
-  /** A host without a boot id has never answered a probe. */
+  /** Returns the providers of up to pieceCount pieces, which go to the providers in turn. */
+  private static List<Integer> spreadPiecesEvenly(List<TrackedHost> hosts, int pieceCount) {
+    List<List<TrackedHost>> providers =
+        groupHosts(
+            hosts.stream().filter(PlacementPool::isTargetWhenLive).toList(),
+            TrackedHost::getProviderId);
+    return IntStream.range(0, pieceCount)
+        .boxed()
+        .flatMap(round -> providers.stream().filter(provider -> provider.size() > round))
+        .limit(pieceCount)
+        .map(provider -> provider.getFirst().getProviderId())
+        .toList();
+  }
+
   private static boolean isTargetWhenLive(TrackedHost host) {
     HostStatus status = host.getRecord().getStatus();
-    return status.getBootId() != 0
-        && HostStatuses.acceptsPieces(
+    return HostStatuses.acceptsPieces(
             status.toBuilder().setOnline(true).setQuarantined(false).build())
-        && !HostSpace.of(host.getRecord()).isLow();
+        && HostSpace.of(host.getRecord()).acceptsUploads();
   }
 
   private static List<List<TrackedHost>> groupHosts(
