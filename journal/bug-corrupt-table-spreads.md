@@ -1,6 +1,6 @@
 # One corrupt metadata block reached every backup and new replica
 
-Status: open for a recovery from a replica with unread damage (expected failure `GroupRecoveryTest.recoveryFindsCorruptionThatNoReadHasReached`), and otherwise fixed
+Status: fixed
 
 Found by the tester of metadata replication (a model). With one damaged block on the leader, 33 of 200 GETs got 503, and no alert named it. The rest is from reading.
 
@@ -24,7 +24,7 @@ The tester of this fix (a model) saw the first case end with 3 failed GETs and a
 
 The test of the first showed another: the corrupt replica stopped in favour of voters that could not be elected yet.
 
-A second tester (a model) reran those cases. All passed, except that the recovery left 33 of 200 files unreadable beside an intact survivor. That tester found three more mistakes, whose corrections have no test of their own. That leader first restarted instead of stepping down, and its startup check then waited for a lost voter; the script that showed it has since passed twice. A truncated table failed the size check without counting as corruption. The permission to send corrupt state outlived the corruption.
+A second tester (a model) reran those cases. All passed, except that the recovery left 33 of 200 files unreadable beside an intact survivor. That tester found three more mistakes, whose corrections have no test of their own. That leader first restarted instead of stepping down, and its startup check then waited for a lost voter; the script that showed it has since passed twice. A truncated table failed the size check without counting as corruption. The permission to send corrupt state outlived the corruption. A later review found that the fix [stopped intact replicas](bug-intact-replica-stopped-as-corrupt.md).
 
 ## Rejected
 
@@ -33,7 +33,7 @@ A second tester (a model) reran those cases. All passed, except that the recover
 
 ## Cost
 
-A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown, and a restart forgets it until the next read, so a recovery may still choose that replica, and copy it over an intact one. Verifying the survivors first has not been tried. A corrupt leader also sends its state while the only intact voter is briefly unreachable. A temporary read error stops a replica until its process restarts. An operator still has to empty the node.
+A snapshot is read twice, and a new replica waits for the first read. A group whose replicas are all corrupt writes no backup. Damage that nothing reads stays unknown until a snapshot is sent or [a recovery verifies it](bug-recover-copies-corrupt-survivor.md). A corrupt leader also sends its state while the only intact voter is briefly unreachable. An operator still has to empty the node.
 
 ## Tests
 

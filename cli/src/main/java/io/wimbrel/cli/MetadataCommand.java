@@ -250,7 +250,11 @@ final class MetadataCommand {
                   .map(MetadataCommand::formatRecovery)
                   .collect(Collectors.joining("\n")));
       Set<Outcome> failures =
-          Set.of(Outcome.NO_SURVIVOR, Outcome.REPLICA_STARTING, Outcome.DATA_LOSS_NOT_ACCEPTED);
+          Set.of(
+              Outcome.NO_SURVIVOR,
+              Outcome.REPLICA_STARTING,
+              Outcome.DATA_LOSS_NOT_ACCEPTED,
+              Outcome.SURVIVOR_CORRUPT);
       return results.stream().map(GroupRecovery.Result::outcome).anyMatch(failures::contains)
           ? 1
           : 0;
@@ -271,6 +275,9 @@ final class MetadataCommand {
               case DATA_LOSS_NOT_ACCEPTED ->
                   "unchanged, because the nodes %s are unreachable or have a failed replica, and may hold writes that %s lacks; start or repair them, or pass --accept-data-loss to discard those writes"
                       .formatted(result.unreadableNodes(), result.replicaId());
+              case SURVIVOR_CORRUPT ->
+                  "unchanged, because %s has a damaged file, and the intact replicas lack its last log entries; stop its node to discard those entries, or their nodes to discard the damaged records, and pass --accept-data-loss"
+                      .formatted(result.replicaId());
               case NO_SURVIVOR -> "no reachable replica has data; start one, or restore a backup";
             });
   }

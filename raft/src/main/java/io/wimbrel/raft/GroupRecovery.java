@@ -1,9 +1,12 @@
 package io.wimbrel.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.GroupRebuild;
 import io.wimbrel.protocol.v1.LogPosition;
 import io.wimbrel.protocol.v1.RaftFence;
@@ -13,10 +16,13 @@ import io.wimbrel.protocol.v1.RaiseFenceRequest;
 import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
+import io.wimbrel.protocol.v1.VerifyStateRequest;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,6 +42,8 @@ public final class GroupRecovery {
     REPLICA_STARTING,
     /** Some node's log is unknown, and the caller has not accepted the loss of its writes. */
     DATA_LOSS_NOT_ACCEPTED,
+    /** The most advanced replica is corrupt, and would overwrite an intact one that is behind. */
+    SURVIVOR_CORRUPT,
     NO_SURVIVOR
   }
 
@@ -102,9 +110,59 @@ public final class GroupRecovery {
   public Result recoverGroup(int groupIndex, boolean dryRun) {
     GroupSurvey survey = awaitSurvey(groupIndex, GroupRecovery::hasLeader, electionDeadlineNanos);
     Result plan = planRecovery(groupIndex, survey);
+    List<String> verifiedIds = List.of();
+    while (EnumSet.of(Outcome.NEEDS_REBUILD, Outcome.SURVIVOR_CORRUPT).contains(plan.outcome())
+        && !verifiedIds.containsAll(listReplicaIds(survey))) {
+      verifyCandidates(groupIndex, survey);
+      verifiedIds = listReplicaIds(survey);
+      survey = GroupSurvey.queryNodesAndVoters(context.transport(), nodes, groupIndex);
+      plan = planRecovery(groupIndex, survey);
+    }
     return dryRun || plan.outcome() != Outcome.NEEDS_REBUILD
         ? plan
         : rebuildGroup(groupIndex, survey);
+  }
+
+  /** Finds corruption that no read has reached. A sole candidate is used in any case. */
+  private void verifyCandidates(int groupIndex, GroupSurvey survey) {
+    List<ReplicaStatus> candidates = listCandidates(survey);
+    if (candidates.size() < 2) {
+      return;
+    }
+    var request = VerifyStateRequest.newBuilder().setGroupIndex(groupIndex);
+    candidates.stream()
+        .map(candidate -> startVerification(request.setReplicaId(candidate.getReplicaId()).build()))
+        .toList()
+        .forEach(Rpcs::await);
+  }
+
+  private CompletableFuture<Empty> startVerification(VerifyStateRequest request) {
+    Endpoint node = ReplicaStatuses.getAddress(request.getReplicaId());
+    return Rpcs.callUnary(
+            context.transport().getChannel(node, Role.METADATA),
+            RaftServiceGrpc.getVerifyStateMethod(),
+            request,
+            REBUILD_TIMEOUT)
+        .exceptionally(error -> {
+          Status status = Rpcs.getStatus(error);
+          // During a rolling upgrade, a node may lack this method.
+          if (status.getCode() != Status.Code.UNIMPLEMENTED) {
+            throw status
+                .augmentDescription(
+                    "%s cannot verify its replica of group %d"
+                        .formatted(node, request.getGroupIndex()))
+                .asRuntimeException();
+          }
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  /** Returns the open replicas that have data, intact ones first. */
+  private static List<ReplicaStatus> listCandidates(GroupSurvey survey) {
+    return survey.listOpenReplicas().stream()
+        .filter(replica -> replica.getVoterIdsCount() > 0)
+        .sorted(Comparator.comparing(ReplicaStatus::getStateCorrupt))
+        .toList();
   }
 
   /** Decides from survey, which covers every member and every voter. */
@@ -123,12 +181,8 @@ public final class GroupRecovery {
         .anyMatch(replica -> replica.getPhase() == Phase.STARTING)) {
       return new Result(groupIndex, Outcome.REPLICA_STARTING, "");
     }
-    ReplicaStatus survivor =
-        ReplicaStatuses.findMostAdvanced(
-                replicas.stream()
-                    .sorted(Comparator.comparing(ReplicaStatus::getStateCorrupt))
-                    .toList())
-            .orElse(null);
+    List<ReplicaStatus> candidates = listCandidates(survey);
+    ReplicaStatus survivor = ReplicaStatuses.findMostAdvanced(candidates).orElse(null);
     if (survivor == null) {
       return new Result(groupIndex, Outcome.NO_SURVIVOR, "");
     }
@@ -138,11 +192,15 @@ public final class GroupRecovery {
             .filter(
                 node -> !survey.respondents().contains(node) || survey.hasPhase(node, Phase.FAILED))
             .toList();
+    Outcome outcome = Outcome.NEEDS_REBUILD;
+    if (!unreadableNodes.isEmpty() && !acceptDataLoss) {
+      outcome = Outcome.DATA_LOSS_NOT_ACCEPTED;
+    } else if (survivor.getStateCorrupt() && !candidates.getFirst().getStateCorrupt()) {
+      outcome = Outcome.SURVIVOR_CORRUPT;
+    }
     return new Result(
         groupIndex,
-        unreadableNodes.isEmpty() || acceptDataLoss
-            ? Outcome.NEEDS_REBUILD
-            : Outcome.DATA_LOSS_NOT_ACCEPTED,
+        outcome,
         survivor.getReplicaId(),
         survivor.getVoterIdsList().stream().filter(id -> !keptIds.contains(id)).toList(),
         unreadableNodes);

@@ -56,6 +56,7 @@ final class RaftNode<R> {
     this.group = group;
     this.replicaFile = replicaFile;
     this.driver = driver;
+    verifier = new SnapshotVerifier(driver, this::openSnapshot);
     lastLeaderMessageNanos = System.nanoTime() - group.settings().electionTimeout().toNanos();
     var options = new RaftNodeOptions(group);
     options.setFsm(driver);
@@ -86,7 +87,6 @@ final class RaftNode<R> {
     }
     driver.setNodeInitialized(true);
     logManager = NodeInternals.getLogManager(node);
-    verifier = new SnapshotVerifier(driver.getStateMachine(), this::openSnapshot);
   }
 
   boolean isLogDamaged() {
@@ -321,6 +321,7 @@ final class RaftNode<R> {
     logStorage.shutdown();
     streams.finishStreams();
     driver.setLeadingAllowed(false);
+    verifier.close();
   }
 
   private ConfigurationEntry getConfiguration() {

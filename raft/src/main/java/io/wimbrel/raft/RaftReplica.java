@@ -99,6 +99,15 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
     return current;
   }
 
+  /** Returns once the status reports any corruption of the applied state. */
+  void verifyState() {
+    RaftNode<R> current = node;
+    if (current == null) {
+      throw group.createUnavailableError("its log is not open");
+    }
+    current.getVerifier().verifyState(group.getPaths().verification());
+  }
+
   SuspendedVoters getSuspendedVoters() {
     return suspendedVoters;
   }

@@ -20,6 +20,7 @@ import io.wimbrel.protocol.v1.RebuildGroupRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.SnapshotBlock;
 import io.wimbrel.protocol.v1.SuspendVoterRequest;
+import io.wimbrel.protocol.v1.VerifyStateRequest;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -66,6 +67,12 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
         request.getReplicaId(),
         observer,
         replica -> replica.suspendVoter(request.getVoterId()));
+  }
+
+  @Override
+  public void verifyState(VerifyStateRequest request, StreamObserver<Empty> observer) {
+    updateReplica(
+        request.getGroupIndex(), request.getReplicaId(), observer, RaftReplica::verifyState);
   }
 
   @Override

@@ -13,9 +13,17 @@ import java.nio.file.Path;
  *     user_meta holds its size and the applied index, 8 big-endian bytes each.
  * @param seed a restored snapshot, from which an empty replica creates its group
  * @param seedIndexFloor a log index, as decimal text, that the seeded group must exceed
+ * @param verification a temporary snapshot, which a recovery verifies
  */
 record ReplicaPaths(
-    Path root, Path record, Path log, Path vote, Path snapshots, Path seed, Path seedIndexFloor) {
+    Path root,
+    Path record,
+    Path log,
+    Path vote,
+    Path snapshots,
+    Path seed,
+    Path seedIndexFloor,
+    Path verification) {
   static ReplicaPaths resolvePaths(Path dataDirectory, int groupIndex) {
     Path root = RaftRuntime.getRaftDirectory(dataDirectory).resolve("group-" + groupIndex);
     return new ReplicaPaths(
@@ -25,6 +33,7 @@ record ReplicaPaths(
         root.resolve("vote"),
         root.resolve("snapshots"),
         root.resolve("seed"),
-        root.resolve("seed-index-floor"));
+        root.resolve("seed-index-floor"),
+        root.resolve("verification"));
   }
 }

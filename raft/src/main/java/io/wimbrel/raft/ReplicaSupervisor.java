@@ -190,6 +190,7 @@ final class ReplicaSupervisor<R> {
     }
     DurableFiles.deleteTree(group.getPaths().seed());
     Files.deleteIfExists(group.getPaths().seedIndexFloor());
+    DurableFiles.deleteTree(group.getPaths().verification());
     var node = new RaftNode<>(group, file, new StateMachineDriver<>(group, stateMachine));
     earlyElectionAllowed = true;
     replica.setNode(node);

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -181,6 +182,12 @@ final class StateMachineDriver<R> extends StateMachineAdapter {
       recordFailure("saving a snapshot", e, e instanceof RuntimeException);
       done.run(new Status(RaftError.EIO, "%s", e));
     }
+  }
+
+  /** Saves a snapshot that the library does not manage, and returns its applied index. */
+  synchronized long saveState(Path directory) throws IOException {
+    stateMachine.saveSnapshot(directory);
+    return stateMachine.getAppliedIndex();
   }
 
   @Override

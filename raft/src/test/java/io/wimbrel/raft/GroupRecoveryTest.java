@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.file.DurableFiles;
-import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.GroupRebuild;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import io.wimbrel.raft.GroupRecovery.Outcome;
@@ -21,7 +20,6 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRecoveryTest extends GroupTestBase {
   @Test
@@ -157,22 +155,36 @@ class GroupRecoveryTest extends GroupTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A recovery does not verify the survivors' files",
-      withExceptions = AssertionError.class)
   void recoveryFindsCorruptionThatNoReadHasReached() {
     startGroup();
-    Rpcs.await(group.getMember(1).runtime().getReplica(0).getActiveNode().saveSnapshot());
-    group.stopNodes(0, 1, 2);
-    group.startNodes(1, 2);
-    group.getMember(1).state().snapshotCorrupt = true;
+    group.awaitConvergence();
+    group.isolateNode(1);
     waitUntilAsserted(() ->
-        assertThat(List.of(1, 2))
-            .allMatch(index -> ReplicaStatuses.isLogOpen(group.getMember(index).getStatus())));
+        assertThat(group.getMember(2).getStatus().getLastPosition())
+            .isEqualTo(group.getMember(0).getStatus().getLastPosition()));
+    group.stopNodes(0, 1, 2);
+    group.reconnectNode(1);
+    startCorruptAndIntactSurvivor();
 
-    new GroupRecovery(group.getMember(2).context(), Duration.ZERO, true, 0).recoverGroup(0, true);
+    GroupRecovery.Result result = recoverGroup(2, true);
 
-    assertThat(group.getMember(1).getStatus().getStateCorrupt()).isTrue();
+    assertThat(result.outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(result.replicaId()).isEqualTo(group.getMember(2).getStatus().getReplicaId());
+  }
+
+  @Test
+  void corruptSurvivorDoesNotOverwriteIntactOneThatIsBehind() {
+    startGroup();
+    group.isolateNode(2);
+    group.writeValue("second");
+    group.stopNodes(0, 1, 2);
+    group.reconnectNode(2);
+    startCorruptAndIntactSurvivor();
+    assertThat(recoverGroup(2, true).outcome()).isEqualTo(Outcome.SURVIVOR_CORRUPT);
+
+    group.stopNodes(1);
+    assertThat(recoverGroup(2, true).outcome()).isEqualTo(Outcome.REBUILT);
+    assertThat(group.getMember(2).state().listValues()).contains("first").doesNotContain("second");
   }
 
   @Test
@@ -264,6 +276,14 @@ class GroupRecoveryTest extends GroupTestBase {
     Awaitility.await()
         .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(4))
         .until(() -> !group.getMember(2).runtime().isRetired(0));
+  }
+
+  private void startCorruptAndIntactSurvivor() {
+    group.startNodes(1, 2);
+    group.getMember(1).state().snapshotCorrupt = true;
+    waitUntilAsserted(() ->
+        assertThat(List.of(1, 2))
+            .allMatch(index -> ReplicaStatuses.isLogOpen(group.getMember(index).getStatus())));
   }
 
   private void writeSeed(int nodeIndex) throws IOException {

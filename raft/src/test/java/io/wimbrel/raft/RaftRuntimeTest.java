@@ -183,6 +183,19 @@ class RaftRuntimeTest extends GroupTestBase {
   }
 
   @Test
+  void verificationDoesNotOutliveItsNode() {
+    startGroup();
+    RaftNode<?> node = group.getMember(1).runtime().getReplica(0).getActiveNode();
+    Rpcs.await(node.saveSnapshot());
+    group.getMember(1).state().verificationDelay = Duration.ofSeconds(2);
+    var verification = node.getVerifier().startVerification();
+
+    group.stopNodes(1);
+
+    assertThat(verification).isDone();
+  }
+
+  @Test
   void uncheckedSnapshotErrorRequiresNewStateMachine() {
     startGroup();
     group.getMember(1).state().snapshotError = new IllegalStateException("injected damage");

@@ -4,10 +4,14 @@ import com.google.common.primitives.Longs;
 import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -38,13 +42,15 @@ final class Database {
   /** A listing steps over deleted keys, so this many in a row trigger a flush and a compaction. */
   private static final int MAX_TOMBSTONE_RUN = 20_000;
 
+  private static final Duration FIRST_RECHECK_DELAY = Duration.ofSeconds(5);
+
   private static final Options OPTIONS = createOptions();
 
   private final Path directory;
   private final RocksDB rocksDb;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final AtomicReference<@Nullable String> corruption = new AtomicReference<>();
   private volatile boolean obsolete;
-  private volatile @Nullable String corruption;
 
   Database(Path directory) throws RocksDBException {
     this.directory = directory;
@@ -108,8 +114,7 @@ final class Database {
       // A manifest with a damaged last record opens as an older state.
       if ((header == null ? 0 : Longs.fromByteArray(header)) < minAppliedIndex) {
         throw new RocksDBException(
-            "the manifest in " + checkpoint + " ends before log index " + minAppliedIndex,
-            new Status(Status.Code.Corruption, Status.SubCode.None, null));
+            "the manifest in " + checkpoint + " ends before log index " + minAppliedIndex);
       }
     } catch (RocksDBException e) {
       throw recordReadFailure("verifying " + checkpoint, e);
@@ -118,19 +123,51 @@ final class Database {
 
   /** Returns the exception to throw. A read fails only for a bad checksum or an unreadable file. */
   StoreException recordReadFailure(String operation, RocksDBException cause) {
-    corruption = operation + ": " + cause.getMessage();
+    String failure = operation + ": " + cause.getMessage();
+    if (!hasCode(cause, Status.Code.IOError)) {
+      corruption.set(failure);
+    } else if (corruption.compareAndSet(null, failure)) {
+      scheduleRecheck(failure, FIRST_RECHECK_DELAY);
+    }
     return new StoreException(operation, cause);
+  }
+
+  private void scheduleRecheck(String failure, Duration delay) {
+    CompletableFuture.delayedExecutor(
+            delay.toMillis(),
+            TimeUnit.MILLISECONDS,
+            Thread.ofPlatform().name("store-recheck").daemon()::start)
+        .execute(() -> recheckTables(failure, delay.multipliedBy(2)));
+  }
+
+  /** An I/O error can be temporary, so failure is cleared once every block is readable. */
+  private void recheckTables(String failure, Duration retryDelay) {
+    if (!tryRetain()) {
+      return;
+    }
+    try {
+      rocksDb.verifyChecksum();
+      corruption.compareAndSet(failure, null);
+    } catch (RocksDBException stillUnreadable) {
+      scheduleRecheck(failure, retryDelay);
+    } finally {
+      releaseReference();
+    }
+  }
+
+  private static boolean hasCode(RocksDBException error, Status.Code code) {
+    return error.getStatus() != null && error.getStatus().getCode() == code;
   }
 
   /** Returns the exception to throw. A write reports the corruption that a compaction has found. */
   StoreException recordWriteFailure(String operation, RocksDBException cause) {
-    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+    return hasCode(cause, Status.Code.Corruption)
         ? recordReadFailure(operation, cause)
         : new StoreException(operation, cause);
   }
 
   Optional<String> findCorruption() {
-    return Optional.ofNullable(corruption);
+    return Optional.ofNullable(corruption.get());
   }
 
   /** Takes a reference, unless the database is already closed. */

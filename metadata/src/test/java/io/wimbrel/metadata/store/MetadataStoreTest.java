@@ -12,6 +12,7 @@ import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -21,10 +22,14 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status.Code;
+import org.rocksdb.Status.SubCode;
 
 class MetadataStoreTest {
   private static final HexFormat HEX = HexFormat.of();
@@ -209,6 +214,24 @@ class MetadataStoreTest {
             .isInstanceOf(StoreException.class);
       }
       assertThat(store.findCorruption()).isPresent();
+    }
+  }
+
+  @Test
+  void temporaryIoErrorIsClearedOnceEveryBlockIsReadable() throws IOException {
+    Path snapshot = saveSnapshot("value", 7);
+    try (var store = openStore()) {
+      store.loadSnapshot(snapshot);
+      Database database = store.retainDatabase();
+      var status = new org.rocksdb.Status(Code.IOError, SubCode.None, "Too many open files");
+      assertThat(database.recordReadFailure("reading", new RocksDBException(status)))
+          .hasMessageContaining("reading");
+      database.releaseReference();
+      assertThat(store.findCorruption()).isPresent();
+
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> store.findCorruption().isEmpty());
     }
   }
 
