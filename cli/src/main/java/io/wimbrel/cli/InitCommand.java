@@ -4,8 +4,8 @@ import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.security.Credentials;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +53,7 @@ final class InitCommand implements Runnable {
     values.put("metadata_nodes", metadataNodes);
     ClusterConfig config = ConfigFiles.createConfig(values);
     Path configFile = outputDirectory.resolve("wimbrel.json");
-    if (Files.exists(configFile)) {
+    if (DurableFiles.exists(configFile)) {
       throw new IllegalArgumentException(
           configFile + " already exists; init never overwrites a cluster's files");
     }

@@ -76,6 +76,7 @@ final class MetadataCommand {
           && System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(waitS)) {
         Thread.sleep(100);
         latest = ReplicaListing.queryReplicas(context);
+        first = first.hasLeaders() ? first : latest;
       }
       var levels =
           FeatureLevelSurvey.queryNodes(

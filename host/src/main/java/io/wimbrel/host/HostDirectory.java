@@ -1,11 +1,11 @@
 package io.wimbrel.host;
 
 import io.wimbrel.host.store.PieceStore;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.HostIdentities;
 import io.wimbrel.protocol.piece.HostListFile;
 import io.wimbrel.protocol.v1.HostRecord;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class HostDirectory implements AutoCloseable {
     hostListFile = directory.resolve("hosts.csv");
     store = PieceStore.open(getLogDirectory(directory), events);
     try {
-      if (Files.exists(hostListFile)) {
+      if (DurableFiles.exists(hostListFile)) {
         hosts.addAll(HostListFile.readHosts(hostListFile));
       } else if (store.hasPieces()) {
         throw new IllegalArgumentException(

@@ -246,7 +246,7 @@ public final class MetadataNode implements Node {
     Path layoutFile = context.dataDirectory().resolve("layout");
     String layout = LayoutCheck.describeLayout(context.config(), context.credentials());
     try {
-      if (!Files.exists(layoutFile)) {
+      if (!DurableFiles.exists(layoutFile)) {
         DurableFiles.createDirectories(context.dataDirectory());
         // The directory holds host keys and subscribers' secret keys.
         Files.setPosixFilePermissions(

@@ -63,7 +63,7 @@ final class GroupRebuilder {
   /** Returns 0 for a seed without a floor. */
   static long readIndexFloor(ReplicaPaths paths) throws IOException {
     Path file = paths.seedIndexFloor();
-    return Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
+    return DurableFiles.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
   }
 
   /** The replica's node must be stopped. Safe to repeat after a crash. */
@@ -79,7 +79,7 @@ final class GroupRebuilder {
     ReplicaPaths paths = group.getPaths();
     RaftOptions options = new RaftNodeOptions(group).getRaftOptions();
     if (stateMachine.getAppliedIndex() < position.getIndex()) {
-      if (Files.exists(paths.log())) {
+      if (DurableFiles.exists(paths.log())) {
         applyRemainingEntries(group, options, stateMachine);
       }
       stateMachine.markRestored(position.getIndex());

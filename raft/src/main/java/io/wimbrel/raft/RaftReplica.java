@@ -4,11 +4,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import io.grpc.Status;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ReplicaRecord;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -161,7 +161,7 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
             .setGroupName(group.name())
             .setReplicaId(record.getReplicaId())
             .setPhase(getClosedPhase(record))
-            .setSeeded(!record.getInitialized() && Files.exists(group.getPaths().seed()))
+            .setSeeded(!record.getInitialized() && DurableFiles.exists(group.getPaths().seed()))
             .addAllInitialVoterIds(record.getInitialVoterIdsList())
             .setFence(record.getFence())
             .build();

@@ -10,6 +10,7 @@ import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
+import io.wimbrel.protocol.v1.ReplicaStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -30,6 +32,10 @@ public final class RaftRuntime implements AutoCloseable {
   private final RaftSettings settings;
   private final Map<Integer, RaftReplica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, ReplicaSupervisor<?>> supervisors = new ConcurrentHashMap<>();
+
+  /** The groups that were stopped after an error, and have not started since. */
+  private final Set<Integer> stoppedGroups = ConcurrentHashMap.newKeySet();
+
   // Never shut down, because callbacks arrive after close; its idle daemon threads expire.
   private final Executor executor =
       Executors.newCachedThreadPool(new DefaultThreadFactory("raft-callback", true));
@@ -50,7 +56,7 @@ public final class RaftRuntime implements AutoCloseable {
   private void deleteRetiredReplica(ReplicaPaths paths) {
     try {
       String groupName =
-          Files.exists(paths.record())
+          DurableFiles.exists(paths.record())
               ? ReplicaFile.readRecord(paths.record()).getRetiredGroupName()
               : "";
       if (!groupName.isEmpty()) {
@@ -111,7 +117,7 @@ public final class RaftRuntime implements AutoCloseable {
   /** Returns whether this node must start the group: it is placed here, or was and has its data. */
   public boolean hostsGroup(int groupIndex) {
     return getPlacement().getGroupNodes(groupIndex).contains(context.listenAddress())
-        || Files.exists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).root());
+        || !Files.notExists(ReplicaPaths.resolvePaths(context.dataDirectory(), groupIndex).root());
   }
 
   /** Starts a replica in the background. stateMachine may be called before this method returns. */
@@ -121,13 +127,14 @@ public final class RaftRuntime implements AutoCloseable {
       throw new IllegalArgumentException("groupIndex " + groupIndex + " is already started");
     }
     var group = new RaftGroup(groupName, groupIndex, context, settings, executor);
-    if (stateMachine.getAppliedIndex() > 0 && !Files.exists(group.getPaths().record())) {
+    if (stateMachine.getAppliedIndex() > 0 && !DurableFiles.exists(group.getPaths().record())) {
       throw new IllegalArgumentException(
           "%s has state for %s but %s is missing; empty the directory to rejoin"
               .formatted(context.dataDirectory(), groupName, group.getPaths().record()));
     }
     var replica = new RaftReplica<R>(group);
     replicas.put(groupIndex, replica);
+    stoppedGroups.remove(groupIndex);
     supervisors.put(groupIndex, new ReplicaSupervisor<>(replica, stateMachine, alerts));
     return replica;
   }
@@ -144,8 +151,9 @@ public final class RaftRuntime implements AutoCloseable {
     return supervisor != null && supervisor.isReopeningDue();
   }
 
-  /** Stops the group's replica, if any. The group can then be started with a new state machine. */
+  /** Stops the group's replica, if any. It is failed until it starts with a new state machine. */
   public void stopGroup(int groupIndex) {
+    stoppedGroups.add(groupIndex);
     ReplicaSupervisor<?> supervisor = supervisors.remove(groupIndex);
     if (supervisor != null) {
       supervisor.requestStop();
@@ -191,9 +199,15 @@ public final class RaftRuntime implements AutoCloseable {
       status.setDiskUsage(DiskUsages.measureUsage(context.dataDirectory(), replicas.keySet()));
     }
     if (!request.hasGroupIndex()) {
-      new TreeMap<>(replicas)
-          .values()
-          .forEach(replica -> status.addReplicas(replica.getStatus(request.getSyncLog())));
+      Map<Integer, ReplicaStatus> statusByGroup = new TreeMap<>();
+      replicas.forEach(
+          (index, replica) -> statusByGroup.put(index, replica.getStatus(request.getSyncLog())));
+      stoppedGroups.stream()
+          .filter(this::hostsGroup)
+          .forEach(index ->
+              statusByGroup.putIfAbsent(
+                  index, ReplicaStatuses.createUnopenedStatus(index, ReplicaStatus.Phase.FAILED)));
+      status.addAllReplicas(statusByGroup.values());
     } else if (hostsGroup(request.getGroupIndex())) {
       // Failing before startGroup keeps a node with data from being taken for one without.
       status.addReplicas(getReplica(request.getGroupIndex()).getStatus(request.getSyncLog()));

@@ -28,8 +28,8 @@ final class ReplicaFile {
   ReplicaFile(ReplicaPaths paths, Endpoint address) {
     file = paths.record();
     try {
-      if (!Files.exists(file)) {
-        if (Files.exists(paths.log())) {
+      if (!DurableFiles.exists(file)) {
+        if (DurableFiles.exists(paths.log())) {
           throw new IOException("it is missing, but " + paths.log() + " exists");
         }
         DurableFiles.createDirectories(paths.root());

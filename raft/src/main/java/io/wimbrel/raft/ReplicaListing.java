@@ -2,6 +2,7 @@ package io.wimbrel.raft;
 
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
@@ -11,8 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The replicas on all metadata nodes, for operators. */
@@ -28,7 +29,8 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
       long appliedIndex) {}
 
   public static ReplicaListing queryReplicas(NodeContext context) {
-    List<Endpoint> nodes = context.metadata().getPlacementCache().refreshPlacement().nodes();
+    var placement = context.metadata().getPlacementCache().refreshPlacement();
+    List<Endpoint> nodes = placement.nodes();
     Map<Endpoint, RaftStatus> statuses =
         NodeStatuses.queryNodes(context.transport(), nodes, RaftStatusRequest.getDefaultInstance())
             .statuses();
@@ -46,7 +48,17 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
                     (first, second) ->
                         ReplicaStatuses.findMostAdvanced(List.of(first, second)).orElse(first)));
     statuses.forEach((node, status) -> {
-      for (ReplicaStatus replica : status.getReplicasList()) {
+      Map<Integer, ReplicaStatus> statusByGroup = new HashMap<>();
+      IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
+          .filter(index -> placement.getGroupNodes(index).contains(node))
+          .forEach(index ->
+              statusByGroup.put(
+                  index,
+                  ReplicaStatuses.createUnopenedStatus(index, ReplicaStatus.Phase.STARTING)));
+      status
+          .getReplicasList()
+          .forEach(replica -> statusByGroup.put(replica.getGroupIndex(), replica));
+      for (ReplicaStatus replica : statusByGroup.values()) {
         listing.replicas.add(
             createRow(
                 node, replica, mostAdvancedByGroup.getOrDefault(replica.getGroupIndex(), replica)));
@@ -76,18 +88,24 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     Map<Integer, Long> appliedIndexByGroup =
         earlier.replicas.stream()
             .collect(Collectors.toMap(Row::groupIndex, Row::appliedIndex, Math::max));
-    Set<Integer> groupsWithLeader =
-        replicas.stream()
-            .filter(row -> row.role().equals("leader"))
-            .map(Row::groupIndex)
-            .collect(Collectors.toSet());
     return unreachableNodes.isEmpty()
+        && hasLeaders()
+        && earlier.hasLeaders()
         && replicas.stream()
             .allMatch(row ->
                 isActiveVoter(row)
-                    && groupsWithLeader.contains(row.groupIndex())
                     && row.appliedIndex()
                         >= appliedIndexByGroup.getOrDefault(row.groupIndex(), 0L));
+  }
+
+  /** Only a group with a leader has an applied index that covers its acknowledged writes. */
+  public boolean hasLeaders() {
+    return !replicas.isEmpty()
+        && replicas.stream()
+            .filter(row -> row.role().equals("leader"))
+            .map(Row::groupIndex)
+            .collect(Collectors.toSet())
+            .containsAll(replicas.stream().map(Row::groupIndex).toList());
   }
 
   private static boolean isActiveVoter(Row row) {

@@ -1,6 +1,7 @@
 package io.wimbrel.raft;
 
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.LogPosition;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
@@ -18,6 +19,15 @@ final class ReplicaStatuses {
 
   static LogPosition createPosition(long term, long index) {
     return LogPosition.newBuilder().setTerm(term).setIndex(index).build();
+  }
+
+  /** Describes a replica whose files are not open, so that even its id is unknown. */
+  static ReplicaStatus createUnopenedStatus(int groupIndex, Phase phase) {
+    return ReplicaStatus.newBuilder()
+        .setGroupIndex(groupIndex)
+        .setGroupName(MetadataGroups.getGroupName(groupIndex))
+        .setPhase(phase)
+        .build();
   }
 
   static Endpoint getAddress(String replicaId) {

@@ -206,7 +206,7 @@ final class ReplicaSupervisor<R> {
 
   /** Decides whether this empty replica creates the group or joins it. Returns false if unknown. */
   private boolean initializeReplica() throws IOException {
-    boolean seeded = Files.exists(group.getPaths().seed());
+    boolean seeded = DurableFiles.exists(group.getPaths().seed());
     String replicaId = file.getRecord().getReplicaId();
     List<Endpoint> nodes = listKnownNodes();
     Optional<List<String>> voterIds =

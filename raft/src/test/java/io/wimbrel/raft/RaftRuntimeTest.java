@@ -456,6 +456,7 @@ class RaftRuntimeTest extends GroupTestBase {
     group.startNodes(0);
     waitUntilAsserted(() ->
         assertThat(ReplicaListing.queryReplicas(group.getMember(1).context()).replicas())
+            .filteredOn(row -> row.groupIndex() == 0)
             .extracting(ReplicaListing.Row::phase)
             .containsExactly("changing", "active", "active"));
     group.reconnectNode(0);

@@ -18,6 +18,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,10 +44,7 @@ public record BackupDirectory(Path path) {
   }
 
   private List<Path> listFiles(String namePattern) throws IOException {
-    if (!Files.isDirectory(path)) {
-      return List.of();
-    }
-    return DurableFiles.listDirectory(path).stream()
+    return DurableFiles.listOptionalDirectory(path).stream()
         .filter(file -> file.getFileName().toString().matches(namePattern))
         .toList();
   }
@@ -149,8 +147,8 @@ public record BackupDirectory(Path path) {
   /** Returns the empty file that a writer locks. Its modification time is that of its creation. */
   Path createLockFile() throws IOException {
     DurableFiles.createDirectories(path);
-    Path file = path.resolve("backup.lock");
-    if (!Files.exists(file)) {
+    Path file = getLockFile();
+    if (!DurableFiles.exists(file)) {
       Files.write(file, new byte[0]);
       // A file that root's manual backup owned would deny the lock to the nodes' user.
       if (Files.getAttribute(file, "unix:uid").equals(0)) {
@@ -159,5 +157,16 @@ public record BackupDirectory(Path path) {
       }
     }
     return file;
+  }
+
+  /** Identifies the volume by the creation time of its lock file. Empty without that file. */
+  Optional<String> findVolumeId() throws IOException {
+    return DurableFiles.exists(getLockFile())
+        ? Optional.of(Files.getLastModifiedTime(getLockFile()).toString())
+        : Optional.empty();
+  }
+
+  private Path getLockFile() {
+    return path.resolve("backup.lock");
   }
 }

@@ -10,6 +10,7 @@ import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.cluster.IssuedRecords.Counters;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +57,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   private final KeyDirectory directory;
   private List<Subscriber> writtenSubscribers = List.of();
   private Counters writtenCounters = Counters.ZERO;
+  private @Nullable Object directoryFileKey;
 
   public KeyBackup(NodeContext context, AlertRegistry alerts) {
     this.context = context;
@@ -124,7 +127,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
     KeyDirectory restored =
         MetadataRestore.getSeedKeys(context.dataDirectory(), context.credentials().getMasterKey());
     boolean restoring =
-        Files.exists(
+        DurableFiles.exists(
             RaftRuntime.getSeedDirectory(
                 context.dataDirectory(), MetadataGroups.CLUSTER_GROUP_INDEX));
     List<KeyRecords> sources = new ArrayList<>();
@@ -172,9 +175,13 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
         .asRuntimeException();
   }
 
-  private synchronized void updateFiles(IssuedRecords issued) {
+  synchronized void updateFiles(IssuedRecords issued) {
     try {
-      if (!Files.exists(directory.getPath())) {
+      Path path = directory.getPath();
+      Object fileKey = Files.exists(path) ? Files.getAttribute(path, "fileKey") : null;
+      // A volume that is mounted again lacks what was written below its mount point.
+      if (fileKey == null || !fileKey.equals(directoryFileKey)) {
+        directoryFileKey = fileKey;
         writtenCounters = Counters.ZERO;
         writtenSubscribers = List.of();
       }

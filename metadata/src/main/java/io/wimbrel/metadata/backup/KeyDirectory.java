@@ -168,7 +168,7 @@ final class KeyDirectory {
 
   Counters readCounters() throws IOException {
     Counters counters = Counters.ZERO;
-    for (Path file : listEntries()) {
+    for (Path file : DurableFiles.listOptionalDirectory(path)) {
       if (file.toString().endsWith(COUNTERS_SUFFIX)) {
         KeyRecords stored =
             readRecord(file, KeyRecords.parser()).orElse(KeyRecords.getDefaultInstance());
@@ -207,14 +207,9 @@ final class KeyDirectory {
     }
   }
 
-  private List<Path> listEntries() throws IOException {
-    // Files.exists would also return false for a directory that cannot be read.
-    return Files.notExists(path) ? List.of() : DurableFiles.listDirectory(path);
-  }
-
   private List<KeyFile> listFiles() throws IOException {
     List<KeyFile> files = new ArrayList<>();
-    for (Path file : listEntries()) {
+    for (Path file : DurableFiles.listOptionalDirectory(path)) {
       Matcher name = FILE_NAME.matcher(file.getFileName().toString());
       if (name.matches()) {
         files.add(

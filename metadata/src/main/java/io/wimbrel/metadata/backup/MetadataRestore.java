@@ -33,7 +33,7 @@ public final class MetadataRestore {
       boolean allowRevokedKeys)
       throws IOException {
     Path raftDirectory = RaftRuntime.getRaftDirectory(dataDirectory);
-    if (Files.exists(raftDirectory)) {
+    if (DurableFiles.exists(raftDirectory)) {
       throw new IllegalArgumentException(
           dataDirectory + " already holds metadata; restore needs an empty data directory");
     }

@@ -4,7 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.metadata.backup.BackupDirectory;
+import io.wimbrel.metadata.backup.KnownBackups;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
@@ -24,7 +24,6 @@ import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,10 +45,12 @@ public final class Maintenance implements AutoCloseable {
   private final List<ShardInventory> inventories = new CopyOnWriteArrayList<>();
   private final Map<Integer, UnavailableSweep> sweeps = new ConcurrentHashMap<>();
   private final Map<Integer, PieceRechecks> rechecks = new ConcurrentHashMap<>();
+  private final KnownBackups backups;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
-  private Maintenance(MaintenanceContext context, ExecutorService executor) {
+  private Maintenance(MaintenanceContext context, ExecutorService executor, KnownBackups backups) {
     this.context = context;
+    this.backups = backups;
     this.executor = executor;
     auditor = new Auditor(context, inventories, System.nanoTime());
   }
@@ -78,7 +79,7 @@ public final class Maintenance implements AutoCloseable {
             new InventorySlots(System::nanoTime),
             new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND),
             new DuplicatePieces());
-    var maintenance = new Maintenance(context, executor);
+    var maintenance = new Maintenance(context, executor, new KnownBackups(node));
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();
     }
@@ -182,12 +183,11 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private OldestBackup findOldestBackup() {
-
-    var directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
     try {
-      return BackupAges.createAnswer(directory.listStartTimes(), Instant.now());
+      return BackupAges.createAnswer(backups.refreshStartTimes(Instant.now()), Instant.now());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot list backup_directory " + directory.path(), e);
+      throw new UncheckedIOException(
+          "cannot list backup_directory " + context.config().backupDirectory(), e);
     }
   }
 

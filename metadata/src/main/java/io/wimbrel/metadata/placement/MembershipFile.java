@@ -8,7 +8,6 @@ import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,10 +46,10 @@ public final class MembershipFile {
     file = context.dataDirectory().resolve("membership.json");
     editsFile = context.dataDirectory().resolve("membership-edits.json");
     edits =
-        Files.exists(editsFile)
+        DurableFiles.exists(editsFile)
             ? Json.readFile(editsFile, ConfigurationEdits.class)
             : new ConfigurationEdits(List.of());
-    if (Files.exists(file)) {
+    if (DurableFiles.exists(file)) {
       content = Json.readFile(file, Content.class);
       cache.offerPlacement(content.placement());
     } else {

@@ -152,7 +152,7 @@ final class ShardStorage implements AutoCloseable {
   void discardCheckpoint() throws IOException {
     Path obsolete = directory.resolve("checkpoint-obsolete");
     DurableFiles.deleteTree(obsolete);
-    if (Files.exists(checkpointDirectory)) {
+    if (DurableFiles.exists(checkpointDirectory)) {
       DurableFiles.renamePath(checkpointDirectory, obsolete);
       DurableFiles.deleteTree(obsolete);
     }

@@ -102,6 +102,29 @@ class PrivateKeyDirectoriesTest {
     }
   }
 
+  @Test
+  void remountedVolumeReceivesRotationThatItMissed() throws IOException {
+    try (NodeContext context = nodes.openContext(0, nodes.getClient().config())) {
+      var keys = new KeyBackup(context, new AlertRegistry());
+      Subscriber rotated = Secrets.generateSubscriber("acme").toBuilder().setVersion(2).build();
+      Subscriber revoked = rotated.toBuilder().setVersion(1).setAccessKeyId("revoked").build();
+      var before = new IssuedRecords(List.of(revoked), IssuedRecords.Counters.ZERO);
+      var after = new IssuedRecords(List.of(rotated), IssuedRecords.Counters.ZERO);
+      Path mountPoint = Path.of(context.config().backupDirectory());
+      keys.updateFiles(before);
+      Path volume = Files.move(mountPoint, directory.resolve("volume"));
+      keys.updateFiles(after);
+
+      Files.move(mountPoint, directory.resolve("hidden"));
+      Files.move(volume, mountPoint);
+      keys.updateFiles(after);
+
+      assertThat(keys.addLostChanges(before).subscribers())
+          .extracting(Subscriber::getAccessKeyId)
+          .containsExactly(rotated.getAccessKeyId());
+    }
+  }
+
   private Subscriber rotateKey() {
     return nodes.callCluster(getRotateSubscriberKeyMethod(), Secrets.generateSubscriber("acme"));
   }

@@ -3,8 +3,10 @@ package io.wimbrel.protocol.file;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +17,27 @@ import java.util.Objects;
 /** File operations that survive power loss. */
 public final class DurableFiles {
   private DurableFiles() {}
+
+  /** Unlike {@link Files#exists}, throws if an error leaves the answer unknown. */
+  public static boolean exists(Path path) {
+    try {
+      path.getFileSystem().provider().checkAccess(path);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot access " + path + ": " + e, e);
+    }
+  }
+
+  /** Returns no entries only if directory is known to be absent. */
+  public static List<Path> listOptionalDirectory(Path directory) throws IOException {
+    try {
+      return listDirectory(directory);
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
 
   /** Returns the entries of directory, sorted by name. */
   public static List<Path> listDirectory(Path directory) throws IOException {
@@ -69,7 +92,7 @@ public final class DurableFiles {
 
   /** Deletes path and everything below it, if it exists. */
   public static void deleteTree(Path path) throws IOException {
-    if (Files.exists(path)) {
+    if (exists(path)) {
       MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }

@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.security;
 
+import io.wimbrel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -70,7 +71,7 @@ public final class Credentials {
    */
   public static Credentials createCredentials(Path directory, Collection<String> hostNames) {
     Path masterKeyFile = directory.resolve(MASTER_KEY_FILE);
-    if (Files.exists(masterKeyFile)) {
+    if (DurableFiles.exists(masterKeyFile)) {
       throw new IllegalArgumentException(
           masterKeyFile + " already exists; replacing it would make all stored data unreadable");
     }

@@ -1,0 +1,62 @@
+package io.wimbrel.metadata.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.wimbrel.protocol.file.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KnownBackupsTest {
+  private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
+  private static final Duration RETENTION = Duration.ofDays(1);
+
+  @TempDir Path root;
+  private BackupDirectory directory;
+  private KnownBackups backups;
+
+  @BeforeEach
+  void createBackup() throws IOException {
+    directory = new BackupDirectory(root.resolve("backups"));
+    Files.setLastModifiedTime(directory.createLockFile(), FileTime.from(START_TIME));
+    Files.createFile(directory.getBackupFile(START_TIME));
+    backups = new KnownBackups(directory, root.resolve("known.json"), RETENTION);
+    assertThat(backups.refreshStartTimes(START_TIME)).containsExactly(START_TIME);
+  }
+
+  @Test
+  void unreadableDirectoryIsNotEmpty() throws IOException {
+    DurableFiles.deleteTree(directory.path());
+    Files.createSymbolicLink(directory.path(), directory.path());
+
+    assertThatThrownBy(() -> backups.refreshStartTimes(START_TIME)).hasMessageContaining("backups");
+    assertThatThrownBy(directory::requireNoBackups).hasMessageContaining("cannot list");
+  }
+
+  @Test
+  void backupOnUnmountedVolumeCountsUntilRetentionEnds() throws IOException {
+    Files.move(directory.path(), root.resolve("unmounted"));
+    assertThat(backups.refreshStartTimes(START_TIME)).containsExactly(START_TIME);
+
+    directory.createLockFile();
+    Instant endTime = START_TIME.plus(RETENTION);
+    assertThat(backups.refreshStartTimes(endTime)).containsExactly(START_TIME);
+    assertThat(backups.refreshStartTimes(endTime.plusSeconds(1))).isEmpty();
+  }
+
+  @Test
+  void listingOfMountedVolumeIsAuthoritative() throws IOException {
+    assertThat(backups.refreshStartTimes(START_TIME.plus(RETENTION.multipliedBy(2))))
+        .containsExactly(START_TIME);
+
+    Files.delete(directory.getBackupFile(START_TIME));
+    assertThat(backups.refreshStartTimes(START_TIME)).isEmpty();
+  }
+}
