@@ -1,5 +1,6 @@
 package io.wimbrel.host.store;
 
+import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ final class HintFiles {
   boolean readBlocks(Consumer<IndexBlock> consumer) throws IOException {
     List<Integer> ids = files.listIds();
     for (int id : ids) {
-      try (var reader = new IndexFileReader(files, id)) {
+      try (var reader = new IndexFileReader(files, id, TreeRangeSet.create())) {
         reader.readRemainingBlocks(consumer);
       }
     }

@@ -1,5 +1,7 @@
 package io.wimbrel.host.store;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,10 +22,13 @@ final class IndexFileReader implements Closeable {
   private final FileChannel channel;
   private final long fileBytes;
   private final FileWindow window;
+  private final RangeSet<Long> skippedRanges;
   private long offset;
   private long intactBytes;
 
-  IndexFileReader(NumberedFiles files, int id) throws IOException {
+  /** Omits the blocks that start in skippedRanges, and adds the ranges that it cannot decode. */
+  IndexFileReader(NumberedFiles files, int id, RangeSet<Long> skippedRanges) throws IOException {
+    this.skippedRanges = skippedRanges;
     path = files.getPath(id);
     fileBytes = Files.size(path);
     channel = files.openFile(id, StandardOpenOption.READ);
@@ -32,17 +37,20 @@ final class IndexFileReader implements Closeable {
 
   /** Returns null at the end of the file. */
   @Nullable IndexBlock readNextBlock() {
+    long gapOffset = offset;
     for (; offset + IndexBlock.HEADER_BYTES <= fileBytes; offset++) {
       int length = IndexBlock.decodeLength(window.readRange(offset, IndexBlock.HEADER_BYTES));
-      if (length > 0 && offset + length <= fileBytes) {
+      if (length > 0 && offset + length <= fileBytes && !skippedRanges.contains(offset)) {
         IndexBlock block = IndexBlock.decodeBlock(window.readRange(offset, length));
         if (block != null) {
+          skippedRanges.add(Range.closedOpen(gapOffset, offset));
           offset += length;
           intactBytes += length;
           return block;
         }
       }
     }
+    skippedRanges.add(Range.closedOpen(gapOffset, fileBytes));
     if (intactBytes < fileBytes) {
       LOG.warn("Skipped {} bytes of torn or damaged blocks in {}", fileBytes - intactBytes, path);
     }

@@ -1,12 +1,17 @@
 package io.wimbrel.host.store;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,6 +28,12 @@ final class IndexJournal implements AutoCloseable {
 
   private final NumberedFiles files;
   private final NavigableMap<Integer, Long> changeCountsByFileId = new TreeMap<>();
+
+  /**
+   * The byte ranges that were not replayed. Their pieces may be missing from memory, so compaction
+   * would copy such a block as covered but empty.
+   */
+  private final Map<Integer, RangeSet<Long>> skippedRangesByFileId = new HashMap<>();
 
   /** The pending block. */
   private final List<IndexedPiece> changes = new ArrayList<>();
@@ -56,6 +67,9 @@ final class IndexJournal implements AutoCloseable {
           files.syncFile(id);
         }
       } catch (IOException e) {
+        if (changeCount == 0) {
+          getSkippedRanges(id).add(Range.all());
+        }
         LOG.warn("Cannot open or sync {}: {}", files.getPath(id), e.toString());
       }
       changeCountsByFileId.put(id, changeCount);
@@ -143,11 +157,12 @@ final class IndexJournal implements AutoCloseable {
   }
 
   IndexFileReader openReader(int id) throws IOException {
-    return new IndexFileReader(files, id);
+    return new IndexFileReader(files, id, getSkippedRanges(id));
   }
 
   void deleteFile(int id) throws IOException {
     changeCountsByFileId.remove(id);
+    skippedRangesByFileId.remove(id);
     Files.deleteIfExists(files.getPath(id));
     files.syncDirectory();
   }
@@ -164,6 +179,10 @@ final class IndexJournal implements AutoCloseable {
   @Override
   public void close() {
     closeFile();
+  }
+
+  private RangeSet<Long> getSkippedRanges(int id) {
+    return skippedRangesByFileId.computeIfAbsent(id, _ -> TreeRangeSet.create());
   }
 
   private void finishBlock(boolean sealed) {

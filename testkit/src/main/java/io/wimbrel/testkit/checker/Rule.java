@@ -48,8 +48,8 @@ enum Rule {
   NO_STALL,
   /**
    * Violated by a failed PUT or DELETE while the gateway and the metadata were reachable throughout
-   * (for a DELETE, its last 60 s), and for a PUT total_pieces hosts had space and no fault, of which
-   * data_pieces are outside any one provider if uploads require that. Checked per write.
+   * (for a DELETE, its last 60 s), and for a PUT total_pieces hosts had space and no fault, of
+   * which data_pieces are outside any one provider if uploads require that. Checked per write.
    */
   WRITE_AVAILABILITY,
   /**

@@ -118,6 +118,24 @@ class DiskFaultTest {
   }
 
   @Test
+  void indexCompactionLosesNoPieceThatTheStartCouldNotRead() {
+    store.disk.unreadableRanges.put(indexFile, Range.all());
+    store.disk.unreadableRanges.put(firstSegment, Range.all());
+    store.restartStore();
+    store.disk.unreadableRanges.clear();
+    // Over 16,384 obsolete changes make the compaction due.
+    for (int round = 0; round < 350; round++) {
+      store.changePieces(TRASH, LongStream.range(10, 35));
+      store.changePieces(new StateChange.Restore(), LongStream.range(10, 35));
+    }
+    awaitDeletion(indexFile);
+
+    store.restartStore();
+
+    assertThat(store.readPieces()).hasSize(35);
+  }
+
+  @Test
   void keepsAPieceThatIsFirstUnreadableInTheSecondCompactionAttempt() {
     store.disk.unreadableRanges.put(firstSegment, Range.closed(54_272L, 54_783L));
     store.disk.unwritableFiles = path -> path.toString().endsWith(".log");
