@@ -3,6 +3,8 @@ package io.wimbrel.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.wimbrel.gateway.storage.ShardCaller;
@@ -11,6 +13,7 @@ import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.DeleteFilesResponse;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.FileChunk;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -31,6 +34,7 @@ import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
+import io.wimbrel.protocol.v1.WriteTicket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -47,6 +51,14 @@ final class InMemoryNamespace implements ShardCaller {
   private static final Comparator<String> UTF8_ORDER =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
 
+  private record AppliedWrite(long ticketSequence, boolean conditional) {}
+
+  private enum WriteOrder {
+    APPLY,
+    SUPERSEDED,
+    CONFLICT
+  }
+
   private record Part(PartInfo info, List<NewChunk> chunks) {}
 
   private record Upload(
@@ -58,6 +70,8 @@ final class InMemoryNamespace implements ShardCaller {
   private final Map<Integer, NavigableMap<String, NewFile>> filesBySubscriber = new HashMap<>();
   private final Map<String, Upload> uploads = new TreeMap<>();
   private final List<String> calledMethods = new ArrayList<>();
+  private final Table<Integer, String, AppliedWrite> lastWrites = HashBasedTable.create();
+  private long ticketCount;
   private long lastVersion;
   private int returnedChunkCount;
   private int remainingFailureCount;
@@ -84,7 +98,6 @@ final class InMemoryNamespace implements ShardCaller {
     return uploads.size();
   }
 
-  /** A call that is cancelled during requestInterceptor has no effect, like an unsent retry. */
   @Override
   @SuppressWarnings("unchecked")
   public <Q, R> CompletableFuture<R> startCall(
@@ -113,7 +126,12 @@ final class InMemoryNamespace implements ShardCaller {
   private Object handleRequest(String methodName, Object message) {
     return switch (message) {
       case ShardRequest _ ->
-          WriteEpoch.newBuilder().setEpoch(1).setRequestCount(lastVersion).build();
+          WriteEpoch.newBuilder()
+              .setEpoch(1)
+              .setRequestCount(lastVersion)
+              .setWriteTicket(WriteTicket.newBuilder().setSequence(++ticketCount))
+              .build();
+      case DeleteFilesRequest request -> deleteFiles(request);
       case PutFilesRequest request ->
           PutFilesResponse.newBuilder()
               .addErrors(saveFile(request.getHeader(), request.getFiles(0)))
@@ -138,8 +156,6 @@ final class InMemoryNamespace implements ShardCaller {
 
   private Empty applyUpdate(Object message) {
     switch (message) {
-      case DeleteFilesRequest request ->
-          request.getKeysList().forEach(getFiles(request.getHeader())::remove);
       case UpdateAttributesRequest request ->
           getFiles(request.getHeader())
               .computeIfPresent(
@@ -174,6 +190,32 @@ final class InMemoryNamespace implements ShardCaller {
         header.getSubscriberId(), _ -> new TreeMap<>(UTF8_ORDER));
   }
 
+  private WriteOrder orderWrite(RequestHeader header, String key, boolean conditional) {
+    assertThat(header.hasWriteTicket()).isTrue();
+    long sequence = header.getWriteTicket().getSequence();
+    AppliedWrite last = lastWrites.get(header.getSubscriberId(), key);
+    if (last != null && last.ticketSequence() > sequence) {
+      return conditional || last.conditional() ? WriteOrder.CONFLICT : WriteOrder.SUPERSEDED;
+    }
+    lastWrites.put(header.getSubscriberId(), key, new AppliedWrite(sequence, conditional));
+    return WriteOrder.APPLY;
+  }
+
+  private DeleteFilesResponse deleteFiles(DeleteFilesRequest request) {
+    int remainingCount = request.getKeysCount();
+    for (String key : request.getKeysList()) {
+      WriteOrder order = orderWrite(request.getHeader(), key, false);
+      if (order == WriteOrder.CONFLICT) {
+        break;
+      }
+      if (order == WriteOrder.APPLY) {
+        getFiles(request.getHeader()).remove(key);
+      }
+      remainingCount--;
+    }
+    return DeleteFilesResponse.newBuilder().setRemainingKeyCount(remainingCount).build();
+  }
+
   private String saveFile(RequestHeader header, NewFile file) {
     NewFile previous = getFiles(header).get(file.getInfo().getKey());
     String ifEtag = file.getCondition().getIfEtag();
@@ -189,6 +231,11 @@ final class InMemoryNamespace implements ShardCaller {
     }
     assertThat(file.getChunksList().stream().mapToLong(NewChunk::getLength).sum())
         .isEqualTo(file.getInfo().getSize());
+    WriteOrder order =
+        orderWrite(header, file.getInfo().getKey(), file.getCondition().getSerializedSize() > 0);
+    if (order != WriteOrder.APPLY) {
+      return order == WriteOrder.SUPERSEDED ? "" : "OperationAborted: a later write was committed";
+    }
     getFiles(header)
         .put(
             file.getInfo().getKey(),

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.wimbrel.gateway.api.GatewayLimits;
 import io.wimbrel.protocol.node.ResourceStack;
-import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.EpochLease;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -98,7 +97,7 @@ class SlowRequestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, HTTP/1.1", "true, HTTP/1.1", "false, HTTP/1.0"})
+  @CsvSource({"false, HTTP/1.1", "true, HTTP/1.1", "false, HTTP/1.0", "true, HTTP/1.0"})
   void commitsDelayedUploadOnlyIfItsClientStillWaits(boolean halfClosed, String version)
       throws Exception {
     gateway.putObject("key", new byte[2]);
@@ -123,32 +122,6 @@ class SlowRequestTest {
 
     await().atMost(TIMEOUT).until(() -> activeRequests.value() == 0);
     assertThat(gateway.getContent("key")).hasSize(halfClosed ? 1 : 2);
-  }
-
-  @Test
-  void cancelsDelayedCommitWhenItsClientDisconnects() throws IOException {
-    gateway.putObject("key", new byte[1]);
-    var commitStarted = new CompletableFuture<Void>();
-    var shardReachable = new CompletableFuture<Void>();
-    gateway.namespace.requestInterceptor =
-        message -> {
-          if (message instanceof DeleteFilesRequest) {
-            commitStarted.complete(null);
-            shardReachable.join();
-          }
-        };
-    var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
-
-    try {
-      try (var _ = new RawRequest(gateway.endpoint, "DELETE", BUCKET, "key", Map.of())) {
-        assertThat(commitStarted).succeedsWithin(TIMEOUT);
-      }
-      await().atMost(TIMEOUT).until(() -> activeRequests.value() == 0);
-    } finally {
-      shardReachable.complete(null);
-    }
-
-    assertThat(gateway.getContent("key")).hasSize(1);
   }
 
   @Test
@@ -178,14 +151,10 @@ class SlowRequestTest {
     RawRequest download = sendGet();
     download.closeOutput();
 
-    for (int index = 0; index < 3; index++) {
-      assertThat(download.readHeaders()).startsWith("HTTP/1.1 100");
-    }
+    assertThat(download.readBytes(3)).asString(UTF_8).as("the probes").isEqualTo("HTT");
     gateway.chunks.readBarrier.complete(null);
 
-    String response = download.readResponse();
-    assertThat(response.startsWith("HTTP/1.1 100") ? download.readResponse() : response)
-        .endsWith("\r\ncontent");
+    assertThat(download.readResponse()).startsWith("P/1.1 200").endsWith("\r\ncontent");
   }
 
   @Test
@@ -304,10 +273,7 @@ class SlowRequestTest {
             Map.of("x-amz-copy-source", BUCKET + "/source"))) {
       copy.closeOutput();
       try {
-        String headers = copy.readHeaders();
-        while (headers.startsWith("HTTP/1.1 100")) {
-          headers = copy.readHeaders();
-        }
+        assertThat(copy.readHeaders()).startsWith("HTTP/1.1 200");
         // The connection is checked a second after the keep-alive.
         Thread.sleep(Duration.ofSeconds(2));
       } finally {

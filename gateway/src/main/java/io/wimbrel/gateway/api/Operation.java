@@ -113,6 +113,21 @@ enum Operation {
     };
   }
 
+  /** Returns whether the operation can replace or delete an object or a part. */
+  boolean replacesData() {
+    return switch (this) {
+      case PUT_OBJECT,
+          COPY_OBJECT,
+          UPLOAD_PART,
+          UPLOAD_PART_COPY,
+          COMPLETE_MULTIPART_UPLOAD,
+          DELETE_OBJECT,
+          DELETE_OBJECTS ->
+          true;
+      default -> false;
+    };
+  }
+
   private static Scope getScope(S3Request request) {
     if (!request.address().key().isEmpty()) {
       return request.findHeader("x-amz-copy-source") == null ? Scope.OBJECT : Scope.COPY;

@@ -88,7 +88,9 @@ public final class S3Handler extends Handler.Abstract {
         response.setHeader(SupportedHeaders.ENCRYPTION_HEADER, SupportedHeaders.ENCRYPTION);
       }
       var requester = new Requester(bucket, connection, operation == Operation.GET_OBJECT);
-      admitRequest(operation, new Exchange(request, caller.body(), response, requester, store));
+      try (var _ = operation.replacesData() ? bucket.startWrite() : null) {
+        admitRequest(operation, new Exchange(request, caller.body(), response, requester, store));
+      }
     } catch (IOException | RuntimeException e) {
       failure = translateFailure(e, requestId);
     } finally {

@@ -1,24 +1,23 @@
 package io.wimbrel.gateway.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.RetainableByteBuffer;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +38,8 @@ public final class ClientConnection {
 
   private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** Every HTTP/1.1 client accepts it before a response. A closed socket answers with a reset. */
-  private static final byte[] INTERIM_RESPONSE =
-      "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
-
-  /** A probe fails after the reset that an earlier one caused. Some clients accept only five. */
-  private static final int MAX_PROBES = 4;
+  /** A probe fails after the reset that an earlier one caused. The others remain for commits. */
+  private static final int MAX_PROBES_DURING_WAITS = 3;
 
   /** Writes to the client while its request waits for the cluster. */
   public interface KeepAlive {
@@ -58,8 +53,11 @@ public final class ClientConnection {
   private @Nullable ResponseBody responseBody;
   private KeepAlive keepAlive = () -> {};
 
-  /** The end of the input says nothing: the client has half-closed, or sent its next request. */
-  private boolean inputIgnored;
+  /** The client has sent its next request, so the end of the input is behind that. */
+  private boolean pipelined;
+
+  /** Waits no longer check the connection, because its input ended with a half-close. */
+  private boolean halfClosed;
 
   private boolean bodyPending;
   private boolean inputEndedEarly;
@@ -169,43 +167,23 @@ public final class ClientConnection {
     return Rpcs.await(future);
   }
 
-  /**
-   * Starts a commit and waits for it, but cancels it once the client has left. It could otherwise
-   * revert what that client has written since its timeout.
-   */
-  public <T> T commitWhileConnected(Supplier<CompletableFuture<T>> starter) {
-    verifyConnected();
-    CompletableFuture<T> commit = starter.get();
-    try {
-      while (!awaitCheckInterval(commit)) {
-        verifyConnected();
-      }
-    } catch (GatewayException _) {
-      commit.cancel(false);
-      throw S3Error.SERVICE_UNAVAILABLE.createException(
-          "client closed the connection during the commit, whose outcome is unknown");
-    }
-    return Rpcs.await(commit);
-  }
-
-  /** Returns whether future has succeeded within DISCONNECT_CHECK_INTERVAL. Throws its failure. */
-  private static boolean awaitCheckInterval(CompletableFuture<?> future) {
-    return Rpcs.await(
+  /** Waits for future, for at most DISCONNECT_CHECK_INTERVAL. Throws its failure. */
+  private static void awaitCheckInterval(CompletableFuture<?> future) {
+    Rpcs.await(
         future
             .thenApply(_ -> true)
             .completeOnTimeout(false, DISCONNECT_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  private void verifyConnected() {
-    if (!response.isCommitted() && hasInputEnded()) {
-      if (!acceptsProbes()) {
-        throw createDisconnectException();
-      }
-      probeClient();
-      if (probeCount == 1) {
-        awaitDelay(DISCONNECT_CHECK_INTERVAL);
-        probeClient();
-      }
+  /**
+   * Throws if the client has disconnected. The request's age does not matter, because it may have
+   * waited in the socket's buffer. Takes DISCONNECT_CHECK_INTERVAL if the client has half-closed.
+   */
+  public void verifyConnected() {
+    if (hasInputEnded()) {
+      sendProbe();
+      Uninterruptibles.sleepUninterruptibly(DISCONNECT_CHECK_INTERVAL);
+      sendProbe();
     }
   }
 
@@ -223,7 +201,10 @@ public final class ClientConnection {
    * read, the end of the input is behind it.
    */
   private void checkConnected(boolean duringWait) {
-    if (!hasInputEnded()) {
+    // Most requests are too short to be checked, which saves a system call.
+    if (getAgeNanos() < Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
+        || halfClosed
+        || !hasInputEnded()) {
       return;
     }
     boolean late = getAgeNanos() >= stallTimeout.toNanos();
@@ -232,42 +213,48 @@ public final class ClientConnection {
       if (late && duringWait && !inputEndedEarly) {
         throw createDisconnectException();
       }
-      inputIgnored = true;
+      halfClosed = true;
     } else if (late) {
-      probeClient();
+      sendProbeIfDue();
     }
   }
 
-  /** Most requests are too short to be checked, which saves a system call. */
   private boolean hasInputEnded() {
-    return getAgeNanos() >= Math.min(stallTimeout.toNanos(), DISCONNECT_CHECK_INTERVAL.toNanos())
-        && !bodyPending
-        && !inputIgnored
-        && isInputClosed();
+    return !bodyPending && !pipelined && isInputClosed();
   }
 
   private long getAgeNanos() {
     return System.nanoTime() - request.getHeadersNanoTime();
   }
 
-  private boolean acceptsProbes() {
-    return request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_1;
+  private void sendProbeIfDue() {
+    long nowNanos = System.nanoTime();
+    if (probeCount == 0 || nowNanos - lastProbeNanos >= DISCONNECT_CHECK_INTERVAL.toNanos()) {
+      lastProbeNanos = nowNanos;
+      halfClosed = ++probeCount == MAX_PROBES_DURING_WAITS;
+      sendProbe();
+    }
   }
 
-  private void probeClient() {
-    long nowNanos = System.nanoTime();
-    if (response.isCommitted()
-        || (probeCount > 0 && nowNanos - lastProbeNanos < DISCONNECT_CHECK_INTERVAL.toNanos())) {
-      return;
-    }
-    lastProbeNanos = nowNanos;
-    inputIgnored = ++probeCount == MAX_PROBES;
-    if (!acceptsProbes()) {
-      return;
-    }
-    try (Blocker.Callback written = Blocker.callback()) {
-      endPoint.write(written, ByteBuffer.wrap(INTERIM_RESPONSE));
-      written.block();
+  /**
+   * Only a copy's keep-alive starts a response before the commit, and more whitespace may follow.
+   */
+  private void sendProbe() {
+    try {
+      if (response.isCommitted()) {
+        writeBytes(ByteBuffer.wrap(new byte[] {' '}), false);
+        return;
+      }
+      var generator =
+          (ProbingHttpGenerator) ((HttpConnection) endPoint.getConnection()).getGenerator();
+      if (!generator.hasProbe()) {
+        throw S3Error.SERVICE_UNAVAILABLE.createException(
+            "the half-closed connection cannot be tested for another commit attempt");
+      }
+      try (Blocker.Callback written = Blocker.callback()) {
+        endPoint.write(written, generator.takeProbe());
+        written.block();
+      }
     } catch (IOException _) {
       throw createDisconnectException();
     }
@@ -284,7 +271,7 @@ public final class ClientConnection {
       int count = endPoint.fill(input);
       if (count > 0) {
         // Returns the first byte of a pipelined request to the HTTP parser's buffer.
-        inputIgnored = true;
+        pipelined = true;
         ((Connection.UpgradeTo) endPoint.getConnection()).onUpgradeTo(input);
       }
       return count < 0;

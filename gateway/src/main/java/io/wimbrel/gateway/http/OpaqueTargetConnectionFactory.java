@@ -1,6 +1,7 @@
 package io.wimbrel.gateway.http;
 
 import java.util.Objects;
+import org.eclipse.jetty.http.HttpGenerator;
 import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -29,6 +30,13 @@ public final class OpaqueTargetConnectionFactory extends HttpConnectionFactory {
   public Connection newConnection(Connector connector, EndPoint endPoint) {
     var connection =
         new HttpConnection(getHttpConfiguration(), connector, endPoint) {
+          @Override
+          protected HttpGenerator newHttpGenerator() {
+            var generator = new ProbingHttpGenerator();
+            generator.setMaxHeaderBytes(super.newHttpGenerator().getMaxHeaderBytes());
+            return generator;
+          }
+
           @Override
           protected HttpStreamOverHTTP1 newHttpStream(
               String method, String target, HttpVersion version) {

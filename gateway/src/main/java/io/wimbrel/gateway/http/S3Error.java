@@ -32,6 +32,7 @@ public enum S3Error {
   NO_SUCH_KEY("NoSuchKey", 404),
   NO_SUCH_UPLOAD("NoSuchUpload", 404),
   NOT_IMPLEMENTED("NotImplemented", 501),
+  OPERATION_ABORTED("OperationAborted", 409),
   PAYLOAD_HASH_MISMATCH("XAmzContentSHA256Mismatch", 400),
   PRECONDITION_FAILED("PreconditionFailed", 412),
   REQUEST_TIMEOUT("RequestTimeout", 400),

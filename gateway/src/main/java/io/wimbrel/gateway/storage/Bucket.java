@@ -31,18 +31,18 @@ import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import io.wimbrel.protocol.v1.WriteEpoch;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
   private final ShardCaller shards;
   private final WriteEpochCache epochs;
   private final Subscriber subscriber;
-  private final ClientConnection connection;
+  private final OrderedWrite write;
   private final Consumer<Subscriber> keyCheck;
 
   /**
@@ -55,11 +55,26 @@ public final class Bucket {
       Subscriber subscriber,
       Consumer<Subscriber> keyCheck,
       ClientConnection connection) {
-    this.connection = connection;
     this.epochs = epochs;
     this.keyCheck = keyCheck;
     this.shards = shards;
     this.subscriber = subscriber;
+    write =
+        new OrderedWrite(
+            () ->
+                shards.startCall(
+                    getShardId(),
+                    NamespaceServiceGrpc.getGetWriteEpochMethod(),
+                    createShardRequest()),
+            connection);
+  }
+
+  /**
+   * Call it, without waiting for anything, when a request that replaces or deletes data arrives.
+   */
+  public OrderedWrite startWrite() {
+    write.prefetchTicket();
+    return write;
   }
 
   public String getName() {
@@ -77,10 +92,11 @@ public final class Bucket {
   WriteEpoch getWriteEpoch() {
     return epochs.getEpoch(
         getShardId(),
-        () ->
-            callShard(
-                NamespaceServiceGrpc.getGetWriteEpochMethod(),
-                ShardRequest.newBuilder().setShardId(getShardId()).build()));
+        () -> callShard(NamespaceServiceGrpc.getGetWriteEpochMethod(), createShardRequest()));
+  }
+
+  private ShardRequest createShardRequest() {
+    return ShardRequest.newBuilder().setShardId(getShardId()).build();
   }
 
   /** Returns a response without info when key does not exist. */
@@ -106,31 +122,47 @@ public final class Bucket {
   }
 
   void putFile(NewFile file) {
-    String rejection =
-        commitWrite(
-                NamespaceServiceGrpc.getPutFilesMethod(),
-                PutFilesRequest.newBuilder().setHeader(createWriteHeader()).addFiles(file).build())
-            .getErrors(0);
-    if (!rejection.isEmpty()) {
-      throw parseRejection(rejection);
-    }
+    commitWrite(header -> {
+      String rejection =
+          callShard(
+                  NamespaceServiceGrpc.getPutFilesMethod(),
+                  PutFilesRequest.newBuilder().setHeader(header).addFiles(file).build())
+              .getErrors(0);
+      if (!rejection.isEmpty()) {
+        throw parseRejection(rejection);
+      }
+    });
   }
 
   /** Stores the attributes and modification time of file, if the key still holds source. */
   public void updateAttributes(FileInfo source, FileInfo file) {
-    commitWrite(
-        NamespaceServiceGrpc.getUpdateAttributesMethod(),
-        UpdateAttributesRequest.newBuilder()
-            .setHeader(createWriteHeader())
-            .setInfo(file)
-            .setIfUnchanged(source)
-            .build());
+    commitWrite(header ->
+        callShard(
+            NamespaceServiceGrpc.getUpdateAttributesMethod(),
+            UpdateAttributesRequest.newBuilder()
+                .setHeader(header)
+                .setInfo(file)
+                .setIfUnchanged(source)
+                .build()));
   }
 
+  /** A new attempt omits the keys that are done, because another write may have followed. */
   public void deleteFiles(List<String> keys) {
-    commitWrite(
-        NamespaceServiceGrpc.getDeleteFilesMethod(),
-        DeleteFilesRequest.newBuilder().setHeader(createWriteHeader()).addAllKeys(keys).build());
+    List<String> remainingKeys = new ArrayList<>(keys);
+    commitWrite(header -> {
+      int remainingCount =
+          callShard(
+                  NamespaceServiceGrpc.getDeleteFilesMethod(),
+                  DeleteFilesRequest.newBuilder()
+                      .setHeader(header)
+                      .addAllKeys(remainingKeys)
+                      .build())
+              .getRemainingKeyCount();
+      if (remainingCount > 0) {
+        remainingKeys.subList(0, remainingKeys.size() - remainingCount).clear();
+        throw S3Error.OPERATION_ABORTED.createException(remainingCount + " keys need a new ticket");
+      }
+    });
   }
 
   ListFilesResponse listFiles(ListFilesRequest.Builder request) {
@@ -177,43 +209,46 @@ public final class Bucket {
   }
 
   void appendChunks(String key, String uploadId, AppendChunksRequest.Builder request) {
-    request.setUpload(createUploadRequest(key, uploadId));
-    if (request.hasCompletedPart()) {
-      commitWrite(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
-    } else {
-      callShard(NamespaceServiceGrpc.getAppendChunksMethod(), request.build());
-    }
+    callShard(
+        NamespaceServiceGrpc.getAppendChunksMethod(),
+        request.setUpload(createUploadRequest(key, uploadId)).build());
+  }
+
+  /** As {@link #appendChunks}, for a request that may replace another attempt at its part. */
+  void commitPart(String key, String uploadId, AppendChunksRequest.Builder request) {
+    commitWrite(header ->
+        callShard(
+            NamespaceServiceGrpc.getAppendChunksMethod(),
+            request.setUpload(createUploadRequest(header, key, uploadId)).build()));
   }
 
   public void completeUpload(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
-    commitWrite(
-        NamespaceServiceGrpc.getCompleteUploadMethod(),
-        CompleteUploadRequest.newBuilder()
-            .setUpload(createUploadRequest(file.getKey(), uploadId))
-            .addAllParts(parts)
-            .setInfo(file)
-            .setCondition(condition)
-            .build());
+    commitWrite(header ->
+        callShard(
+            NamespaceServiceGrpc.getCompleteUploadMethod(),
+            CompleteUploadRequest.newBuilder()
+                .setUpload(createUploadRequest(header, file.getKey(), uploadId))
+                .addAllParts(parts)
+                .setInfo(file)
+                .setCondition(condition)
+                .build()));
   }
 
   /** Skips keyCheck, so that a PUT that a revocation ended can remove its hidden upload. */
   public void abortUpload(String key, String uploadId) {
     callShard(
         NamespaceServiceGrpc.getAbortUploadMethod(),
-        UploadRequest.newBuilder()
-            .setHeader(createIdentifiedHeader(getWriteEpoch()))
-            .setKey(key)
-            .setUploadId(uploadId)
-            .build());
+        createUploadRequest(createIdentifiedHeader(getWriteEpoch()).build(), key, uploadId));
   }
 
   private UploadRequest createUploadRequest(String key, String uploadId) {
-    return UploadRequest.newBuilder()
-        .setHeader(createWriteHeader())
-        .setKey(key)
-        .setUploadId(uploadId)
-        .build();
+    return createUploadRequest(createWriteHeader().build(), key, uploadId);
+  }
+
+  private static UploadRequest createUploadRequest(
+      RequestHeader header, String key, String uploadId) {
+    return UploadRequest.newBuilder().setHeader(header).setKey(key).setUploadId(uploadId).build();
   }
 
   private RequestHeader.Builder createReadHeader() {
@@ -235,19 +270,13 @@ public final class Bucket {
         : header;
   }
 
+  private void commitWrite(Consumer<RequestHeader> sender) {
+    write.commitWrite(this::createWriteHeader, sender);
+  }
+
   private <Q, R> R callShard(MethodDescriptor<Q, R> method, Q request) {
-    return translateRejection(() -> shards.callShard(getShardId(), method, request));
-  }
-
-  /** Sends a write that replaces or deletes data. Call it on the request's thread. */
-  private <Q, R> R commitWrite(MethodDescriptor<Q, R> method, Q request) {
-    return translateRejection(() ->
-        connection.commitWhileConnected(() -> shards.startCall(getShardId(), method, request)));
-  }
-
-  private static <R> R translateRejection(Supplier<R> call) {
     try {
-      return call.get();
+      return shards.callShard(getShardId(), method, request);
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
         throw parseRejection(String.valueOf(e.getStatus().getDescription()));

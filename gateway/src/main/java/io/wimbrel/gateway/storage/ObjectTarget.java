@@ -51,7 +51,7 @@ public final class ObjectTarget implements WriteTarget {
               .setCondition(condition)
               .build());
     } else {
-      hiddenPart.commitPayload(finalChunks, payload);
+      hiddenPart.finishHiddenPart(finalChunks, payload);
       bucket.completeUpload(
           hiddenPart.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
     }

@@ -31,13 +31,22 @@ public final class PartTarget implements WriteTarget {
 
   @Override
   public void commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
-    bucket.appendChunks(
-        key, uploadId, createRequest(finalChunks).setCompletedPart(payload.toPartInfo(partNumber)));
+    bucket.commitPart(key, uploadId, createLastRequest(finalChunks, payload));
+  }
+
+  /** As {@link #commitPayload}, for the part of a single PUT, which has no other attempt. */
+  void finishHiddenPart(List<NewChunk> finalChunks, StoredPayload payload) {
+    bucket.appendChunks(key, uploadId, createLastRequest(finalChunks, payload));
   }
 
   @Override
   public void abortWrite() {
     // The shard removes unfinished attempts when their upload completes, aborts or expires.
+  }
+
+  private AppendChunksRequest.Builder createLastRequest(
+      List<NewChunk> chunks, StoredPayload payload) {
+    return createRequest(chunks).setCompletedPart(payload.toPartInfo(partNumber));
   }
 
   private AppendChunksRequest.Builder createRequest(List<NewChunk> chunks) {

@@ -21,8 +21,9 @@ final class CommandDispatcher {
     var chunks = new ChunkTable(context);
     requests = new RequestTable(context, RequestTable.CAPACITY);
     deletion = new ChunkDeletion(context, directories, chunks);
-    files = new FileCommands(context, directories, chunks, deletion);
-    uploads = new UploadCommands(context, directories, chunks, deletion, files);
+    var writeOrder = new WriteOrderTable(context, WriteOrderTable.CAPACITY);
+    files = new FileCommands(context, directories, chunks, deletion, writeOrder);
+    uploads = new UploadCommands(context, directories, chunks, deletion, files, writeOrder);
     pieces = new PieceCommands(context, chunks);
   }
 

@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.DeleteFilesRequest;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.util.ArrayList;
@@ -41,9 +42,15 @@ final class FileCommands {
   private final ChunkTable chunks;
   private final ChunkDeletion deletion;
   private final UsageTable usage;
+  private final WriteOrderTable writeOrder;
 
   FileCommands(
-      ApplyContext context, DirectoryTable directories, ChunkTable chunks, ChunkDeletion deletion) {
+      ApplyContext context,
+      DirectoryTable directories,
+      ChunkTable chunks,
+      ChunkDeletion deletion,
+      WriteOrderTable writeOrder) {
+    this.writeOrder = writeOrder;
     this.context = context;
     this.directories = directories;
     this.chunks = chunks;
@@ -56,7 +63,7 @@ final class FileCommands {
     List<String> errors = new ArrayList<>();
     for (NewFile file : request.getFilesList()) {
       try {
-        putFile(request.getHeader().getSubscriberId(), file);
+        putFile(request.getHeader(), file);
         errors.add("");
       } catch (RejectedRequestException e) {
         errors.add(e.getMessage());
@@ -65,13 +72,17 @@ final class FileCommands {
     return errors;
   }
 
-  private void putFile(int subscriberId, NewFile file) {
+  private void putFile(RequestHeader header, NewFile file) {
+    int subscriberId = header.getSubscriberId();
     FileInfo info = file.getInfo();
     validateInfo(info);
     requireFreeIndexes();
     FileRow previous = checkCondition(subscriberId, info.getKey(), file.getCondition());
     List<ChunkRecord> records = chunks.createRecords(file.getChunksList());
     requireSize(info.getSize(), records.stream().mapToLong(ChunkRecord::getLength).sum());
+    if (!admitWrite(header, info, isConditional(file.getCondition()))) {
+      return;
+    }
 
     int fileIndex = directories.addFileNode(subscriberId, info.getKey());
     // The new node keeps the directory in existence; the new chunks reuse the freed indexes.
@@ -96,6 +107,7 @@ final class FileCommands {
     if (request.hasIfUnchanged()) {
       requireUnchanged(file, request.getIfUnchanged());
     }
+    admitWrite(request.getHeader(), info, /* conditional= */ true);
     FileRow.Builder updated = file.toBuilder();
     updated
         .getInfoBuilder()
@@ -111,8 +123,18 @@ final class FileCommands {
     int subscriberId = request.getHeader().getSubscriberId();
     int keyIndex = 0;
     int chunkCount = 0;
-    while (keyIndex < request.getKeysCount() && chunkCount < DELETION_CHUNK_LIMIT) {
-      String key = request.getKeys(keyIndex++);
+    for (; keyIndex < request.getKeysCount() && chunkCount < DELETION_CHUNK_LIMIT; keyIndex++) {
+      String key = request.getKeys(keyIndex);
+      WriteOrderTable.Position position =
+          writeOrder.locateFileWrite(request.getHeader(), key, false);
+      if (position.isSuperseded()) {
+        context.traceChange(() -> ShardChanges.describeSupersededWrite(subscriberId, key, ""));
+        continue;
+      }
+      if (position.needsNewTicket()) {
+        break;
+      }
+      position.recordWrite();
       FileRow file = context.rows.findFile(subscriberId, key);
       if (file != null) {
         context.batch.deleteKey(ShardKeys.encodePathKey(ShardKeys.FILES, subscriberId, key));
@@ -184,6 +206,28 @@ final class FileCommands {
       requireUnchanged(current, condition.getIfUnchanged());
     }
     return current;
+  }
+
+  static boolean isConditional(WriteCondition condition) {
+    return !condition.equals(WriteCondition.getDefaultInstance());
+  }
+
+  /**
+   * The last check of a write of info. Returns false if it must succeed without effect, which a
+   * conditional write never does, and otherwise records its ticket.
+   */
+  boolean admitWrite(RequestHeader header, FileInfo info, boolean conditional) {
+    WriteOrderTable.Position position =
+        writeOrder.locateFileWrite(header, info.getKey(), conditional);
+    if (position.isSuperseded()) {
+      context.traceChange(() ->
+          ShardChanges.describeSupersededWrite(
+              header.getSubscriberId(), info.getKey(), info.getEtag()));
+      return false;
+    }
+    position.requireCurrentTicket();
+    position.recordWrite();
+    return true;
   }
 
   /** Compares more than the version, which an update of the attributes retains. */

@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.AppendChunksRequest;
 import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.DeleteFilesResponse;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -25,6 +26,7 @@ import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
+import io.wimbrel.protocol.v1.WriteTicket;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
@@ -59,10 +61,11 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   }
 
   private static WriteEpoch readWriteEpoch(ShardStateMachine state) {
+    WriteTicket ticket = state.issueWriteTicket();
     return WriteEpoch.newBuilder()
         .setEpoch(state.getWriteEpoch())
-        .setRequestCount(
-            state.queryRows(ReadPurpose.CLIENT, ShardRows::readCounters).getRequestCount())
+        .setRequestCount(ticket.getRequestCount())
+        .setWriteTicket(ticket)
         .build();
   }
 
@@ -86,7 +89,8 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   }
 
   @Override
-  public void deleteFiles(DeleteFilesRequest request, StreamObserver<Empty> observer) {
+  public void deleteFiles(
+      DeleteFilesRequest request, StreamObserver<DeleteFilesResponse> observer) {
     Rpcs.respond(observer, () -> getReplica(request.getHeader()).deleteFiles(request));
   }
 

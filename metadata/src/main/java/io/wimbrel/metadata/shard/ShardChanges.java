@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.HostStatusesApplied;
 import io.wimbrel.protocol.v1.PiecesMarked;
 import io.wimbrel.protocol.v1.PiecesReplaced;
 import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.protocol.v1.WriteSuperseded;
 import java.util.Arrays;
 import java.util.List;
 
@@ -65,6 +66,12 @@ final class ShardChanges {
                 .setSubscriberId(subscriberId)
                 .setKey(info.getKey())
                 .setVersion(info.getVersion()));
+  }
+
+  static ShardChange.Builder describeSupersededWrite(int subscriberId, String key, String etag) {
+    return ShardChange.newBuilder()
+        .setWriteSuperseded(
+            WriteSuperseded.newBuilder().setSubscriberId(subscriberId).setKey(key).setEtag(etag));
   }
 
   static ShardChange.Builder describeReplacements(List<Replacement> replacements) {

@@ -32,6 +32,9 @@ import java.util.Arrays;
  * c        subscriber id                    empty; the subscriber is being deleted
  * R        request id                       WriteResult
  * r        request count modulo 2^20        the R key to evict next from this slot
+ * W        SHA-256 of an F key, or of a U   WriteOrderRow
+ *          key and a part number
+ * w        update index modulo 2^18         the W key that this update wrote
  * X, Y, Z  extent size, stack position      first index of a free extent of chunk, file or
  *                                           directory indexes
  * </pre>
@@ -57,6 +60,8 @@ final class ShardKeys {
   static final byte[] USAGE = {'T'};
   static final byte[] REQUESTS = {'R'};
   static final byte[] REQUEST_SLOTS = {'r'};
+  static final byte[] WRITE_ORDER = {'W'};
+  static final byte[] WRITE_ORDER_SLOTS = {'w'};
   static final byte[] FREE_CHUNK_INDEXES = {'X'};
   static final byte[] FREE_FILE_INDEXES = {'Y'};
   static final byte[] FREE_DIRECTORY_INDEXES = {'Z'};

@@ -24,6 +24,7 @@ import io.wimbrel.protocol.v1.BeginUploadRequest;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CompleteUploadRequest;
 import io.wimbrel.protocol.v1.DeleteFilesRequest;
+import io.wimbrel.protocol.v1.DeleteFilesResponse;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.FileInfo;
@@ -263,12 +264,16 @@ public final class ShardReplica implements Shard {
             PutFilesResponse.newBuilder().addAllErrors(result.getFileErrorsList()).build());
   }
 
-  public CompletableFuture<Empty> deleteFiles(DeleteFilesRequest request) {
+  public CompletableFuture<DeleteFilesResponse> deleteFiles(DeleteFilesRequest request) {
     return deleteLastKeys(request, request.getKeysCount());
   }
 
-  /** Each step's request id derives from stored results, so a retry repeats the same steps. */
-  private CompletableFuture<Empty> deleteLastKeys(DeleteFilesRequest request, int keyCount) {
+  /**
+   * Each step's request id derives from stored results, so a retry repeats the same steps. A step
+   * makes no progress if its first key needs a new ticket.
+   */
+  private CompletableFuture<DeleteFilesResponse> deleteLastKeys(
+      DeleteFilesRequest request, int keyCount) {
     int totalCount = request.getKeysCount();
     List<String> keys = request.getKeysList().subList(totalCount - keyCount, totalCount);
     int stepCount = CommandCosts.countKeysWithinTarget(keys);
@@ -288,8 +293,9 @@ public final class ShardReplica implements Shard {
             step.getHeader(), ShardCommand.newBuilder().setDeleteFiles(step), Stream.empty())
         .thenApply(result -> keyCount - stepCount + result.getRemainingKeyCount())
         .thenCompose(remainingCount ->
-            remainingCount == 0
-                ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+            remainingCount == 0 || remainingCount == keyCount
+                ? CompletableFuture.completedFuture(
+                    DeleteFilesResponse.newBuilder().setRemainingKeyCount(remainingCount).build())
                 : deleteLastKeys(request, remainingCount));
   }
 

@@ -12,6 +12,7 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.v1.ShardReadCounts;
+import io.wimbrel.protocol.v1.WriteTicket;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,8 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
   private volatile boolean leading;
   private volatile boolean stopped;
   private volatile @Nullable UncheckedIOException healthFailure;
-  private long leaderTerm;
+  private volatile long leaderTerm;
+  private final AtomicLong ticketCount = new AtomicLong();
 
   /** Keeps the recorded counts in order. */
   private final Object readCountLock = new Object();
@@ -343,6 +346,15 @@ public final class ShardStateMachine implements ReplicatedStateMachine<ShardResu
 
   long getWriteEpoch() {
     return writeEpoch;
+  }
+
+  /** Call it after a ReadIndex that followed the arrival of the client's request. */
+  WriteTicket issueWriteTicket() {
+    return WriteTicket.newBuilder()
+        .setRequestCount(queryRows(ReadPurpose.CLIENT, ShardRows::readCounters).getRequestCount())
+        .setLeaderTerm(leaderTerm)
+        .setSequence(ticketCount.incrementAndGet())
+        .build();
   }
 
   boolean hasUncountedFiles() {

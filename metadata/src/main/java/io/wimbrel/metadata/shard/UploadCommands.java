@@ -45,13 +45,16 @@ final class UploadCommands {
   private final ChunkTable chunks;
   private final ChunkDeletion deletion;
   private final FileCommands files;
+  private final WriteOrderTable writeOrder;
 
   UploadCommands(
       ApplyContext context,
       DirectoryTable directories,
       ChunkTable chunks,
       ChunkDeletion deletion,
-      FileCommands files) {
+      FileCommands files,
+      WriteOrderTable writeOrder) {
+    this.writeOrder = writeOrder;
     this.context = context;
     this.directories = directories;
     this.chunks = chunks;
@@ -128,6 +131,17 @@ final class UploadCommands {
           part.getSize(),
           countBytes(readExtents(attemptPrefix))
               + records.stream().mapToLong(ChunkRecord::getLength).sum());
+      WriteOrderTable.Position position =
+          writeOrder.locatePartWrite(
+              request.getUpload().getHeader(), encodeKey(upload), partNumber);
+      if (position.isSuperseded()) {
+        upload.setChunkCount(
+            upload.getChunkCount() - releaseExtents(upload, attemptPrefix, Set.of()));
+        context.putRow(encodeKey(upload), upload.build());
+        return;
+      }
+      position.requireCurrentTicket();
+      position.recordWrite();
       if (previous != null) {
         byte[] previousPrefix =
             ShardKeys.encodeAttemptPrefix(fileIndex, partNumber, previous.getAttemptId());
@@ -165,6 +179,13 @@ final class UploadCommands {
     FileRow previous =
         files.checkCondition(owner.subscriberId(), owner.key(), request.getCondition());
     extents.forEach(chunks::requireUploadHealth);
+    if (!files.admitWrite(
+        request.getUpload().getHeader(),
+        info,
+        FileCommands.isConditional(request.getCondition()))) {
+      discardUpload(upload);
+      return info;
+    }
 
     closeUpload(upload, new HashSet<>(extents));
     files.removeVersion(owner.subscriberId(), previous);

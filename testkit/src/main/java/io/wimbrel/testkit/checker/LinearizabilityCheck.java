@@ -4,6 +4,7 @@ import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.FileDeleted;
 import io.wimbrel.protocol.v1.FileSaved;
 import io.wimbrel.protocol.v1.ShardChange;
+import io.wimbrel.protocol.v1.WriteSuperseded;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,8 @@ import java.util.Optional;
 /**
  * Checks that the commit order of each key is a linearization of its operations: every commit
  * belongs to a distinct write that was in progress, and every successful operation matches a state
- * that the key had while it ran. Also checks that a fault explains every failed read.
+ * that the key had while it ran, unless it is a write that a concurrent one superseded. Also checks
+ * that a fault explains every failed read.
  */
 final class LinearizabilityCheck implements ClientOperations.Listener, EventHandler {
   private record Write(ObjectKey key, String contentHash) {}
@@ -26,6 +28,7 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
   private final long loadingEnd;
   private final Findings findings;
   private final Map<Write, List<ClientOperation>> unmatchedWrites = new HashMap<>();
+  private final Map<Write, Long> supersessionTimes = new HashMap<>();
   private final List<Commit> commits = new ArrayList<>();
 
   LinearizabilityCheck(
@@ -66,7 +69,8 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
             operation.request.getGatewayName(),
             response.getError());
       }
-    } else if (!versions.hadContentSince(operation.key, contentHash, operation.invocationTime)) {
+    } else if (!versions.hadContentSince(operation.key, contentHash, operation.invocationTime)
+        && !wasSuperseded(operation, contentHash)) {
       findings.addViolation(
           operation.isRead() ? Rule.EXACT_READ : Rule.DURABLE_UPLOAD,
           "%s succeeded with content '%s', which was not the committed state at any time during the request",
@@ -85,7 +89,28 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
       FileDeleted deleted = change.getFileDeleted();
       var key = new ObjectKey(deleted.getSubscriberId(), deleted.getKey());
       commits.add(new Commit(new Write(key, FileVersions.ABSENT), time));
+    } else if (change.hasWriteSuperseded()) {
+      WriteSuperseded superseded = change.getWriteSuperseded();
+      var key = new ObjectKey(superseded.getSubscriberId(), superseded.getKey());
+      supersessionTimes.put(new Write(key, superseded.getEtag()), time);
     }
+  }
+
+  /**
+   * The shard's report is not enough: another write must have taken effect during operation. The
+   * deletion of an absent key has no commit, so its request counts instead.
+   */
+  private boolean wasSuperseded(ClientOperation operation, String contentHash) {
+    ObjectKey key = operation.key;
+    long startTime = operation.invocationTime;
+    if (operation.isRead()
+        || supersessionTimes.getOrDefault(new Write(key, contentHash), Times.ORIGIN) < startTime) {
+      return false;
+    }
+    return versions.listVersionsSince(key, startTime).size() > 1
+        || (versions.hadContentSince(key, FileVersions.ABSENT, startTime)
+            && listUnmatched(new Write(key, FileVersions.ABSENT)).stream()
+                .anyMatch(deletion -> deletion.completionTime >= startTime));
   }
 
   /** Matching each commit with the write that completes first finds a matching if one exists. */

@@ -48,6 +48,26 @@ final class ExactReadTest {
   }
 
   @Test
+  void acceptsWriteThatAConcurrentOneSuperseded() {
+    int writeId = history.invokeOperation(ClientInvoked.Operation.PUT, "a");
+    saveFile("b", 1);
+    history.supersedeWrite("a");
+    history.completeOperation(writeId, ClientCompleted.Outcome.OK, "");
+
+    history.assertViolations();
+  }
+
+  @Test
+  void rejectsWriteThatAnEarlierOneSuperseded() {
+    saveFile("b", 1);
+    int writeId = history.invokeOperation(ClientInvoked.Operation.PUT, "a");
+    history.supersedeWrite("a");
+    history.completeOperation(writeId, ClientCompleted.Outcome.OK, "");
+
+    history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @Test
   void acceptsTimedOutWritesThatApplyLaterOrNever() {
     Runnable restart = history.killProcesses("same", "gateway-0");
     history.completeOperation(

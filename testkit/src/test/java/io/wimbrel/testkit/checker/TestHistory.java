@@ -36,6 +36,7 @@ import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.protocol.v1.ShardReport;
 import io.wimbrel.protocol.v1.ShardReportedEvent;
 import io.wimbrel.protocol.v1.TermStartedEvent;
+import io.wimbrel.protocol.v1.WriteSuperseded;
 import io.wimbrel.testkit.history.HistoryEvent;
 import io.wimbrel.testkit.history.HistoryWriter;
 import java.nio.file.Path;
@@ -206,6 +207,12 @@ final class TestHistory {
         ShardChange.newBuilder()
             .setFileSaved(
                 FileSaved.newBuilder().setKey(KEY).setEtag(contentHash).addChunkIds(chunkId)));
+  }
+
+  void supersedeWrite(String contentHash) {
+    commitChange(
+        ShardChange.newBuilder()
+            .setWriteSuperseded(WriteSuperseded.newBuilder().setKey(KEY).setEtag(contentHash)));
   }
 
   void commitDeletion() {
