@@ -12,7 +12,7 @@ The end of the input was the only sign of a disconnection, but it looks the same
 
 ## Fix
 
-Before the response, the gateway sends up to four `100 Continue` responses, which a closed socket answers with a reset. Within a response nothing can be inserted. There, the end of the input counts as a disconnection only if it arrives during a wait, over 10 s after the request; otherwise the next write decides.
+Before the response, the gateway sends the first bytes of the status line one at a time, which a closed socket answers with a reset. Within a response nothing can be inserted. There, the end of the input counts as a disconnection only if it arrives during a wait, over 10 s after the request; otherwise the next write decides.
 
 ## Rejected options and wrong guesses
 
