@@ -141,6 +141,42 @@ class OverloadIsolationTest {
   }
 
   @Test
+  void servesOthersWhileCopyWaitsForTheMemoryOfASlowClient() throws IOException {
+    var limits = new GatewayLimits(100, 100, Duration.ofHours(1), Duration.ofHours(1));
+    byte[] content = createContent(CHUNK_BYTES / 4);
+    try (var small = new GatewayFixture(CHUNK_BYTES, 9 * CHUNK_BYTES, null, limits);
+        var copier = small.createClientBuilder(getCredentials(OTHER_BUCKET)).build()) {
+      copier.putObject(
+          request -> request.bucket(OTHER_BUCKET).key("source"),
+          RequestBody.fromBytes(new byte[2 * CHUNK_BYTES]));
+      await().until(() -> small.store.getReservedBytes() == 0);
+      CompletableFuture<?> copy;
+      try (var _ =
+          new RawRequest(
+              small.endpoint, "PUT", BUCKET, "slow", Map.of("Content-Length", "" + CHUNK_BYTES))) {
+        await().until(() -> small.store.getReservedBytes() > 0);
+        copy =
+            startRequest(() ->
+                copier.copyObject(request ->
+                    request
+                        .sourceBucket(OTHER_BUCKET)
+                        .sourceKey("source")
+                        .destinationBucket(OTHER_BUCKET)
+                        .destinationKey("copy")));
+        await()
+            .atMost(TIMEOUT)
+            .during(Duration.ofMillis(300))
+            .until(() -> small.namespace.getCalledMethods().contains("GetFile"));
+
+        assertFinishes(() -> small.putObject("key", content));
+        assertFinishes(() -> assertThat(small.getContent("key")).isEqualTo(content));
+        assertThat(copy).isNotDone();
+      }
+      assertThat(copy).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
   void listsWhileCompletionOfManyPartsAwaitsItsShard() {
     IntStream.range(0, 40).forEach(index -> putOtherObject("key-" + index, new byte[0]));
     String uploadId =

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Connection;
@@ -63,7 +64,7 @@ public final class ClientConnection {
   private boolean inputEndedEarly;
   private int probeCount;
   private long lastProbeNanos;
-  private long totalWaitedNanos;
+  private final AtomicLong totalWaitedNanos = new AtomicLong();
   private boolean waiting;
   private long waitStartNanos;
   private long waitedNanos;
@@ -88,8 +89,8 @@ public final class ClientConnection {
   }
 
   /** Returns how long the finished reads and writes have waited for the client. */
-  public synchronized long getTotalWaitedNanos() {
-    return totalWaitedNanos;
+  public long getTotalWaitedNanos() {
+    return totalWaitedNanos.get();
   }
 
   public InputStream openRequestBody() {
@@ -311,7 +312,7 @@ public final class ClientConnection {
     waiting = false;
     long elapsedNanos = System.nanoTime() - waitStartNanos;
     waitedNanos += elapsedNanos;
-    totalWaitedNanos += elapsedNanos;
+    totalWaitedNanos.addAndGet(elapsedNanos);
     transferredBytes += byteCount;
     if (transferredBytes >= PROGRESS_BYTES) {
       transferredBytes = 0;

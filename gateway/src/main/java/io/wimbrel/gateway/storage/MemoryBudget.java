@@ -3,6 +3,7 @@ package io.wimbrel.gateway.storage;
 import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.gateway.http.S3Error;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Bounds buffer memory and shares it among subscribers. The subscriber that holds least is served
  * first, and equal ones take turns. Its started requests precede its new ones, each in arrival
  * order. A reservation larger than the budget takes all of it, so any chunk size makes progress.
+ *
+ * <p>While the first waiter needs memory that slow clients must yield, other subscribers' requests
+ * may use the free memory (backfilling). That ends once only backfilled memory is in its way.
  *
  * <p>With a {@link Grouping}, those rules apply within each group, and no group takes all memory.
  */
@@ -66,6 +70,7 @@ public final class MemoryBudget {
     final BacklogLimit backlogLimit;
     final Map<String, Long> reservedBytesByBucket = new HashMap<>();
     long reservedBytes;
+    long backfilledBytes;
 
     Group(BacklogLimit backlogLimit) {
       this.backlogLimit = backlogLimit;
@@ -78,10 +83,17 @@ public final class MemoryBudget {
     private final Group group;
     private final long bytes;
     private final boolean started;
+
+    /** The request has waited a stall timeout for its client, and may have just yielded. */
+    private final boolean slowClient;
+
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
 
     /** The subscriber's position among the waiting ones of the group. Guarded by the budget. */
     private long turnNumber;
+
+    /** It was granted before a waiter that did not fit. Guarded by the budget. */
+    private boolean backfilled;
 
     /** The client's total wait at the last check for a yield; negative before the first. */
     private long checkedWaitNanos = -1;
@@ -89,6 +101,10 @@ public final class MemoryBudget {
     private Reservation(Requester requester, long bytes, boolean started) {
       this.started = started;
       this.requester = requester;
+      slowClient =
+          holder == Holder.CLIENT
+              && requester.connection().getTotalWaitedNanos()
+                  >= requester.connection().getStallTimeout().toNanos();
       group = getGroup(requester);
       this.bytes = Math.min(bytes, capacityBytes);
     }
@@ -141,6 +157,7 @@ public final class MemoryBudget {
           .thenComparingLong(waiter -> waiter.turnNumber)
           .thenComparing(waiter -> !waiter.started);
   private long reservedBytes;
+  private long backfilledBytes;
   private long turnCount;
 
   MemoryBudget(long capacityBytes, Holder holder, Duration waitTimeout) {
@@ -205,7 +222,8 @@ public final class MemoryBudget {
   /** Returns whether optional work of bytes would leave a quarter of its group's limit unused. */
   synchronized boolean hasSpareBytes(Requester requester, long bytes) {
     Group group = getGroup(requester);
-    return group.reservedBytes + bytes <= computeGroupLimitBytes(group, false) / 4 * 3
+    return group.reservedBytes + bytes
+            <= computeGroupLimitBytes(group, group.reservedBytes + getFreeBytes(), false) / 4 * 3
         && waiters.stream().noneMatch(waiter -> waiter.group == group);
   }
 
@@ -268,22 +286,25 @@ public final class MemoryBudget {
   }
 
   private boolean fitsGroup(Reservation reservation) {
-    Group group = reservation.group;
+    return fitsGroup(reservation, reservation.group.reservedBytes, getFreeBytes());
+  }
+
+  private boolean fitsGroup(Reservation reservation, long groupBytes, long freeBytes) {
     boolean preferred = isSmall(reservation) || getSubscriberBytes(reservation) == 0;
-    return group.reservedBytes == 0
-        || group.reservedBytes + reservation.bytes <= computeGroupLimitBytes(group, preferred);
+    return groupBytes == 0
+        || groupBytes + reservation.bytes
+            <= computeGroupLimitBytes(reservation.group, groupBytes + freeBytes, preferred);
   }
 
   /**
    * A preferred reservation may double the backlog, and halve the memory that the group leaves
    * free. So it need not wait for the slow transfers of a few subscribers.
    */
-  private long computeGroupLimitBytes(Group group, boolean preferred) {
+  private long computeGroupLimitBytes(Group group, long availableBytes, boolean preferred) {
     if (grouping == null) {
       return capacityBytes;
     }
     long factor = preferred ? 2 : 1;
-    long availableBytes = group.reservedBytes + getFreeBytes();
     return Math.min(
         factor * group.backlogLimit.getLimitBytes(),
         availableBytes - availableBytes / (factor * (grouping.shareFactor() + 1)));
@@ -300,13 +321,16 @@ public final class MemoryBudget {
     return true;
   }
 
-  /** A waiter whose group holds nothing blocks all groups, so it counts whatever its size. */
+  /**
+   * A waiter whose group holds only backfilled memory can block all groups, so it counts whatever
+   * its size.
+   */
   private synchronized boolean hasWaiterBelow(Reservation reservation) {
     long heldBytes = getSubscriberBytes(reservation);
     return waiters.stream()
         .filter(waiter -> mayDelay(reservation, waiter))
         .anyMatch(waiter ->
-            waiter.group.reservedBytes == 0
+            waiter.group.reservedBytes == waiter.group.backfilledBytes
                 || getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
   }
 
@@ -358,7 +382,7 @@ public final class MemoryBudget {
     }
   }
 
-  /** Only a group's first waiter is a candidate, so that smaller ones cannot starve it. */
+  /** Only a group's first waiter has a claim, so that smaller ones cannot starve it. */
   private synchronized @Nullable Reservation grantNextWaiter() {
     Map<Group, Reservation> candidatesByGroup = new LinkedHashMap<>();
     for (Reservation waiter : waiters) {
@@ -368,12 +392,48 @@ public final class MemoryBudget {
     }
     Reservation next =
         candidatesByGroup.values().stream().filter(this::fitsGroup).min(waiterOrder).orElse(null);
+    if (holder == Holder.CLIENT && (next == null || next.bytes > getFreeBytes())) {
+      next = chooseBackfill(candidatesByGroup.values());
+    }
     if (next == null || !tryGrantMemory(next, capacityBytes)) {
       return null;
     }
     turnCount++;
     streamSubscriberWaiters(next).forEach(waiter -> waiter.turnNumber = turnCount);
     return next;
+  }
+
+  /**
+   * Marks and returns a waiter that fits now, and may precede all candidates that it would wait
+   * for.
+   */
+  private @Nullable Reservation chooseBackfill(Collection<Reservation> candidates) {
+    Reservation chosen =
+        waiters.stream()
+            .filter(
+                waiter -> waiter.bytes <= getFreeBytes() && fitsShare(waiter) && fitsGroup(waiter))
+            .filter(waiter -> !waiter.slowClient)
+            .filter(waiter ->
+                candidates.stream()
+                    .filter(candidate ->
+                        candidate != waiter
+                            && (candidate.group == waiter.group || fitsGroup(candidate)))
+                    .filter(candidate -> candidate.bytes > getFreeBytes() || !fitsGroup(candidate))
+                    .allMatch(candidate -> mayOvertake(waiter, candidate)))
+            .min(waiterOrder)
+            .orElse(null);
+    if (chosen != null) {
+      chosen.backfilled = true;
+    }
+    return chosen;
+  }
+
+  /** A grant to the subscriber of blocked would cost that its rank, so it could wait forever. */
+  private boolean mayOvertake(Reservation waiter, Reservation blocked) {
+    long freeBytes = getFreeBytes() + backfilledBytes;
+    long groupBytes = blocked.group.reservedBytes - blocked.group.backfilledBytes;
+    return !waiter.requester.bucket().getName().equals(blocked.requester.bucket().getName())
+        && (blocked.bytes > freeBytes || !fitsGroup(blocked, groupBytes, freeBytes));
   }
 
   private Stream<Reservation> streamSubscriberWaiters(Reservation reservation) {
