@@ -1,6 +1,6 @@
 # An abandoned write reverted a later, acknowledged one
 
-Status: fixed, within the limits below
+Status: open if the write is ordered late and its disconnection is also unseen, and otherwise fixed
 
 ## Symptom
 
@@ -8,20 +8,38 @@ Found by a review of the code (a model), and then shown on real processes of 905
 
 ## Cause
 
-A gateway looked for a disconnection only in requests without a body, assuming that reading a body would reveal it. But a body that fits into the socket buffers, or was read before the wait, arrives whole. Such a request could wait for 10 minutes and then commit. An SDK hides its timed-out attempts, so its user sees only successes.
+Writes took effect in the order of their commits, however long they had been delayed. An SDK hides its timed-out attempts, so its user sees only successes.
+
+## Failed attempts
+
+Three versions only looked for the disconnection. The first checked requests of 10 s, and its rerun still failed. The second checked those of 1 s, once, before the commit; the tester of the gateway fixes (a model) cut a gateway off for 15 s, and the commit's retries reverted 6 of 6 newer versions. The third also ended those retries. None could recall a commit that had been sent, or notice that a request had waited in the socket buffer of a paused gateway.
 
 ## Fix
 
-The check now also runs once a body has been read, and before the commit of a PUT, part, completion, deletion or metadata update. If the request is at least 1 s old and its input has ended, two interim responses tell a closed connection from a half-closed one. The same run then kept the acknowledged content.
+When a write arrives, the gateway asks its shard for a ticket, after a ReadIndex. It commits only if the client is still connected once the ticket exists, so that client's next write gets a greater one. The shard remembers the tickets of its last 262,144 writes, deletions of absent keys included, and applies no write after one with a greater ticket.
 
-The first version checked only requests of 10 s, and its rerun still failed. That script left room for the PUT, which was presumably only slow, on a cold gateway.
+If both are unconditional, the overtaken write succeeds without effect. That is linearizable without any clock: a ticket begins with the shard's count of applied requests, so a write that had finished before another began has the smaller one, also after a restore. The overtaking write therefore committed while the other ran, which can be placed immediately before it.
 
-The second version checked once, before the commit. The tester of the gateway fixes (a model) cut a gateway off for 15 s, and the commit's retries then reverted or deleted 6 of 6 newer versions. The check now repeats every second of a commit, and ends its retries. A rerun of that case kept all 6, and one of the tester's 15 cases of waiting for memory kept all of those.
+That position would be wrong beside a conditional write, and is unknown once the ticket is forgotten. The gateway then takes a new ticket, checks the connection again, and repeats the commit.
 
-## Cost and limits
+Every commit is now checked, whatever its age. So the probes that tell a close from a half-close had to become invisible: they are the first bytes of `HTTP/1.1 ` instead of `100 Continue`, which also works for HTTP/1.0. The checks during a commit are gone.
 
-A commit takes one more thread handoff. A client that half-closes a long write waits one more second. With HTTP/1.0, which proxies use and which cannot be probed, that write fails; the tester of the gateway fixes (a model) found that it was still committed. A write can still take effect after its client has given up: if it is younger than 1 s, if it had been half-closed for all four probes, if it is a copy that is already sending keep-alives, if an attempt to commit it has already been sent, or if the close has not reached the gateway. No server can exclude the last two; conditional writes do.
+Rejected: answering 503 to every overtaken write, which fails ordinary concurrent writers; and dropping a write if anything was committed since its start, which drops the next write in favour of the abandoned one.
 
-## Test
+## What cannot be fixed
 
-`SlowRequestTest.commitsDelayedUploadOnlyIfItsClientStillWaits` failed without the fix, for the closed connection. So did `cancelsDelayedCommitWhenItsClientDisconnects`.
+A request can be delayed before its shard hears of it, for example in a proxy, while its connection stays open. The cluster then receives exactly the messages that it would from a second client that has just sent the request and still waits. Linearizability requires that write to prevail. The signature's time cannot separate the two, because clients' clocks may differ by 15 minutes. The same holds for a write that needs a new ticket, unless live writers are to fail whenever a conditional write overtakes them.
+
+## Cost
+
+- One more linearizable read per write. It runs beside an upload's transfer, but precedes a deletion's commit.
+- Up to three more store reads and writes per key, and at most 524,288 small rows per shard.
+- Of two overlapping writes, the one that started last now prevails, and not the one that finished last.
+- Every write of a half-closed client takes one more second.
+- Tickets apply from feature level 3. Below it, only the check before the commit does.
+
+## Tests
+
+With the order and the check disabled, 9 tests of `WriteOrderTableTest` and 5 of `AbandonedWriteTest` failed. The latter's `keepsNextWriteIfTheTicketIsLateAndNoDisconnectionIsSeen` is expected to fail. The checker accepts a superseded write only if another write took effect while it ran (`ExactReadTest`).
+
+In one run on real processes, the newer version survived 3 of 3 writes to a gateway that was cut off for 15 s, 8 of 8 to a paused one, and a body that arrived late on an open connection. Six clients sent 360 PUTs, conditional PUTs and deletions to one key through two gateways; none got 503, and no following read returned a version that was finished before the write began.

@@ -27,6 +27,7 @@ Uploads and downloads shared one queue for buffers, one for working memory, and 
 
 - Two fixed halves would halve the concurrency of a gateway that only restores.
 - Cancelling slow transfers discards bytes that have crossed the scarce link, and the gateway cannot tell beforehand which read would be fast. So a download still waits once slow downloads hold that direction's share, and gets `SlowDown` after 10 minutes without a buffer.
+- A short trial for each waiting download, in reserved memory, was not built. It needs three chunks, which are the reserve of the other subscribers and of uploads, and it helps only reads that finish within the trial. Restarting slow reads instead loses their position in the hosts' queues; a [shorter timeout](bug-host-sets-own-hedge-delay.md) failed hundreds of them in a simulation.
 - Failing early was [tried before](download-admission.md), and failed more requests.
 
 ## Cost

@@ -24,6 +24,8 @@ A fixed upper bound on the delay was rejected: honest links differ a thousandfol
 
 The limit of 5 minutes plus 1 s per kB stays. It now holds only a transfer that cannot succeed without that host, such as the read of a chunk with 10 reachable pieces. No shorter one is safe. An honest host with a queue of several minutes sends the same few bytes as one that trickles, and a repeated request joins the end of that queue, so its piece would never arrive.
 
+A limit of 115 s was tried in `LinkSimulation`, with 100 honest hosts at a hundredth of their rates, 30 of them offline. At 2 and 3 reads per second, 271 and 780 reads of readable chunks then failed, and none with 5 minutes. At 4 per second, 1,074 failed instead of 31; that simulation has no gateway to limit the backlog. A host's load report cannot select the limit either, because a faulty host can report the same queue.
+
 Such a read used to ask each other host only once. A host that returned meanwhile did not help, so the slow one could delay the repair of a chunk that had 10 other pieces again. The read now asks its unreachable hosts again every 24 s.
 
 ## Cost

@@ -1,0 +1,23 @@
+# One waiting copy delayed other subscribers by 10 s
+
+Status: fixed
+
+## Symptom
+
+Found by the tester of the gateway fixes (a model). Five slow downloads held 50 of a gateway's 64 MiB of buffers, and a CopyObject waited. Another subscriber's PUT and GET of 2 MiB then took 11.4 and 10.1 s, instead of 0.5 and 0.1 s.
+
+## Cause
+
+The copy needs 40 MiB at once. So that it cannot starve, no later request got memory before it, although the free 14 MiB were of no use to it until the downloads yielded, 10 s later.
+
+## Fix
+
+Other subscribers' requests may use the free memory for as long as the first waiter would not fit even without them. Clients that have been slow may not, or they would take back what they have just yielded.
+
+## Cost
+
+The large request can wait for those requests too, once. The later requests of its own subscriber still wait behind it.
+
+## Test
+
+`OverloadIsolationTest.servesOthersWhileCopyWaitsForTheMemoryOfASlowClient` failed without the fix.
