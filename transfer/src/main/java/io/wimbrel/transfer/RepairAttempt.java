@@ -245,6 +245,9 @@ final class RepairAttempt {
                 chunk.codec().getFormat().getSealedBytes(),
                 createPolicy(false).placementChoiceCount());
     long targetMask = getTargetMask();
+    placement.setUrgentPieces(
+        PieceMasks.addLowestIndexes(liveMask, targetMask, context.config().minUploadPieces())
+            & ~liveMask);
     for (int index : PieceMasks.toIndexes(locations.selectPieces(_ -> true))) {
       placement.excludeHost(locations.getHostId(index));
       TrackedHost host = context.hosts().findHost(locations.getHostId(index));

@@ -111,7 +111,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
       long epoch,
       byte[] sealedPiece,
       Priority priority,
-      Caching caching,
+      WriteMode mode,
       Duration timeout) {
     storedPieces[key.pieceIndex()] = sealedPiece.clone();
     return CompletableFuture.completedFuture(1L);

@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChunkRepairerTest {
@@ -81,6 +83,26 @@ class ChunkRepairerTest {
     fixture.changeStatus(List.of(chunk.getHostIds(29)), status -> status.setQuarantined(true));
 
     assertThat(fixture.startRepair(chunk).join().outcome()).isEqualTo(Outcome.COMPLETE);
+  }
+
+  @Test
+  void storesNoPieceOfASafeChunkOnHostsThatDeferRoutineRepair() {
+    fixture.takeOffline(record, 0, 10);
+    fixture.changeStatus(spareHosts, status -> status.setDefersRoutineRepair(true));
+
+    assertThat(fixture.startRepair(record).join().outcome()).isEqualTo(Outcome.BLOCKED);
+    assertThat(fixture.hosts.readCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesHostsThatDeferRoutineRepairOnlyUntilTheChunkIsSafe(boolean statusCommitted) {
+    fixture.takeOffline(record, 0, 15);
+    fixture.injectFault(spareHosts, Fault.DEFERS_ROUTINE_REPAIR);
+    fixture.changeStatus(spareHosts, status -> status.setDefersRoutineRepair(statusCommitted));
+
+    assertThat(fixture.startRepair(record).join().commit().getReplacementsList()).hasSize(5);
+    assertThat(fixture.writeChunk(plaintext).getHostIdsList()).doesNotContain(0);
   }
 
   @Test

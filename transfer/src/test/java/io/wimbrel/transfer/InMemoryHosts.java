@@ -26,6 +26,7 @@ public final class InMemoryHosts implements HostClient {
     SILENT,
     UNREACHABLE,
     FULL,
+    DEFERS_ROUTINE_REPAIR,
     READ_ONLY,
     /** Confirms writes with a boot id that its probes do not show. */
     WRONG_BOOT_ID,
@@ -117,14 +118,15 @@ public final class InMemoryHosts implements HostClient {
       long epoch,
       byte[] sealedPiece,
       Priority priority,
-      Caching caching,
+      WriteMode mode,
       Duration timeout) {
     writeCount.incrementAndGet();
     return serveRequest(
         host,
         timeout,
         () -> {
-          if (getFault(host) == Fault.FULL) {
+          if (getFault(host) == Fault.FULL
+              || (getFault(host) == Fault.DEFERS_ROUTINE_REPAIR && mode == WriteMode.ROUTINE)) {
             throw new HostException(HostException.Code.FULL, key.toString());
           }
           if (getFault(host) == Fault.READ_ONLY) {

@@ -102,7 +102,7 @@ public final class HostControl {
         access.fetchSnapshot().getHosts().stream()
             .map(HostRecord::getStatus)
             .filter(status ->
-                HostStatuses.acceptsPieces(status) && !hostIds.contains(status.getHostId()))
+                HostStatuses.acceptsRoutineRepair(status) && !hostIds.contains(status.getHostId()))
             .count();
     int requiredCount = access.getConfig().totalPieces();
     if (remainingCount < requiredCount) {

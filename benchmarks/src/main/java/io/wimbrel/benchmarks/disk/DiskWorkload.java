@@ -70,7 +70,8 @@ final class DiskWorkload {
                 SyntheticLog.EPOCH,
                 payload,
                 RankedQueue.CLIENT_RANK,
-                false,
+                /* uncached= */ false,
+                /* routine= */ false,
                 status::complete));
         diskNanos.accept(endBusyNanos.join() - busyNanos);
         latenciesNanos.add(System.nanoTime() - submitNanos);

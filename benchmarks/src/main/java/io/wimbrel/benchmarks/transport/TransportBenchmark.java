@@ -101,7 +101,7 @@ public final class TransportBenchmark {
         write
             ? client
                 .writePiece(
-                    host, key, 1, piece, Priority.CLIENT, HostClient.Caching.CACHED, TIMEOUT)
+                    host, key, 1, piece, Priority.CLIENT, HostClient.WriteMode.CACHED, TIMEOUT)
                 .thenApply(_ -> true)
             : client
                 .readPiece(host, key, 0, piece.length, Priority.CLIENT, TIMEOUT)

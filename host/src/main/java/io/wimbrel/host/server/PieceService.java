@@ -91,6 +91,7 @@ public final class PieceService implements RequestHandler {
             ByteBuffer.wrap(exchange.getPayload()),
             getDiskRank(request),
             request.secondArgument() != 0,
+            request.secondArgument() == Frame.ROUTINE_WRITE,
             status -> {
               PieceBuffers.releaseBuffer(exchange.getPayload());
               if (status == Frame.Type.OK) {
@@ -134,7 +135,8 @@ public final class PieceService implements RequestHandler {
             : new ProbeAnswer(
                     space.storedBytes(),
                     space.trashBytes(),
-                    exchange.getHost().traffic().listTraffic())
+                    exchange.getHost().traffic().listTraffic(),
+                    store.defersRoutineRepair(host))
                 .encodePayload());
   }
 

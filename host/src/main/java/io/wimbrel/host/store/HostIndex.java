@@ -73,7 +73,8 @@ public final class HostIndex {
     HostSpace space = getSpace(fileSystemFreeBytes);
     boolean fits =
         length <= space.freeBytes()
-            && (write.rank() != RankedQueue.CLIENT_RANK || space.acceptsUploads());
+            && (write.rank() != RankedQueue.CLIENT_RANK || space.acceptsUploads())
+            && !(write.routine() && space.defersRoutineRepair(length));
     if (!fits && length > getPieceLength(write.key(), false)) {
       return false;
     }

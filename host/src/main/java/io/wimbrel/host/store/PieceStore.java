@@ -137,6 +137,13 @@ public final class PieceStore implements AutoCloseable {
         || host.getSpace(fileSystemFreeBytes.get()).freeBytes() < host.getLargestPieceBytes();
   }
 
+  /**
+   * Returns whether the host would refuse that piece from a routine repair, in favor of uploads.
+   */
+  public boolean defersRoutineRepair(HostIndex host) {
+    return getSpace(host).defersRoutineRepair(host.getLargestPieceBytes());
+  }
+
   /** Queues a write. The caller bounds the bytes in progress. */
   public void writePiece(PieceWrite write) {
     if (closed) {

@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /**
  * A request to store a piece. The callback runs on the writer thread, with OK once the piece is
- * synced, or with FULL, STALE_EPOCH or STORAGE_ERROR. A lower rank is more urgent.
+ * synced, or with FULL, STALE_EPOCH or STORAGE_ERROR. A lower rank is more urgent. A routine piece
+ * is one that its chunk is safe without.
  */
 public record PieceWrite(
     HostIndex host,
@@ -16,4 +17,5 @@ public record PieceWrite(
     ByteBuffer payload,
     int rank,
     boolean uncached,
+    boolean routine,
     Consumer<Frame.Type> callback) {}

@@ -63,6 +63,7 @@ final class StoreFixture implements AutoCloseable {
             ByteBuffer.wrap(piece),
             rank,
             uncached,
+            /* routine= */ false,
             status::complete));
     return status;
   }

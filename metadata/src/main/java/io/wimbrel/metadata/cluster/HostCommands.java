@@ -96,6 +96,9 @@ final class HostCommands {
       HostRecord host = getHost(tables, change.getHostId());
       HostRecord.Builder updated = host.toBuilder();
       HostStatus status = applyChange(host.getStatus(), change);
+      if (change.hasDefersRoutineRepair() && tables.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
+        status = status.toBuilder().setDefersRoutineRepair(change.getDefersRoutineRepair()).build();
+      }
       if (!status.equals(host.getStatus())) {
         updated.setStatus(status.toBuilder().setEventSequence(logIndex));
       }

@@ -124,6 +124,7 @@ public final class FailureDetector implements AutoCloseable {
     ProbeTracker current = tracker == null ? new ProbeTracker(nowNanos) : tracker;
     tracker = current;
     ClusterSnapshot snapshot = cluster.getSnapshot();
+    current.setFeatureLevel(snapshot.getFeatureLevel());
     ProbeTracker.Actions actions = current.handleTick(snapshot.getHosts(), nowNanos);
     actions.probes().forEach(host -> probeHost(current, host, nowNanos));
     if (actions.confirmation() != null) {

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.wimbrel.metadata.detection.HostObservation.Phase;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.HostChange;
@@ -85,6 +86,7 @@ final class ProbeTracker {
   private final SequencedSet<HostObservation> controls = new LinkedHashSet<>();
 
   private long lastTickNanos;
+  private int featureLevel;
   private long lastSweepNanos;
   private long lastStatisticsNanos;
   private long lastOnlineUpdateNanos;
@@ -98,6 +100,10 @@ final class ProbeTracker {
     lastOnlineUpdateNanos = nowNanos;
     lastAnswerNanos = nowNanos;
     lastAnsweredProbeSentNanos = nowNanos;
+  }
+
+  void setFeatureLevel(int committedLevel) {
+    featureLevel = committedLevel;
   }
 
   /** Returns the due actions. A change is returned by every tick until hosts reflects it. */
@@ -322,10 +328,13 @@ final class ProbeTracker {
     HostSpace space = result.space().limitTo(record.getCapacityBytes());
     HostSpace recordedSpace = HostSpace.of(record);
     int latencyMs = (int) NANOSECONDS.toMillis(host.latency.getMedianNanos());
+    boolean deferring = featureLevel >= FeatureLevels.LEVEL_3 && result.defersRoutineRepair();
     boolean statusChanged =
         !status.getOnline()
             || status.getBootId() != result.bootId()
             || status.getFull() != result.full()
+            || status.getDefersRoutineRepair() != deferring
+            || space.acceptsUploads() != recordedSpace.acceptsUploads()
             || ((space.isLow() || recordedSpace.isLow())
                 && Math.abs(space.freeBytes() - record.getFreeBytes())
                     > space.getReserveBytes() / 5);
@@ -341,6 +350,7 @@ final class ProbeTracker {
               .setOnline(true)
               .setBootId(result.bootId())
               .setFull(result.full())
+              .setDefersRoutineRepair(deferring)
               .setFreeBytes(space.freeBytes())
               .setStoredBytes(space.storedBytes())
               .setTrashBytes(space.trashBytes())

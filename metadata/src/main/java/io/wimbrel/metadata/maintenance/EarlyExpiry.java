@@ -67,7 +67,8 @@ final class EarlyExpiry {
   /** A pass only lists the other hosts: they keep their trash and their surplus pieces. */
   static boolean isLowOnSpace(HostRecord host) {
     HostSpace space = HostSpace.of(host);
-    return space.isLow() || (host.getStatus().getFull() && space.trashBytes() > 0);
+    boolean refusing = host.getStatus().getFull() || host.getStatus().getDefersRoutineRepair();
+    return space.isLow() || (refusing && space.trashBytes() > 0);
   }
 
   /** No host may be in progress from this call until {@link #finishScan}. */

@@ -60,7 +60,7 @@ record SparePieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline
                       epoch,
                       sealedPiece,
                       Priority.ofRepair(0, pass.context.config().minUploadPieces()),
-                      HostClient.Caching.CACHED,
+                      HostClient.WriteMode.CACHED,
                       WRITE_TIMEOUT));
     } catch (HostException e) {
       LOG.debug("Host {} took no spare piece: {}", target.getStatus().getHostId(), e.getMessage());

@@ -1,44 +1,55 @@
 package io.wimbrel.metadata.repair;
 
+import com.google.common.primitives.Ints;
 import io.wimbrel.health.HealthView;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Set;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
 
 /** The hosts that accept new pieces, as of one host event. Immutable. */
 final class AcceptingHosts {
   private final IntOpenHashSet hostIds = new IntOpenHashSet();
 
+  /** The subset that also accepts pieces of safe chunks. */
+  private final IntOpenHashSet routineHostIds = new IntOpenHashSet();
+
   AcceptingHosts(HostStatusTable hosts) {
     for (HostStatus status : hosts.getStatuses()) {
       if (HostStatuses.acceptsPieces(status)) {
         hostIds.add(status.getHostId());
       }
+      if (HostStatuses.acceptsRoutineRepair(status)) {
+        routineHostIds.add(status.getHostId());
+      }
     }
   }
 
-  private AcceptingHosts(AcceptingHosts hosts, Set<Integer> excludedHostIds) {
+  private AcceptingHosts(AcceptingHosts hosts, RefusingHosts refusing) {
     hostIds.addAll(hosts.hostIds);
-    hostIds.removeAll(excludedHostIds);
+    hostIds.removeAll(refusing.fullHostIds());
+    routineHostIds.addAll(hosts.routineHostIds);
+    routineHostIds.removeAll(refusing.fullHostIds());
+    routineHostIds.removeAll(refusing.deferringHostIds());
   }
 
-  AcceptingHosts excludeHosts(Set<Integer> excludedHostIds) {
-    return new AcceptingHosts(this, excludedHostIds);
+  AcceptingHosts excludeHosts(RefusingHosts refusing) {
+    return new AcceptingHosts(this, refusing);
   }
 
-  int getCount() {
-    return hostIds.size();
-  }
-
-  int[] listHostIds() {
-    return hostIds.toIntArray();
+  /**
+   * Returns the targets of chunks at risk, or else of safe chunks, if there are at most maxCount.
+   */
+  int[] listScarceHostIds(int maxCount) {
+    IntSet scarceIds = hostIds.size() <= maxCount ? hostIds : routineHostIds;
+    return scarceIds.size() <= maxCount ? scarceIds.toIntArray() : new int[0];
   }
 
   boolean containsAll(AcceptingHosts other) {
-    return hostIds.containsAll(other.hostIds);
+    return hostIds.containsAll(other.hostIds) && routineHostIds.containsAll(other.routineHostIds);
   }
 
   /**
@@ -46,7 +57,19 @@ final class AcceptingHosts {
    * consults the host piece index, so a blocked chunk costs no record read however often it is
    * tried.
    */
-  int[] findBlockedChunks(HealthView health, IntStream chunkIndexes, int totalPieces) {
+  int[] findBlockedChunks(HealthView health, IntStream chunkIndexes, ClusterConfig config) {
+    var urgentIndexes = IntStream.builder();
+    var routineIndexes = IntStream.builder();
+    chunkIndexes.forEach(index ->
+        (health.getChunkHealth(index) < config.minUploadPieces() ? urgentIndexes : routineIndexes)
+            .add(index));
+    return Ints.concat(
+        findBlockedChunks(health, urgentIndexes.build(), hostIds, config.totalPieces()),
+        findBlockedChunks(health, routineIndexes.build(), routineHostIds, config.totalPieces()));
+  }
+
+  private static int[] findBlockedChunks(
+      HealthView health, IntStream chunkIndexes, IntSet hostIds, int totalPieces) {
     // Such a chunk would be complete, so its drain releases pieces and needs no target.
     if (hostIds.size() >= totalPieces) {
       return new int[0];
@@ -57,7 +80,7 @@ final class AcceptingHosts {
     if (candidates.length == 0 || hostIds.isEmpty()) {
       return candidates;
     }
-    int[] pieceCounts = health.countReadablePieces(listHostIds(), candidates);
+    int[] pieceCounts = health.countReadablePieces(hostIds.toIntArray(), candidates);
     return IntStream.range(0, candidates.length)
         .filter(i -> pieceCounts[i] == hostIds.size())
         .map(i -> candidates[i])

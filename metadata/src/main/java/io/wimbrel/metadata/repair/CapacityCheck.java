@@ -2,15 +2,14 @@ package io.wimbrel.metadata.repair;
 
 import io.wimbrel.transfer.host.HostClient.ProbeResult;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
- * Finds hosts that are full although their status still accepts pieces. A status lags by up to one
- * probe interval, in which every repair without a target would read its record. Thread-safe.
+ * Finds hosts that lack space although their status still accepts pieces. A status lags by up to
+ * one probe interval, in which every repair without a target would read its record. Thread-safe.
  */
 final class CapacityCheck {
   /** With more accepting hosts, all targets of a chunk do not fill within one probe interval. */
@@ -21,7 +20,8 @@ final class CapacityCheck {
 
   private final int maxPieces;
   private final IntFunction<CompletableFuture<ProbeResult>> prober;
-  private CompletableFuture<Set<Integer>> lastCheck = CompletableFuture.completedFuture(Set.of());
+  private CompletableFuture<RefusingHosts> lastCheck =
+      CompletableFuture.completedFuture(RefusingHosts.NONE);
 
   CapacityCheck(int maxPieces, IntFunction<CompletableFuture<ProbeResult>> prober) {
     this.maxPieces = maxPieces;
@@ -29,18 +29,18 @@ final class CapacityCheck {
   }
 
   /**
-   * Returns those of hostIds that answer FULL, or an empty set as soon as so many have space that
-   * every chunk has a target. Concurrent calls share one round of probes.
+   * Returns those of hostIds that lack space, or none as soon as so many have space that every
+   * chunk has a target. Concurrent calls share one round of probes.
    */
-  synchronized CompletableFuture<Set<Integer>> findFullHosts(int[] hostIds) {
+  synchronized CompletableFuture<RefusingHosts> findRefusingHosts(int[] hostIds) {
     if (hostIds.length == 0) {
-      return CompletableFuture.completedFuture(Set.of());
+      return CompletableFuture.completedFuture(RefusingHosts.NONE);
     }
     if (!lastCheck.isDone()) {
       return lastCheck;
     }
-    var check = new CompletableFuture<Set<Integer>>();
-    Set<Integer> fullHostIds = ConcurrentHashMap.newKeySet();
+    var check = new CompletableFuture<RefusingHosts>();
+    var refusing = new RefusingHosts(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
     var writableCount = new AtomicInteger();
     var probes = new CompletableFuture<?>[hostIds.length];
     for (int i = 0; i < hostIds.length; i++) {
@@ -50,13 +50,15 @@ final class CapacityCheck {
               .apply(hostId)
               .thenAccept(result -> {
                 if (result.full()) {
-                  fullHostIds.add(hostId);
+                  refusing.fullHostIds().add(hostId);
+                } else if (result.defersRoutineRepair()) {
+                  refusing.deferringHostIds().add(hostId);
                 } else if (writableCount.incrementAndGet() > maxPieces) {
-                  check.complete(Set.of());
+                  check.complete(RefusingHosts.NONE);
                 }
               });
     }
-    var _ = CompletableFuture.allOf(probes).whenComplete((_, _) -> check.complete(fullHostIds));
+    var _ = CompletableFuture.allOf(probes).whenComplete((_, _) -> check.complete(refusing));
     lastCheck = check;
     return check;
   }

@@ -31,7 +31,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -128,9 +127,8 @@ public final class RepairCoordinator {
   int[] listHostsToCheck() {
     return shard.updateSchedule(health -> {
       requireLeadership(health);
-      return acceptingHosts.getCount() <= CapacityCheck.MAX_HOST_COUNT
-              && clock.getAsLong() - lastCommitNanos >= CAPACITY_EVIDENCE_NANOS
-          ? acceptingHosts.listHostIds()
+      return clock.getAsLong() - lastCommitNanos >= CAPACITY_EVIDENCE_NANOS
+          ? acceptingHosts.listScarceHostIds(CapacityCheck.MAX_HOST_COUNT)
           : new int[0];
     });
   }
@@ -138,18 +136,15 @@ public final class RepairCoordinator {
   /**
    * Reads one record per chunk, and none for a blocked or claimed chunk, an obsolete grant, or a
    * grant with a current record.
-   *
-   * @param fullHostIds hosts that are full although their status does not say so yet
    */
-  public BeginRepairsResponse beginRepairs(BeginRepairsRequest request, Set<Integer> fullHostIds) {
+  public BeginRepairsResponse beginRepairs(BeginRepairsRequest request, RefusingHosts refusing) {
     if (request.getChunkIndexesCount() != request.getGrantedHealthsCount()) {
       throw new IllegalArgumentException(
           "chunk_indexes has %d entries, but granted_healths has %d"
               .formatted(request.getChunkIndexesCount(), request.getGrantedHealthsCount()));
     }
     // The store is read without the lock, so that a slow read delays neither apply nor polls.
-    Selection selection =
-        shard.updateSchedule(health -> selectChunks(health, request, fullHostIds));
+    Selection selection = shard.updateSchedule(health -> selectChunks(health, request, refusing));
     int[] readIndexes = selection.readIndexes();
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
     var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
@@ -177,7 +172,7 @@ public final class RepairCoordinator {
   }
 
   private Selection selectChunks(
-      RepairSchedule health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
+      RepairSchedule health, BeginRepairsRequest request, RefusingHosts refusing) {
     Leadership current = requireLeadership(health);
     long nowNanos = clock.getAsLong();
     if (request.hasClaims()) {
@@ -190,7 +185,7 @@ public final class RepairCoordinator {
     var readIndexes = new IntArrayList();
     var reusedIndexes = new IntOpenHashSet();
     var claimedIndexes = new IntOpenHashSet();
-    for (int chunkIndex : selectRepairableChunks(health, request, fullHostIds)) {
+    for (int chunkIndex : selectRepairableChunks(health, request, refusing)) {
       if (request.getWorkerId() != 0 && current.claims().mayBeClaimed(chunkIndex, nowNanos)) {
         claimedIndexes.add(chunkIndex);
         continue;
@@ -215,7 +210,7 @@ public final class RepairCoordinator {
   }
 
   private int[] selectRepairableChunks(
-      RepairSchedule health, BeginRepairsRequest request, Set<Integer> fullHostIds) {
+      RepairSchedule health, BeginRepairsRequest request, RefusingHosts refusing) {
     BlockedChunks blocked = requireLeadership(health).blocked();
     var indexes = new IntArrayList();
     for (int i = 0; i < request.getChunkIndexesCount(); i++) {
@@ -227,17 +222,14 @@ public final class RepairCoordinator {
         indexes.add(chunkIndex);
       }
     }
-    for (int chunkIndex :
-        acceptingHosts.findBlockedChunks(health, indexes.intStream(), config.totalPieces())) {
+    for (int chunkIndex : acceptingHosts.findBlockedChunks(health, indexes.intStream(), config)) {
       blocked.suspendChunk(health, chunkIndex);
     }
-    if (!fullHostIds.isEmpty()) {
+    if (!refusing.equals(RefusingHosts.NONE)) {
       // These hosts may have space again before any host event, so a timer resumes the chunks.
       IntStream remaining = indexes.intStream().filter(index -> !blocked.isSuspended(index));
       for (int chunkIndex :
-          acceptingHosts
-              .excludeHosts(fullHostIds)
-              .findBlockedChunks(health, remaining, config.totalPieces())) {
+          acceptingHosts.excludeHosts(refusing).findBlockedChunks(health, remaining, config)) {
         blocked.suspendChunkUntilRetry(health, chunkIndex, clock.getAsLong());
       }
     }
@@ -298,8 +290,7 @@ public final class RepairCoordinator {
               .mapToInt(RepairRetry::getChunkIndex)
               .filter(index -> RepairHealths.getWaitingHealth(health, index) != Healths.NONE);
       var blockedIndexes =
-          new IntOpenHashSet(
-              acceptingHosts.findBlockedChunks(health, waitingIndexes, config.totalPieces()));
+          new IntOpenHashSet(acceptingHosts.findBlockedChunks(health, waitingIndexes, config));
       for (RepairRetry retry : request.getRetriesList()) {
         int chunkIndex = retry.getChunkIndex();
         var repair =

@@ -94,7 +94,7 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
         () -> {
           RepairCoordinator coordinator = getCoordinator(request.getShardId());
           int[] hostIds = request.hasClaims() ? new int[0] : coordinator.listHostsToCheck();
-          return coordinator.beginRepairs(request, capacityCheck.findFullHosts(hostIds).join());
+          return coordinator.beginRepairs(request, capacityCheck.findRefusingHosts(hostIds).join());
         });
   }
 

@@ -2,6 +2,8 @@ package io.wimbrel.metadata.detection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -38,6 +40,7 @@ class ProbeTrackerTest {
   private IntUnaryOperator latencyMs = _ -> 20;
   private IntUnaryOperator confirmerLatencyMs = hostId -> latencyMs.applyAsInt(hostId);
   private long bootId = 1;
+  private boolean defersRoutineRepair;
   private long nowMs;
   private long probeCount;
 
@@ -63,6 +66,18 @@ class ProbeTrackerTest {
     latencyMs = hostId -> hostId == 7 ? SILENT : 20;
     advanceTime(8000);
     assertThat(markedOffline).containsExactly(7);
+  }
+
+  @Test
+  void reportsDeferredRoutineRepairFromFeatureLevelThree() {
+    defersRoutineRepair = true;
+    tracker.setFeatureLevel(FeatureLevels.LEVEL_2);
+    advanceTime(5000);
+    assertThat(hosts).noneMatch(host -> host.getStatus().getDefersRoutineRepair());
+
+    tracker.setFeatureLevel(FeatureLevels.LEVEL_3);
+    advanceTime(5000);
+    assertThat(hosts).allMatch(host -> host.getStatus().getDefersRoutineRepair());
   }
 
   @Test
@@ -343,7 +358,8 @@ class ProbeTrackerTest {
     probeCount++;
     int delayMs = latencyMs.applyAsInt(hostId);
     if (delayMs < ProbeTracker.PROBE_TIMEOUT.toMillis()) {
-      var result = new ProbeResult(bootId, 0, false);
+      var result =
+          new ProbeResult(bootId, new HostSpace(0, 0, 0), false, defersRoutineRepair, List.of());
       long sentNanos = nowMs * NANOS_PER_MS;
       long endMs = nowMs + delayMs;
       deliveries.add(
@@ -357,7 +373,9 @@ class ProbeTrackerTest {
     host.getStatusBuilder().setOnline(change.getOnline());
     if (change.getOnline()) {
       host.setProbeLatencyMs(change.getProbeLatencyMs());
-      host.getStatusBuilder().setBootId(change.getBootId());
+      host.getStatusBuilder()
+          .setBootId(change.getBootId())
+          .setDefersRoutineRepair(change.getDefersRoutineRepair());
     } else {
       markedOffline.add(change.getHostId());
     }

@@ -68,7 +68,9 @@ abstract class CoordinatorTestBase {
   }
 
   BegunRepair beginRepair(BeginRepairsRequest.Builder request, Integer... fullHostIds) {
-    return coordinator.beginRepairs(request.build(), Set.of(fullHostIds)).getRepairs(0);
+    return coordinator
+        .beginRepairs(request.build(), new RefusingHosts(Set.of(fullHostIds), Set.of()))
+        .getRepairs(0);
   }
 
   static BeginRepairsRequest.Builder createBegin(int chunkIndex, int grantedHealth) {

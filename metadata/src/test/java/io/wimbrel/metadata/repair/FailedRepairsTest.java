@@ -12,7 +12,6 @@ import io.wimbrel.protocol.v1.RepairRetry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -184,6 +183,6 @@ class FailedRepairsTest extends CoordinatorTestBase {
             .setWorkerId(1)
             .setClaims(ChunkIndexes.newBuilder().addAllChunkIndexes(List.of(chunkIndexes)))
             .build(),
-        Set.of());
+        RefusingHosts.NONE);
   }
 }

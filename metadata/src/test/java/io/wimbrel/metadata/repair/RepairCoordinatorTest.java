@@ -137,7 +137,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
             5,
             hostId ->
                 CompletableFuture.completedFuture(new HostClient.ProbeResult(1, 0, hostId > 3)));
-    assertThat(check.findFullHosts(coordinator.listHostsToCheck()).join())
+    assertThat(check.findRefusingHosts(coordinator.listHostsToCheck()).join().fullHostIds())
         .containsExactlyInAnyOrder(4, 5, 6);
     assertThat(beginRepair(3, 4, 5, 6).getBlocked()).isTrue();
     assertThat(fixture.getRepairReadCount()).isZero();

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.metadata.repair.RefusingHosts;
 import io.wimbrel.metadata.repair.RepairCoordinator;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
@@ -17,7 +18,6 @@ import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,7 +231,8 @@ class ReturnedPiecesTest extends ShardFixture {
   private CommitRepairsResponse repairChunk(int... targetHostIds) {
     var request =
         BeginRepairsRequest.newBuilder().addChunkIndexes(0).addGrantedHealths(TOTAL_PIECES);
-    BegunRepair repair = coordinator.beginRepairs(request.build(), Set.of()).getRepairs(0);
+    BegunRepair repair =
+        coordinator.beginRepairs(request.build(), RefusingHosts.NONE).getRepairs(0);
     assertThat(repair.hasRecord()).isTrue();
     long targetMask = RepairTargets.selectIndexes(repair, TOTAL_PIECES, repair.getLiveMask(), 0);
     int[] indexes = PieceMasks.toIndexes(targetMask);

@@ -23,4 +23,9 @@ public final class HostStatuses {
   public static boolean acceptsPieces(HostStatus status) {
     return isLive(status) && !status.getDraining() && !status.getFull();
   }
+
+  /** Returns whether placement may choose the host for a piece that its chunk is safe without. */
+  public static boolean acceptsRoutineRepair(HostStatus status) {
+    return acceptsPieces(status) && !status.getDefersRoutineRepair();
+  }
 }

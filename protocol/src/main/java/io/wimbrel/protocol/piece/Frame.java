@@ -37,6 +37,10 @@ public record Frame(
       Arrays.stream(Type.values()).mapToLong(Type::getCapability).sum();
 
   public static final int MAX_SHARD_ID = 0xFFFF;
+
+  /** The second argument of a WRITE whose chunk is safe without it. */
+  public static final int ROUTINE_WRITE = 2;
+
   public static final PieceKey NO_KEY = new PieceKey(0, 0, 0);
   public static final byte[] NO_PAYLOAD = {};
 

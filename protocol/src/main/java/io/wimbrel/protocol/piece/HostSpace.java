@@ -26,6 +26,15 @@ public record HostSpace(long storedBytes, long trashBytes, long freeBytes) {
     return freeBytes > getReserveBytes();
   }
 
+  /**
+   * Returns whether a piece of pieceBytes would use the last 2.5% of the host that uploads may use.
+   * A chunk that is safe without the piece leaves that space to them, and gets the reserve once
+   * they have used it.
+   */
+  public boolean defersRoutineRepair(int pieceBytes) {
+    return acceptsUploads() && freeBytes - pieceBytes < getReserveBytes() + getReserveBytes() / 2;
+  }
+
   /** Returns whether the host is about to refuse uploads, or already does. */
   public boolean isLow() {
     return freeBytes < 2 * getReserveBytes();

@@ -10,13 +10,14 @@ import java.util.List;
  * The payload of the answer to a probe. A reader ignores bytes beyond the fields that it knows, and
  * takes missing fields as 0, so later releases can append fields.
  */
-public record ProbeAnswer(long storedBytes, long trashBytes, List<TrafficBytes> traffic) {
-  private static final int ENCODED_BYTES = 2 * Long.BYTES * (1 + TrafficClass.values().length);
+public record ProbeAnswer(
+    long storedBytes, long trashBytes, List<TrafficBytes> traffic, boolean defersRoutineRepair) {
+  private static final int ENCODED_BYTES = 2 * Long.BYTES * (1 + TrafficClass.values().length) + 1;
 
   public byte[] encodePayload() {
     ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES).putLong(storedBytes).putLong(trashBytes);
     traffic.forEach(bytes -> buffer.putLong(bytes.sentBytes()).putLong(bytes.receivedBytes()));
-    return buffer.array();
+    return buffer.put((byte) (defersRoutineRepair ? 1 : 0)).array();
   }
 
   public static ProbeAnswer decodePayload(byte[] payload) {
@@ -26,6 +27,7 @@ public record ProbeAnswer(long storedBytes, long trashBytes, List<TrafficBytes> 
         buffer.getLong(),
         Arrays.stream(TrafficClass.values())
             .map(trafficClass -> new TrafficBytes(trafficClass, buffer.getLong(), buffer.getLong()))
-            .toList());
+            .toList(),
+        buffer.get() != 0);
   }
 }

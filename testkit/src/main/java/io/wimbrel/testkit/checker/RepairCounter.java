@@ -6,6 +6,7 @@ import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -73,10 +74,12 @@ final class RepairCounter implements EventHandler {
             .anyMatch(entry -> entry.time() <= stage.commitTime());
   }
 
-  private static boolean isBlocked(ShardModel shard, ChunkModel chunk) {
+  private boolean isBlocked(ShardModel shard, ChunkModel chunk) {
+    boolean routine = chunk.recordedHealth >= model.parameters.getMinUploadPieces();
+    Predicate<ShardHost> isTarget = host -> host.acceptsRepair(routine);
     return shard.hosts.values().stream()
-        .filter(ShardHost::acceptsPieces)
-        .skip(chunk.countHolders(ShardHost::acceptsPieces))
+        .filter(isTarget)
+        .skip(chunk.countHolders(isTarget))
         .findAny()
         .isEmpty();
   }

@@ -27,4 +27,9 @@ final class ShardHost {
         && host.isReachable()
         && host.fullFaultCount == 0;
   }
+
+  /** As {@link #acceptsPieces}, for a chunk that is already safe if routine is set. */
+  boolean acceptsRepair(boolean routine) {
+    return acceptsPieces() && !(routine && status.getDefersRoutineRepair());
+  }
 }

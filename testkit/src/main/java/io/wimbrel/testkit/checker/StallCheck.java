@@ -77,27 +77,40 @@ final class StallCheck implements EventHandler {
 
   /** Returns whether no host can accept a piece of any of the least healthy chunks. */
   private boolean isBlocked(long time) {
-    var reachableProcesses = new HashMap<String, Boolean>();
-    Predicate<ShardHost> isTarget =
-        host ->
-            host.acceptsPieces()
-                && reachableProcesses.computeIfAbsent(
-                    host.host.processName, name -> reachability.isReachableByWorkers(name, time));
     int totalPieces = model.parameters.getTotalPieces();
-    var targetCounts = new Int2IntOpenHashMap();
-    for (ShardModel shard : model.listShards()) {
-      targetCounts.put(
-          shard.id,
-          (int) shard.hosts.values().stream().filter(isTarget).limit(totalPieces + 1L).count());
-    }
-    if (targetCounts.values().intStream().allMatch(count -> count > totalPieces)) {
+    if (countTargets(createTargetPredicate(true, time))
+        .values()
+        .intStream()
+        .allMatch(count -> count > totalPieces)) {
       return false;
     }
     List<ChunkModel> backlog =
         model.listCommittedChunks().filter(chunk -> chunk.needsRepair).toList();
     int minimum = backlog.stream().mapToInt(chunk -> chunk.recordedHealth).min().orElse(0);
+    Predicate<ShardHost> isTarget =
+        createTargetPredicate(minimum >= model.parameters.getMinUploadPieces(), time);
+    Int2IntOpenHashMap targetCounts = countTargets(isTarget);
     return backlog.stream()
         .filter(chunk -> chunk.recordedHealth == minimum)
         .allMatch(chunk -> chunk.countHolders(isTarget) >= targetCounts.get(chunk.shardId));
+  }
+
+  private Predicate<ShardHost> createTargetPredicate(boolean routine, long time) {
+    var reachableProcesses = new HashMap<String, Boolean>();
+    return host ->
+        host.acceptsRepair(routine)
+            && reachableProcesses.computeIfAbsent(
+                host.host.processName, name -> reachability.isReachableByWorkers(name, time));
+  }
+
+  /** Returns the counts by shard id, up to total_pieces + 1. */
+  private Int2IntOpenHashMap countTargets(Predicate<ShardHost> isTarget) {
+    long maxCount = model.parameters.getTotalPieces() + 1L;
+    var targetCounts = new Int2IntOpenHashMap();
+    for (ShardModel shard : model.listShards()) {
+      targetCounts.put(
+          shard.id, (int) shard.hosts.values().stream().filter(isTarget).limit(maxCount).count());
+    }
+    return targetCounts;
   }
 }

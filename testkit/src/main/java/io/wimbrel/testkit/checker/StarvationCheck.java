@@ -1,5 +1,7 @@
 package io.wimbrel.testkit.checker;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
@@ -137,15 +139,20 @@ final class StarvationCheck implements EventHandler {
                 && host.slowFaultCount == 0
                 && reachableProcesses.computeIfAbsent(
                     host.processName, name -> reachability.isReachableByWorkers(name, time));
-    Predicate<ShardHost> isTarget = host -> host.acceptsPieces() && isUsable.test(host.host);
-    var targetCounts = new HashMap<Integer, Long>();
-    return chunk ->
-        chunk.countLivePieces(
-                    (piece, location) -> chunk.isValid(piece) && isUsable.test(location.host))
-                >= model.parameters.getDataPieces()
-            && chunk.countHolders(isTarget)
-                < targetCounts.computeIfAbsent(
-                    chunk.shardId,
-                    id -> model.getShard(id).hosts.values().stream().filter(isTarget).count());
+    Table<Integer, Boolean, Long> targetCounts = HashBasedTable.create();
+    return chunk -> {
+      boolean routine = chunk.recordedHealth >= model.parameters.getMinUploadPieces();
+      Predicate<ShardHost> isTarget =
+          host -> host.acceptsRepair(routine) && isUsable.test(host.host);
+      return chunk.countLivePieces(
+                  (piece, location) -> chunk.isValid(piece) && isUsable.test(location.host))
+              >= model.parameters.getDataPieces()
+          && chunk.countHolders(isTarget)
+              < targetCounts
+                  .column(routine)
+                  .computeIfAbsent(
+                      chunk.shardId,
+                      id -> model.getShard(id).hosts.values().stream().filter(isTarget).count());
+    };
   }
 }

@@ -142,7 +142,7 @@ final class SimulatedHostClient implements HostClient {
       long epoch,
       byte[] sealedPiece,
       Priority priority,
-      Caching caching,
+      WriteMode mode,
       Duration timeout) {
     return new Call<>(
         getLink(host), Direction.WRITE, sealedPiece.length, priority, host.getStatus()::getBootId);

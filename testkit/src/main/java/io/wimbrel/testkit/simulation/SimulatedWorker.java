@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
+import io.wimbrel.metadata.repair.RefusingHosts;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.repair.ResultCallback;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
@@ -17,7 +18,6 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.worker.Worker;
 import io.wimbrel.worker.WorkerEnvironment;
 import io.wimbrel.worker.WorkerOperations;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Runs the production {@link Worker}. */
@@ -79,7 +79,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
         this,
         shard,
         BEGIN_TIMEOUT,
-        responder -> responder.accept(shard.coordinator.beginRepairs(request, Set.of())),
+        responder -> responder.accept(shard.coordinator.beginRepairs(request, RefusingHosts.NONE)),
         callback);
   }
 

@@ -23,6 +23,7 @@ import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.HostSpace;
@@ -193,10 +194,12 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   void publishSpace(int hostId) {
-    HostSpace space = client.probeHost(getHost(hostId), TIMEOUT).join().space();
+    HostClient.ProbeResult result = client.probeHost(getHost(hostId), TIMEOUT).join();
+    HostSpace space = result.space();
+    HostRecord.Builder host = getHost(hostId).toBuilder();
+    host.getStatusBuilder().setDefersRoutineRepair(result.defersRoutineRepair());
     publishHost(
-        getHost(hostId).toBuilder()
-            .setStoredBytes(space.storedBytes())
+        host.setStoredBytes(space.storedBytes())
             .setTrashBytes(space.trashBytes())
             .setFreeBytes(space.freeBytes()));
   }
@@ -308,7 +311,9 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
                     chunk.getEpoch(),
                     pieces[index],
                     writePriority,
-                    HostClient.Caching.CACHED,
+                    writePriority.trafficClass() == TrafficClass.REPAIR
+                        ? HostClient.WriteMode.ROUTINE
+                        : HostClient.WriteMode.CACHED,
                     TIMEOUT)
                 .thenApply(bootId ->
                     StoredPiece.newBuilder()

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small host has room for 20 pieces, so its repair reserve is one piece. */
 class SpaceReclamationTest {
@@ -172,9 +171,6 @@ class SpaceReclamationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The repair of safe chunks may use all of a host's space",
-      withExceptions = AssertionError.class)
   void acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay() {
     fixture.writePriority = Priority.ofRepair(3, 3);
     IntStream.rangeClosed(1, 20)
@@ -183,6 +179,23 @@ class SpaceReclamationTest {
     fixture.writePriority = Priority.CLIENT;
 
     assertThatNoException().isThrownBy(() -> fixture.storeChunk(21, 100, SMALL_HOST_ID));
+  }
+
+  @Test
+  void defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace() {
+    saveFiles(18);
+    movePieces(1);
+    fixture.publishSpace(SMALL_HOST_ID);
+    assertThat(fixture.getHost(SMALL_HOST_ID).getStatus().getDefersRoutineRepair()).isTrue();
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 2);
+    assertThat(fixture.getHost(SMALL_HOST_ID).getStatus().getDefersRoutineRepair()).isFalse();
+
+    saveFile(19, SMALL_HOST_ID);
+    saveFile(20, SMALL_HOST_ID);
+    fixture.writePriority = Priority.ofRepair(3, 3);
+    saveFile(21, SMALL_HOST_ID);
+    assertThat(listChunkIds(false)).hasSize(20);
   }
 
   /** Fills the small host, and gives chunk 1 a fifth piece while absentHostId is offline. */

@@ -62,7 +62,8 @@ final class ObservedStore implements AutoCloseable {
             1,
             ByteBuffer.wrap(createPiece(id)),
             RankedQueue.CLIENT_RANK,
-            false,
+            /* uncached= */ false,
+            /* routine= */ false,
             status::complete));
     return status.join();
   }

@@ -75,7 +75,7 @@ final class HostFixture implements AutoCloseable {
         epoch,
         piece,
         Priority.MAINTENANCE,
-        HostClient.Caching.UNCACHED,
+        HostClient.WriteMode.UNCACHED,
         TIMEOUT);
   }
 

@@ -142,6 +142,6 @@ class SlicedTransferTest {
     return direction == Direction.READ
         ? client.readPiece(host, KEY, 0, piece.length, priority, HostClient.NO_DEADLINE)
         : client.writePiece(
-            host, KEY, 1, piece, priority, HostClient.Caching.CACHED, HostClient.NO_DEADLINE);
+            host, KEY, 1, piece, priority, HostClient.WriteMode.CACHED, HostClient.NO_DEADLINE);
   }
 }

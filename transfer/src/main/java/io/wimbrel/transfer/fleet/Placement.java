@@ -64,6 +64,10 @@ public final class Placement {
   private long deferredMask;
   private long misplacedMask;
   private long divertedMask;
+
+  /** The pieces that may go to hosts that defer routine repair. */
+  private long urgentMask = ~0L;
+
   private int maxProviderPieceCount = Integer.MAX_VALUE;
   private int minSurvivingPieceCount;
 
@@ -124,6 +128,15 @@ public final class Placement {
     return minSurvivingPieceCount == 0
         || ProviderLoss.isSurvivable(
             Collections2.transform(holders, TrackedHost::getProviderId), minSurvivingPieceCount);
+  }
+
+  /** Marks every piece outside pieceMask as one that the chunk is safe without. */
+  public void setUrgentPieces(long pieceMask) {
+    urgentMask = pieceMask;
+  }
+
+  public boolean isRoutinePiece(int pieceIndex) {
+    return !PieceMasks.containsIndex(urgentMask, pieceIndex);
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -193,7 +206,11 @@ public final class Placement {
   }
 
   public boolean hasEligibleHost(long nowNanos) {
-    return overwritableMask != 0 || findHost(_ -> true, nowNanos) != null;
+    return overwritableMask != 0 || findHost(createSpaceFilter(urgentMask == 0), nowNanos) != null;
+  }
+
+  private static Predicate<TrackedHost> createSpaceFilter(boolean routine) {
+    return host -> !routine || HostStatuses.acceptsRoutineRepair(host.getRecord().getStatus());
   }
 
   /** Returns a host that holds no other piece of the chunk, or null when none remains. */
@@ -206,13 +223,16 @@ public final class Placement {
       failedProviderIds.add(choices.getLast().getProviderId());
     }
     boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
+    Predicate<TrackedHost> hasSpace = createSpaceFilter(isRoutinePiece(pieceIndex));
     TrackedHost host =
         !misplaced && PieceMasks.containsIndex(divertedMask, pieceIndex)
-            ? findHostOfOtherProvider(choices, nowNanos)
-            : findHost(_ -> true, nowNanos);
+            ? findHostOfOtherProvider(hasSpace, choices, nowNanos)
+            : findHost(hasSpace, nowNanos);
     if (host != null && !isBelowCap(host)) {
       TrackedHost trial =
-          strict && !trialHosts.containsKey(pieceIndex) ? scanProviders(this::isBelowCap) : null;
+          strict && !trialHosts.containsKey(pieceIndex)
+              ? scanProviders(hasSpace.and(this::isBelowCap))
+              : null;
       if (trial != null) {
         trialHosts.put(pieceIndex, trial);
       }
@@ -238,18 +258,19 @@ public final class Placement {
     return !host.isSuspect() || host.equals(trialHosts.get(pieceIndex));
   }
 
-  private @Nullable TrackedHost findHostOfOtherProvider(List<TrackedHost> choices, long nowNanos) {
+  private @Nullable TrackedHost findHostOfOtherProvider(
+      Predicate<TrackedHost> filter, List<TrackedHost> choices, long nowNanos) {
     TrackedHost host =
-        findHost(other -> !failedProviderIds.contains(other.getProviderId()), nowNanos);
+        findHost(filter.and(other -> !failedProviderIds.contains(other.getProviderId())), nowNanos);
     if (host == null) {
       host =
           findHost(
-              other ->
+              filter.and(other ->
                   choices.stream()
-                      .noneMatch(tried -> tried.getProviderId() == other.getProviderId()),
+                      .noneMatch(tried -> tried.getProviderId() == other.getProviderId())),
               nowNanos);
     }
-    return host != null ? host : findHost(_ -> true, nowNanos);
+    return host != null ? host : findHost(filter, nowNanos);
   }
 
   private @Nullable TrackedHost findHost(Predicate<TrackedHost> filter, long nowNanos) {
@@ -290,7 +311,8 @@ public final class Placement {
   }
 
   private boolean isBelowCap(TrackedHost host) {
-    return countProviderPieces(host) < pool.getProviderCap() && isBelowMachineCap(host);
+    int providerCap = urgentMask == 0 ? pool.getRoutineProviderCap() : pool.getProviderCap();
+    return countProviderPieces(host) < providerCap && isBelowMachineCap(host);
   }
 
   private boolean isBelowMachineCap(TrackedHost host) {

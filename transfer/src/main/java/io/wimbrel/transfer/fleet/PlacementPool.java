@@ -37,6 +37,7 @@ final class PlacementPool {
 
   private final List<List<TrackedHost>> hostsByProvider;
   private final int providerCap;
+  private final int routineProviderCap;
   private final int machineCap;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
@@ -66,11 +67,13 @@ final class PlacementPool {
             spreadPiecesEvenly(registeredHosts, config.totalPieces()), config.dataPieces());
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
-    providerCap =
-        computeAttainableCap(
-            hostsByProvider.stream().mapToInt(List::size).toArray(),
-            config.maxPiecesPerProvider(),
-            pieceCount);
+    providerCap = computeProviderCap(hosts, config);
+    routineProviderCap =
+        computeProviderCap(
+            hosts.stream()
+                .filter(host -> HostStatuses.acceptsRoutineRepair(host.getRecord().getStatus()))
+                .toList(),
+            config);
     int[] machineLimits =
         groupHosts(hosts, TrackedHost::getMachineId).stream()
             .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))
@@ -101,6 +104,11 @@ final class PlacementPool {
   /** Returns max_pieces_per_provider, raised as little as lets a whole chunk be placed. */
   int getProviderCap() {
     return providerCap;
+  }
+
+  /** Returns the same for the hosts that accept routine repair. */
+  int getRoutineProviderCap() {
+    return routineProviderCap;
   }
 
   /**
@@ -157,6 +165,17 @@ final class PlacementPool {
     return List.copyOf(hosts.stream().collect(Collectors.groupingBy(groupId)).values());
   }
 
+  private static int computeProviderCap(List<TrackedHost> hosts, ClusterConfig config) {
+    return computeAttainableCap(
+        countProviderHosts(hosts),
+        config.maxPiecesPerProvider(),
+        Math.min(config.totalPieces(), hosts.size()));
+  }
+
+  private static int[] countProviderHosts(List<TrackedHost> hosts) {
+    return groupHosts(hosts, TrackedHost::getProviderId).stream().mapToInt(List::size).toArray();
+  }
+
   /** Returns the lowest cap from minCap at which groups that take groupLimits hold pieceCount. */
   private static int computeAttainableCap(int[] groupLimits, int minCap, int pieceCount) {
     int cap = minCap;
@@ -171,9 +190,7 @@ final class PlacementPool {
   }
 
   private static int countPiecesWithinCap(List<TrackedHost> hosts, int providerCap) {
-    return countPlaceablePieces(
-        groupHosts(hosts, TrackedHost::getProviderId).stream().mapToInt(List::size).toArray(),
-        providerCap);
+    return countPlaceablePieces(countProviderHosts(hosts), providerCap);
   }
 
   /** Hosts report their own free space, so the registered capacity bounds it. */

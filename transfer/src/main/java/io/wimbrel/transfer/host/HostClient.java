@@ -24,17 +24,27 @@ public interface HostClient extends AutoCloseable {
   /** The timeout of a transfer that may take any time while it makes progress. */
   Duration NO_DEADLINE = Duration.ofNanos(Long.MAX_VALUE);
 
-  /** Whether a host should keep a written piece in its page cache, for reads that may follow. */
-  enum Caching {
+  /** How a host treats a written piece. */
+  enum WriteMode {
+    /** It stays in the page cache, for reads that may follow. */
     CACHED,
-    UNCACHED
+    UNCACHED,
+    /**
+     * Uncached, and refused if {@link HostSpace#defersRoutineRepair}: its chunk is safe without it.
+     */
+    ROUTINE
   }
 
   /** A host's answer to a probe. */
-  record ProbeResult(long bootId, HostSpace space, boolean full, List<TrafficBytes> traffic) {
+  record ProbeResult(
+      long bootId,
+      HostSpace space,
+      boolean full,
+      boolean defersRoutineRepair,
+      List<TrafficBytes> traffic) {
     /** Creates the answer of a host that reports no traffic. */
     public ProbeResult(long bootId, HostSpace space, boolean full) {
-      this(bootId, space, full, List.of());
+      this(bootId, space, full, false, List.of());
     }
 
     /** Creates the answer of a host that reports only its free bytes. */
@@ -93,7 +103,7 @@ public interface HostClient extends AutoCloseable {
       long epoch,
       byte[] sealedPiece,
       Priority priority,
-      Caching caching,
+      WriteMode mode,
       Duration timeout);
 
   @Override

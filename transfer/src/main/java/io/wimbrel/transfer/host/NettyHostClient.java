@@ -83,6 +83,7 @@ public final class NettyHostClient implements InventoryClient {
         new HostSpace(
             answer.storedBytes(), answer.trashBytes(), Math.max(0, response.secondArgument())),
         response.type() == Frame.Type.FULL,
+        answer.defersRoutineRepair(),
         answer.traffic());
   }
 
@@ -161,7 +162,7 @@ public final class NettyHostClient implements InventoryClient {
       long epoch,
       byte[] sealedPiece,
       Priority priority,
-      Caching caching,
+      WriteMode mode,
       Duration timeout) {
     var request =
         new Frame(
@@ -170,7 +171,11 @@ public final class NettyHostClient implements InventoryClient {
             0,
             key,
             epoch,
-            caching == Caching.UNCACHED ? 1 : 0,
+            switch (mode) {
+              case CACHED -> 0;
+              case UNCACHED -> 1;
+              case ROUTINE -> Frame.ROUTINE_WRITE;
+            },
             sealedPiece.length);
     return startCall(
         host, request, sealedPiece, timeout, (response, _) -> response.firstArgument());

@@ -320,12 +320,19 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
                 plan.epoch(),
                 piece,
                 priority,
-                PieceMasks.containsIndex(plan.cachedMask(), index)
-                    ? HostClient.Caching.CACHED
-                    : HostClient.Caching.UNCACHED,
+                selectWriteMode(index),
                 HostClient.NO_DEADLINE),
         bootId -> () -> confirmPiece(index, host, bootId));
     return !request.overdue;
+  }
+
+  private HostClient.WriteMode selectWriteMode(int index) {
+    if (placement.isRoutinePiece(index)) {
+      return HostClient.WriteMode.ROUTINE;
+    }
+    return PieceMasks.containsIndex(plan.cachedMask(), index)
+        ? HostClient.WriteMode.CACHED
+        : HostClient.WriteMode.UNCACHED;
   }
 
   private void confirmPiece(int index, TrackedHost host, long bootId) {
