@@ -293,7 +293,11 @@ final class RepairExecutor implements RepairRetries.Listener {
             () ->
                 stagingPolicy.permitsPartialCommit(
                     repair, stagedHealth, environment.getTimeNanos()),
-            () -> stagingPolicy.isStalled(repair, environment.getTimeNanos()),
+            () ->
+                stagingPolicy.isStalled(
+                    repair,
+                    environment.operations().getPieceTransferNanos(),
+                    environment.getTimeNanos()),
             repair.failedAttemptCount > 0);
     environment
         .operations()

@@ -63,12 +63,13 @@ final class StagingPolicy {
 
   /**
    * Returns whether this worker has committed nothing for STALL_NANOS at some time during repair.
-   * Without commits it cannot start more repairs, so it needs a larger share of busy links.
+   * Without commits it cannot start more repairs, so it needs a larger share of busy links. If one
+   * piece takes that long, repair need not have run for that time first.
    */
-  synchronized boolean isStalled(ActiveRepair repair, long nowNanos) {
+  synchronized boolean isStalled(ActiveRepair repair, long pieceTransferNanos, long nowNanos) {
     repair.stalled |=
-        nowNanos - repair.begunNanos >= STALL_NANOS
-            && nowNanos - lastCommitNanos.orElse(repair.begunNanos) >= STALL_NANOS;
+        Math.max(nowNanos - repair.begunNanos, pieceTransferNanos) >= STALL_NANOS
+            && (lastCommitNanos.isEmpty() || nowNanos - lastCommitNanos.getAsLong() >= STALL_NANOS);
     return repair.stalled;
   }
 

@@ -33,12 +33,12 @@ class StagingPolicyTest {
     var policy = new StagingPolicy(new ReadBudget());
     var repair = new ActiveRepair(1, Grant.getDefaultInstance(), false, 0);
     long secondNanos = Duration.ofSeconds(1).toNanos();
-    assertThat(policy.isStalled(repair, 4 * secondNanos)).isFalse();
+    assertThat(policy.isStalled(repair, 0, 4 * secondNanos)).isFalse();
     policy.recordCommit(4 * secondNanos);
-    assertThat(policy.isStalled(repair, 8 * secondNanos)).isFalse();
-    assertThat(policy.isStalled(repair, 9 * secondNanos)).isTrue();
+    assertThat(policy.isStalled(repair, 0, 8 * secondNanos)).isFalse();
+    assertThat(policy.isStalled(repair, 0, 9 * secondNanos)).isTrue();
     policy.recordCommit(10 * secondNanos);
-    assertThat(policy.isStalled(repair, 10 * secondNanos)).isTrue();
+    assertThat(policy.isStalled(repair, 0, 10 * secondNanos)).isTrue();
   }
 
   @Test

@@ -31,6 +31,10 @@ public final class Flow {
 
   long timedGrantNanos;
   boolean stalled;
+
+  /** See {@link FlowQueue#isLongFlow}. */
+  boolean longRunning;
+
   boolean closed;
 
   Flow(

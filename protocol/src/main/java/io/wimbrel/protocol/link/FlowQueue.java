@@ -37,6 +37,12 @@ final class FlowQueue {
 
   private static final int MAX_LIMIT_DOUBLING_COUNT = 3;
 
+  /** A flow that needs the whole link for this long would be promoted anyway, so it is at once. */
+  private static final long LONG_FLOW_SECONDS = 5;
+
+  /** A commit needs two such flows in sequence, so urgent ones get almost the whole link. */
+  private static final int LONG_URGENT_FLOW_WEIGHT = 16 * TrafficClass.CLIENT.weight;
+
   private static final class ClassQueue {
     final TrafficClass trafficClass;
     final NavigableSet<Flow> readyFlows = new TreeSet<>(FLOW_ORDER);
@@ -55,6 +61,11 @@ final class FlowQueue {
   private final Map<TrafficClass, ClassQueue> queues = new EnumMap<>(TrafficClass.class);
   private final Set<Flow> flows = new LinkedHashSet<>();
   private double virtualTime;
+
+  /** bytesPerSecond is 0 if the link's capacity is unknown. */
+  static boolean isLongFlow(int totalBytes, long bytesPerSecond) {
+    return bytesPerSecond > 0 && totalBytes / bytesPerSecond >= LONG_FLOW_SECONDS;
+  }
 
   Collection<Flow> getFlows() {
     return flows;
@@ -121,7 +132,7 @@ final class FlowQueue {
   }
 
   /** Returns the bytes of other flows that the link would carry before a new flow ends. */
-  long computeBacklogBytes(Priority priority, int byteCount, long nowNanos) {
+  long computeBacklogBytes(Priority priority, int byteCount, long bytesPerSecond, long nowNanos) {
     Map<TrafficClass, Long> bytesByClass = new EnumMap<>(TrafficClass.class);
     long aheadBytes = 0;
     long inFlightBytes = 0;
@@ -134,7 +145,11 @@ final class FlowQueue {
         aheadBytes += waitingBytes;
       }
     }
-    double bytesPerWeight = (aheadBytes + byteCount) / getWeight(getQueue(priority), nowNanos);
+    double weight =
+        isLongFlow(byteCount, bytesPerSecond)
+            ? getLongFlowWeight(priority.trafficClass())
+            : getWeight(getQueue(priority), nowNanos);
+    double bytesPerWeight = (aheadBytes + byteCount) / weight;
     long backlogBytes = aheadBytes + inFlightBytes;
     for (ClassQueue queue : queues.values()) {
       backlogBytes +=
@@ -146,11 +161,12 @@ final class FlowQueue {
   }
 
   private double getWeight(ClassQueue queue, long nowNanos) {
-    ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
-    TrafficClass promoted =
-        urgent != null && urgent.flowCount > 0 ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR;
+    TrafficClass promoted = hasUrgentFlows() ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR;
     if (queue.trafficClass != promoted || queue.flowCount == 0) {
       return queue.trafficClass.weight;
+    }
+    if (!queue.readyFlows.isEmpty() && queue.readyFlows.first().longRunning) {
+      return getLongFlowWeight(promoted);
     }
     int doublingCount = countDoublings(nowNanos - queue.completionTimeNanos);
     ClassQueue clients = queues.get(TrafficClass.CLIENT);
@@ -163,6 +179,19 @@ final class FlowQueue {
     return Math.min(
         TrafficClass.CLIENT.weight << limitDoublingCount,
         queue.trafficClass.weight << doublingCount);
+  }
+
+  private int getLongFlowWeight(TrafficClass trafficClass) {
+    return switch (trafficClass) {
+      case URGENT_REPAIR -> LONG_URGENT_FLOW_WEIGHT;
+      case REPAIR -> hasUrgentFlows() ? trafficClass.weight : TrafficClass.CLIENT.weight;
+      case CLIENT, MAINTENANCE -> trafficClass.weight;
+    };
+  }
+
+  private boolean hasUrgentFlows() {
+    ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
+    return urgent != null && urgent.flowCount > 0;
   }
 
   private static int countDoublings(long elapsedNanos) {

@@ -59,6 +59,7 @@ public final class LinkScheduler {
     }
     var flow = new Flow(this, peer, priority, arrivalCount++, totalBytes, grantListener);
     flow.grantTimeNanos = nowNanos;
+    flow.longRunning = FlowQueue.isLongFlow(totalBytes, controller.getBytesPerSecond(nowNanos));
     queue.addFlow(flow, nowNanos);
     scheduleTick();
     return flow;
@@ -80,9 +81,9 @@ public final class LinkScheduler {
   /** Returns what a new flow of byteCount bytes would meet. */
   public synchronized LinkLoad computeLoad(Priority priority, int byteCount) {
     long nowNanos = timer.getTimeNanos();
+    long bytesPerSecond = controller.getBytesPerSecond(nowNanos);
     return new LinkLoad(
-        queue.computeBacklogBytes(priority, byteCount, nowNanos),
-        controller.getBytesPerSecond(nowNanos));
+        queue.computeBacklogBytes(priority, byteCount, bytesPerSecond, nowNanos), bytesPerSecond);
   }
 
   synchronized void setLimit(Flow flow, int offset) {

@@ -30,11 +30,16 @@ class LinkSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The fastest links take 25 s for one download and one upload, even without clients",
-      withExceptions = AssertionError.class)
   void repairDoesNotStallWhenEveryLinkTakesTwelveSecondsPerPiece() {
     assertThat(measureFirstCommit(0.01)).isLessThan(MAX_STALL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The fastest links take 35 s for one download and one upload, even without clients",
+      withExceptions = AssertionError.class)
+  void repairDoesNotStallWhenEveryLinkTakesSeventeenSecondsPerPiece() {
+    assertThat(measureFirstCommit(0.007)).isLessThan(MAX_STALL);
   }
 
   @Test
