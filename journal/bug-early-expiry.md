@@ -30,7 +30,7 @@ Two other fixes were considered. Keeping the 15 newest pieces needs no backup ag
 
 A running download of a deleted file knows only the pieces of its record. It can still end with an error if most of the kept pieces are replaced copies; a restore adopts those.
 
-That tester's scripts `expiry_on_empty_hosts.py` and `expiry_keeps_backup.py` each passed once on 2d4cf5dd.
+That tester's scripts `expiry_on_empty_hosts.py` and `expiry_keeps_backup.py` each passed once on 2d4cf5dd, and once with this fix. In the second, 100 deleted files were reduced to 15 to 19 pieces, and all were readable after the restore, also without one provider. Neither script creates stale copies.
 
 ## Cost
 

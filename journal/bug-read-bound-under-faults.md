@@ -2,7 +2,7 @@
 
 Status: open
 
-Fixed except for runs in which almost every repair is ended before its commit. Found by a tester (a model): `slow-hosts-4002.json` violated `bounded_reads` once at 905709d.
+Fixed except for runs in which almost every repair is ended before its commit, for which no fix is possible. Found by a tester (a model): `slow-hosts-4002.json` violated `bounded_reads` once at 905709d.
 
 ## Cause
 
@@ -53,7 +53,16 @@ Committing early whenever a second stage is unaffordable looked faster, but only
 
 ## What remains
 
-A repair must read its record before it is known whether the hosts will return or the file will be deleted. Each outage affects other chunks, so no kept record helps. Outages that always end before the first commit therefore add reads and no commits, in any design that does not stop repairing for good. A change of shard leader also invalidates the kept records.
+No scheduler can bound the reads per committed repair in every run:
+
+1. A repair needs its chunk's record, for the hosts and the key's salt. Memory cannot hold the records of all chunks, so most repairs begin with a read.
+2. A chunk that stays degraded must eventually be repaired, so its record is eventually read. Waiting first only postpones that.
+3. Until that read, a run in which the hosts stay away looks the same as one in which they return, or the file is deleted, just after it. So the second run makes the read too, and has nothing to commit.
+4. Repeating that with other chunks gives any number of reads and no commit.
+
+Stopping at the bound would end repair for good, because only commits earn reads. Finishing a repair that is no longer needed would supply the commit after a return. But it would spend ten downloads and the space of surplus pieces, ahead of chunks that need them, to improve a ratio, and a deleted file would still have no commit.
+
+What can be bounded is: beyond its earned reads, a worker runs four repairs at a time, and starts four more per 20 s without a commit, however many chunks an outage affects. A change of shard leader wastes reads in the same way, because it invalidates the kept records.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Repair can use the space that uploads need
 
-Status: open
+Status: fixed
 
 Found by the promise audit (a model).
 
@@ -14,9 +14,21 @@ In one run after that correction, with 60 hosts and three outages of 12 s, 9 of 
 
 Uploads stop at 5% free, and repair at 0%, even for chunks that are already safe. The order should be: chunks at risk, uploads, other repair.
 
-## Options
+## Fix
 
-Only the first was built, as a check in the host. The expected-failure test then passed, but a host that uploads had filled refused the next routine repair, so the change was dropped. It would break the documented rule that a host below 5% free refuses uploads and not repairs.
+Between 7.5% and 5% free, a host refuses *routine* writes: pieces that their chunk is safe without. Uploads keep that space. A repair marks each write, so a chunk at risk uses any free byte, but only for the pieces that bring it to 20. The traffic class could not serve as that mark, because a stalled worker sends routine pieces as urgent.
+
+The host reports this state in its probe answer, and from feature level 3 it is part of its status. Placement then skips it for routine pieces, and a shard counts a safe chunk without other targets as blocked, with no read or download. Collection starts at 10% free, so trash goes first.
+
+Once uploads have used their share, the host accepts routine repair again, in the last 5% as before. The rule needs no history, so it survives restarts.
+
+## Cost
+
+If all hosts reach 7.5% free, safe chunks stay as low as 20 pieces until hosts return or are added, or uploads use their 2.5%. Drains and moves wait too, and `host drain` does not count such hosts as targets. Uploads still get 503 after their share, or when chunks at risk need it: the hosts are then full. Until hosts, workers and the feature level are upgraded, the old behaviour remains in part.
+
+## Earlier options
+
+Of these, only the first was built, as a check in the host. The expected-failure test then passed, but a host that uploads had filled refused the next routine repair, so the change was dropped. It would break the documented rule that a host below 5% free refuses uploads and not repairs.
 
 Every option has that cost in some measure. Once repair needs more space than remains, each byte left for uploads is redundancy withheld from saved files, and uploads still stop when their share is used.
 
@@ -27,6 +39,6 @@ Every option has that cost in some measure. Once repair needs more space than re
 | The host refuses routine repair, and does not report itself full | Workers download sources in vain. Beyond 256 refusals the attempt counts against the worker, which slows urgent repair. |
 | `full` means that routine repair has used its share, 2.5% of the last 10%. Uploads and urgent repairs also use full hosts that report free bytes. | The right order. It changes the host, placement and the shard's test for blocked chunks together, and needs a feature level, or old processes would lose the last 7.5%. |
 
-## Test
+## Tests
 
-`SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` is expected to fail.
+`SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` was the expected failure. It, `defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace`, `DeferredRepairTest` and the two `ChunkRepairerTest` cases about deferring hosts failed with the rule disabled.

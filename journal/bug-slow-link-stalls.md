@@ -2,7 +2,7 @@
 
 Status: open
 
-Shortened by about a third, but not removed. Found by `scenarios/slow-hosts-4002.json` and `4005`, which violated `no_stall`: no repair was committed for 30 s.
+Fixed up to 12 s per piece. From 15 s, no fix is possible. Found by `scenarios/slow-hosts-4002.json` and `4005`, which violated `no_stall`: no repair was committed for 30 s.
 
 ## Cause
 
@@ -27,6 +27,22 @@ Two earlier fixes, of [large windows](bug-stalled-flows-keep-large-window.md) an
 
 The later figures include [further starts after 20 s](bug-slow-transfers-stop-new-workers.md). Without the third change, the first row's gap was 24.25 s.
 
+## Repairs chose the slowest hosts
+
+With those fixes, links of 12.4 s per piece still took 57 s to the first commit. That was blamed on the links, but without clients they took 26.5 s. A trace showed the cause. A host's load report assumed routine repair's initial 3% share, so a saturated host of 13 s per piece and one of 33 s both predicted about 50 s. Every repair chose some of the slow ones, was promoted, and waited for them.
+
+For a piece that needs the whole link for 5 s, the host now grants the promoted share at once, and reports that share. A worker without recent commits counts as stalled as soon as it learns that pieces are that slow.
+
+| Simulated first commit in s, seeds 1 to 4; each row adds a change | 12.4 s per piece | 8.2 s per piece |
+| --- | --- | --- |
+| Before | 52.7 to 57.3 | 24.9 to 39.4 |
+| The worker predicts its stall | 52.6 to 55.4 | 22.3 to 36.9 |
+| Urgent flows are promoted at once | 50.8 to 54.1 | 20.4 to 35.1 |
+| Reports predict the promoted share | 29.8 to 30.9 | 20.3 to 20.4 |
+| Routine flows are promoted at once, and urgent ones get 16 times the clients' weight instead of 8 | 29.1 to 29.95 | 19.5 to 19.6 |
+
+The last row was chosen to reach 30 s, and has no slack. Raising the priority right after the survey gained under 0.4 s, and was dropped.
+
 ## Runs
 
 The unchanged scenarios, on a shared 8-core machine:
@@ -47,12 +63,14 @@ In that violation, no repair began for the first 14 s, because the scheduler los
 
 ## Cost
 
-Where clients saturate links that take seconds per piece, repair gets more of them: in the simulation, clients finished half as many reads. An early commit costs one metadata read.
+Where clients saturate links that take seconds per piece, repair gets more of them: in the simulation, clients finished half as many reads. The second fix halves that again: in 120 s at 12.4 s per piece, three seeds finished 5 to 10 reads instead of 14 to 22, and 28 to 31 commits instead of 9 to 18. An early commit costs one metadata read.
 
 ## What remains
 
-A commit needs a download and then an upload. If every host takes 15 s per piece, that is 30 s even on idle links, and the gap reaches 30 s at about 10 s per piece if clients saturate them. A failover before the first grant adds its own duration.
+A commit needs a whole piece stored and a whole piece from each source, in that order, because a rebuilt piece is checked against its checksum before it leaves the worker. At 15 s per piece, that is 30 s on idle links. Uploading unchecked bytes during the download would only move that limit to 30 s per piece, where the upload alone takes as long. No design meets a fixed time on every link. Between 12.4 and 15 s, only taking the clients' last 6% would help. A failover before the first grant adds its own duration.
+
+The trace also showed a waste that remains. A host that has received nothing for a minute reports no inbound rate, so the first writes to slow hosts seem overdue, and a repair sent 35 requests for 7 pieces.
 
 ## Test
 
-`LinkSimulationTest.repairDoesNotStallOnSlowLinksThatClientsSaturate`, which took 32.5 s without the fix, and `LinkSchedulingTest.repairThatBecomesUrgentGetsMostOfASlowLinkThatClientsSaturate`, which also failed. `repairDoesNotStallWhenEveryLinkTakesTwelveSecondsPerPiece` is expected to fail.
+`LinkSimulationTest.repairDoesNotStallOnSlowLinksThatClientsSaturate`, which took 32.5 s without the fix, and `LinkSchedulingTest.repairThatBecomesUrgentGetsMostOfASlowLinkThatClientsSaturate`, which also failed. `repairDoesNotStallWhenEveryLinkTakesTwelveSecondsPerPiece` was the expected failure, and passes unchanged. `repairDoesNotStallWhenEveryLinkTakesSeventeenSecondsPerPiece` is expected to fail.
