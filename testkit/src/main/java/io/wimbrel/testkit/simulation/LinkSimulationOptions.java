@@ -31,7 +31,7 @@ public record LinkSimulationOptions(
     Ranges.checkRange("initial-health", initialHealth, 26, 30);
     Ranges.checkRange("offline-hosts", offlineHosts, 1, hosts - 41);
     Ranges.checkRange("second-offline-hosts", secondOfflineHosts, 0, hosts - 41 - offlineHosts);
-    Ranges.checkRange("link-scale", linkScale, 0.01, 1000);
+    Ranges.checkRange("link-scale", linkScale, 0.005, 1000);
     Ranges.checkRange("worker-mbit", workerMbit, 0, 1e6);
     Ranges.checkRange("reads-per-s", readsPerS, 0, 1e5);
   }
