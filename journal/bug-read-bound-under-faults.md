@@ -62,7 +62,7 @@ No scheduler can bound the reads per committed repair in every run:
 
 Stopping at the bound would end repair for good, because only commits earn reads. Finishing a repair that is no longer needed would supply the commit after a return. But it would spend ten downloads and the space of surplus pieces, ahead of chunks that need them, to improve a ratio, and a deleted file would still have no commit.
 
-What can be bounded is: beyond its earned reads, a worker runs four repairs at a time, and starts four more per 20 s without a commit, however many chunks an outage affects. A change of shard leader wastes reads in the same way, because it invalidates the kept records.
+The rate of waste is bounded: beyond its earned reads, a worker runs four repairs at a time, and starts four more per 20 s without a commit, however many chunks an outage affects. A change of shard leader wastes reads in the same way, because it invalidates the kept records.
 
 ## Test
 

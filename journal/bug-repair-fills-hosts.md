@@ -41,4 +41,4 @@ Every option has that cost in some measure. Once repair needs more space than re
 
 ## Tests
 
-`SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` was the expected failure. It, `defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace`, `DeferredRepairTest` and the two `ChunkRepairerTest` cases about deferring hosts failed with the rule disabled.
+`SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` was the expected failure. It, `defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace`, both `DeferredRepairTest.safeChunk...` cases and the two `ChunkRepairerTest` cases about deferring hosts failed with the rule disabled.
