@@ -60,7 +60,6 @@ class UsageMeterTest {
               1,
               new HostSpace(0, 0, 0),
               false,
-              false,
               List.of(new TrafficBytes(TrafficClass.REPAIR, sentBytes, 0))));
     }
   }

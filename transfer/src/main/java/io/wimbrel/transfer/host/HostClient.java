@@ -42,9 +42,14 @@ public interface HostClient extends AutoCloseable {
       boolean full,
       boolean defersRoutineRepair,
       List<TrafficBytes> traffic) {
+    /** Creates the answer of a host that does not defer routine repair. */
+    public ProbeResult(long bootId, HostSpace space, boolean full, List<TrafficBytes> traffic) {
+      this(bootId, space, full, false, traffic);
+    }
+
     /** Creates the answer of a host that reports no traffic. */
     public ProbeResult(long bootId, HostSpace space, boolean full) {
-      this(bootId, space, full, false, List.of());
+      this(bootId, space, full, List.of());
     }
 
     /** Creates the answer of a host that reports only its free bytes. */
