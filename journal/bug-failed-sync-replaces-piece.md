@@ -16,12 +16,12 @@ After a failed fsync, Linux keeps the pages and marks them clean. The log remove
 
 The log truncates a batch as soon as its sync fails, before it answers.
 
-A kill between the failed sync and the truncation, or a truncation that fails too, still leaves the record. Audits and reads then find the piece like any other damage on a host.
+That first fix left the record after a kill before the truncation, or a truncation that failed too. A start therefore writes each scanned record that replaces another one again, with the same bytes, and syncs it. If that write fails as well, audits and reads find the piece like any other damage on a host.
 
 ## Cost
 
-One more truncation and sync after a failed sync.
+One more truncation and sync after a failed sync. A start rewrites the replacing records that no index block covers.
 
 ## Tests
 
-`StorePowerLossTest.keepsPieceWhoseOverwriteFailedToSyncBeforeRestart`, and `keepsEveryAcknowledgedPieceAfterFailedSyncs` with both seeds, failed without the fix.
+`StorePowerLossTest.keepsPieceWhoseOverwriteFailedToSyncBeforeRestart`, and `keepsEveryAcknowledgedPieceAfterFailedSyncs` with both seeds, failed without the fix. The first also failed with only the truncation, when that fails.

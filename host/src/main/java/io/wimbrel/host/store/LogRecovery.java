@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -204,7 +205,25 @@ final class LogRecovery {
         && !header.matchesPayload(scanner.readPayload(header))) {
       return false;
     }
+    if (current == null && log.isAppendable(scanner.segment) && index.findEntry(piece) != null) {
+      rewriteRecord(scanner.segment, piece);
+    }
     index.installRecord(current == null ? piece : current);
     return true;
+  }
+
+  /**
+   * Writes the same bytes again, so that the sync after the scan covers them. After a failed sync,
+   * a record can be intact in the page cache alone, and must not replace a durable one.
+   */
+  private static void rewriteRecord(Segment segment, IndexedPiece piece) {
+    int offset = Segment.getOffset(piece.entry().location());
+    ByteBuffer record = ByteBuffer.allocate(piece.getEndOffset() - offset);
+    try {
+      segment.readFully(record.duplicate(), offset);
+      segment.writeFully(record, offset);
+    } catch (IOException e) {
+      LOG.warn("Cannot rewrite offset {} of {}: {}", offset, segment.path, e.toString());
+    }
   }
 }

@@ -22,11 +22,20 @@ final class FaultyDisk implements DiskAccess, DiskObserver {
   volatile Predicate<Path> unwritableFiles = _ -> false;
   volatile Predicate<Path> unsyncableFiles = _ -> false;
   volatile Runnable syncListener = () -> {};
+  volatile boolean truncationFails;
   volatile long usableBytes = 1L << 40;
 
   @Override
   public FileChannel openFile(Path path, OpenOption... options) throws IOException {
-    return new ObservedChannel(this, path, options);
+    return new ObservedChannel(this, path, options) {
+      @Override
+      public FileChannel truncate(long size) throws IOException {
+        if (truncationFails) {
+          throw countWriteError();
+        }
+        return super.truncate(size);
+      }
+    };
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,9 +54,11 @@ class StorePowerLossTest {
     checkImages((actual, expected) -> assertThat(actual.keySet()).containsAll(expected.keySet()));
   }
 
-  @Test
-  void keepsPieceWhoseOverwriteFailedToSyncBeforeRestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPieceWhoseOverwriteFailedToSyncBeforeRestart(boolean truncationFails) {
     try (var store = new ObservedStore(directory.resolve("source"))) {
+      store.disk.truncationFails = truncationFails;
       runRequest(store, 1, 0);
       store.disk.unsyncableFiles = _ -> true;
       assertThat(store.writePiece(1)).isEqualTo(Frame.Type.STORAGE_ERROR);
