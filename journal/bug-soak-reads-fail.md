@@ -1,6 +1,6 @@
 # Reads of saved files fail in the one-hour soak
 
-Status: open, until a soak passes
+Status: fixed, apart from machines without memory
 
 Found by the unchanged `scenarios/soak.json`. Every run shared its machine with other clusters and builds. None had a wrong byte or a lost chunk.
 
@@ -9,6 +9,7 @@ Found by the unchanged `scenarios/soak.json`. Every run shared its machine with 
 | 905709d | 28 `durable_upload` | Five were kept: GETs got 503 while the machine was out of memory. |
 | 905709d | 61 `durable_upload`, one stall of 30.2 s | Five were kept: no metadata leader answered within 20 s, after a leader's pause had ended. The median load average was 82 on 8 cores. |
 | fefca08a | 82 `durable_upload`, 21 `write_availability` | All were kept, and all ended between 418 and 426 s or between 745 and 918 s. |
+| ba5ce77e | None | At least 8.8 GiB stayed available, at load averages up to 85. None of its 67 client errors violated a rule. |
 
 Between the second and third run, one cause was fixed: [every attempt to reach a slow leader timed out](bug-slow-leader-never-answers.md).
 

@@ -32,7 +32,7 @@ public final class ExplainQuery {
       long chunksAhead,
       int misplacedChunks) {}
 
-  private record Diagnosis(String state, String reason) {}
+  record Diagnosis(String state, String reason) {}
 
   private ExplainQuery() {}
 
@@ -138,12 +138,19 @@ public final class ExplainQuery {
       return new Diagnosis(
           "blocked",
           "No host can accept another piece of it, or every attempt fails. Add hosts or capacity, or see the repair_blocked alert.");
+    }
+    return diagnoseDelay(status, state, health, chunksAhead);
+  }
 
-    } else if (state == ChunkState.CHUNK_STATE_QUEUED) {
+  /** Describes a chunk that can be repaired, but has not started. */
+  static Diagnosis diagnoseDelay(
+      ClusterStatus status, ChunkState state, int health, long chunksAhead) {
+    if (state == ChunkState.CHUNK_STATE_QUEUED) {
       return new Diagnosis(
           "queued",
           "It is in the scheduler's queue, and starts after less healthy chunks."
-              + describeLimit(status));
+              + describeLimit(status)
+              + describeAlerts(status));
     }
     String reason =
         "It waits for %s, among %,d of equal health. The cluster repairs %,.0f chunks/s."
@@ -152,13 +159,13 @@ public final class ExplainQuery {
                     status.healthHistogram().countChunks(health, health),
                     status.repairsPerS())
             + describeLimit(status);
+    return new Diagnosis("waiting", reason + describeAlerts(status));
+  }
+
+  private static String describeAlerts(ClusterStatus status) {
     List<String> alertNames =
         status.alerts().stream().map(ClusterStatus.ActiveAlert::name).distinct().toList();
-    return new Diagnosis(
-        "waiting",
-        alertNames.isEmpty()
-            ? reason
-            : reason + " Active alerts: " + String.join(", ", alertNames) + ".");
+    return alertNames.isEmpty() ? "" : " Active alerts: " + String.join(", ", alertNames) + ".";
   }
 
   /** Below feature level 3, a shard's leader may not name the chunks that wait for a drain. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.v1.ChunkState;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
@@ -90,6 +91,14 @@ class FeatureLevel2QueriesTest {
     draining = true;
     assertThat(ExplainQuery.explainPath(new ClusterAccess(context), "acme/file").state())
         .isEqualTo("unknown");
+  }
+
+  @Test
+  void explainNamesActiveAlertsForQueuedChunk() {
+    ClusterStatus status = StatusQuery.fetchStatus(new ClusterAccess(context));
+
+    assertThat(ExplainQuery.diagnoseDelay(status, ChunkState.CHUNK_STATE_QUEUED, 26, 1).reason())
+        .contains(StatusQuery.SCHEDULER_UNREACHABLE_ALERT);
   }
 
   @Test

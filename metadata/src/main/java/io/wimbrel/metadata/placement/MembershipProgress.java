@@ -67,6 +67,7 @@ record MembershipProgress(ReplicaPlacement placement, ClusterSurvey survey) {
     }
     boolean lacksTarget =
         !activeNodes.containsAll(nodes)
+            && !nodes.containsAll(activeNodes)
             && activeNodes.stream()
                 .filter(node -> !nodes.contains(node) && !group.failedNodes().contains(node))
                 .noneMatch(node -> disks.fitsReplica(node, groupIndex));

@@ -168,14 +168,19 @@ final class HealthQueries {
   }
 
   WorstFiles listWorstFiles(WorstFilesRequest request) {
+    // Cached health counts surplus pieces, but is reported as at most total_pieces.
+    int maxHealth =
+        request.getMaxHealth() < stateMachine.getConfig().totalPieces()
+            ? request.getMaxHealth()
+            : ShardHealth.NO_HEALTH - 1;
     int maxEntries = limitEntries(request.getMaxEntries());
     return stateMachine.callLocked(health -> {
       List<NodeHealth> nodes =
           request.getSubscribersOnly()
               ? health.listWorstChildren(ShardHealth.ROOT, maxEntries).stream()
-                  .filter(node -> node.health() <= request.getMaxHealth())
+                  .filter(node -> node.health() <= maxHealth)
                   .toList()
-              : health.listWorstFiles(maxEntries, request.getMaxHealth());
+              : health.listWorstFiles(maxEntries, maxHealth);
       if (request.getIncludeUndecodable()) {
         nodes =
             Stream.concat(nodes.stream(), streamUndecodableFiles(health))

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.placement;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,17 @@ class MembershipWatchdogTest {
 
     assertThatThrownBy(() -> observeTransfer(0, 0))
         .hasMessageContaining("no usable node has disk space for cluster");
+  }
+
+  @Test
+  void groupThatShrinksNeedsNoTarget() {
+    List<Endpoint> nodes = List.of(SOURCE, TARGET);
+    var placement = new ReplicaPlacement(1, nodes, List.of(SOURCE), List.of(nodes));
+    var group = new ClusterSurvey.Group(nodes, respondents, Set.of(), true, REPLICA_BYTES);
+    DiskUsage usage = DiskUsage.newBuilder().setFreeBytes(1L << 40).build();
+    var survey = new ClusterSurvey(Maps.toMap(nodes, _ -> usage), List.of(group));
+
+    assertThat(new MembershipProgress(placement, survey).listErrors()).isEmpty();
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.ImpactRequest;
 import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.protocol.v1.WorstFilesRequest;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,17 @@ class ReturnedPiecesTest extends ShardFixture {
 
     assertThat(shard.replica.getReadCounts()).isEqualTo(readCounts);
     assertThat(shard.getHealth("a")).isEqualTo(TOTAL_PIECES);
+  }
+
+  @Test
+  void listsFilesAndSubscribersWithSurplusAtFullHealth() {
+    createSurplus();
+    var request = WorstFilesRequest.newBuilder().setMaxHealth(TOTAL_PIECES).setMaxEntries(10);
+    var queries = new HealthQueries(shard.stateMachine);
+
+    assertThat(queries.listWorstFiles(request.build()).getEntriesList()).hasSize(1);
+    assertThat(queries.listWorstFiles(request.setSubscribersOnly(true).build()).getEntriesList())
+        .hasSize(1);
   }
 
   @Test
