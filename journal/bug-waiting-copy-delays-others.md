@@ -12,7 +12,9 @@ The copy needs 40 MiB at once. So that it cannot starve, no later request got me
 
 ## Fix
 
-Other subscribers' requests may use the free memory for as long as the first waiter would not fit even without them. Clients that have been slow may not, or they would take back what they have just yielded.
+Other subscribers' requests may use the free memory for as long as the first waiter would not fit even without them. Clients that have been slow may not, or they would take back what they have just yielded. In a rerun, the PUT and GET took 0.7 and 0.2 s.
+
+The first version never counted the memory of those requests, so a stream of them could starve the copy. The tester of this fix (a model) found that by reading it.
 
 ## Cost
 
@@ -20,4 +22,4 @@ The large request can wait for those requests too, once. The later requests of i
 
 ## Test
 
-`OverloadIsolationTest.servesOthersWhileCopyWaitsForTheMemoryOfASlowClient` failed without the fix.
+`OverloadIsolationTest.servesOthersWhileCopyWaitsForTheMemoryOfASlowClient` failed without the fix. The two backfilling tests of `MemoryBudgetTest` failed on its first version.

@@ -75,6 +75,10 @@ public final class MemoryBudget {
     Group(BacklogLimit backlogLimit) {
       this.backlogLimit = backlogLimit;
     }
+
+    boolean holdsOnlyBackfilledBytes() {
+      return reservedBytes == backfilledBytes;
+    }
   }
 
   /** Requested or reserved memory. Closing is idempotent and safe on any thread. */
@@ -285,6 +289,11 @@ public final class MemoryBudget {
         <= Math.min(capacityBytes / SMALL_RESERVATION_DIVISOR, MAX_SMALL_RESERVATION_BYTES);
   }
 
+  /** Backfilled memory must not cost a waiter the precedence that it has in an empty group. */
+  private boolean fitsGroupAsFirstWaiter(Reservation waiter) {
+    return waiter.group.holdsOnlyBackfilledBytes() || fitsGroup(waiter);
+  }
+
   private boolean fitsGroup(Reservation reservation) {
     return fitsGroup(reservation, reservation.group.reservedBytes, getFreeBytes());
   }
@@ -330,7 +339,7 @@ public final class MemoryBudget {
     return waiters.stream()
         .filter(waiter -> mayDelay(reservation, waiter))
         .anyMatch(waiter ->
-            waiter.group.reservedBytes == waiter.group.backfilledBytes
+            waiter.group.holdsOnlyBackfilledBytes()
                 || getSubscriberBytes(waiter) + waiter.bytes < heldBytes);
   }
 
@@ -391,7 +400,10 @@ public final class MemoryBudget {
       }
     }
     Reservation next =
-        candidatesByGroup.values().stream().filter(this::fitsGroup).min(waiterOrder).orElse(null);
+        candidatesByGroup.values().stream()
+            .filter(this::fitsGroupAsFirstWaiter)
+            .min(waiterOrder)
+            .orElse(null);
     if (holder == Holder.CLIENT && (next == null || next.bytes > getFreeBytes())) {
       next = chooseBackfill(candidatesByGroup.values());
     }
@@ -417,8 +429,10 @@ public final class MemoryBudget {
                 candidates.stream()
                     .filter(candidate ->
                         candidate != waiter
-                            && (candidate.group == waiter.group || fitsGroup(candidate)))
-                    .filter(candidate -> candidate.bytes > getFreeBytes() || !fitsGroup(candidate))
+                            && (candidate.group == waiter.group
+                                || fitsGroupAsFirstWaiter(candidate)))
+                    .filter(candidate ->
+                        candidate.bytes > getFreeBytes() || !fitsGroupAsFirstWaiter(candidate))
                     .allMatch(candidate -> mayOvertake(waiter, candidate)))
             .min(waiterOrder)
             .orElse(null);
@@ -468,6 +482,10 @@ public final class MemoryBudget {
   private void addReservedBytes(Reservation reservation, long bytes) {
     reservedBytes += bytes;
     reservation.group.reservedBytes += bytes;
+    if (reservation.backfilled) {
+      backfilledBytes += bytes;
+      reservation.group.backfilledBytes += bytes;
+    }
     String bucketName = reservation.requester.bucket().getName();
     reservation.group.reservedBytesByBucket.merge(bucketName, bytes, Long::sum);
     reservation.group.reservedBytesByBucket.remove(bucketName, 0L);

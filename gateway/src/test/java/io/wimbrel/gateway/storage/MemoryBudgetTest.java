@@ -2,6 +2,8 @@ package io.wimbrel.gateway.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.wimbrel.gateway.http.ClientConnection;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,9 +11,19 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.eclipse.jetty.server.Request;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
+  private record Claim(CompletableFuture<?> granted, CompletableFuture<Boolean> lifetime) {}
+
+  private final MemoryBudget clientBudget =
+      new MemoryBudget(
+          100,
+          MemoryBudget.Holder.CLIENT,
+          Duration.ofMinutes(1),
+          new MemoryBudget.Grouping(Requester::download, 3));
+
   @Test
   void servesSubscribersWithEqualHoldingsInTurn() {
     var budget = new MemoryBudget(100, MemoryBudget.Holder.CLUSTER, Duration.ZERO);
@@ -35,5 +47,55 @@ class MemoryBudgetTest {
     }
 
     assertThat(grantedNames).containsExactly("a", "a", "b", "c", "a", "b", "a");
+  }
+
+  @Test
+  void grantsYieldedMemoryToALargeWaiterWhileOthersBackfill() {
+    Claim first = claimMemory("first", true, 30);
+    Claim second = claimMemory("second", true, 30);
+    Claim copy = claimMemory("copier", false, 80);
+    assertThat(claimMemory("writer", false, 10).granted()).isDone();
+
+    first.lifetime().complete(true);
+    claimMemory("first", true, 10);
+    second.lifetime().complete(true);
+
+    assertThat(copy.granted()).isDone();
+  }
+
+  @Test
+  void endsBackfillingOnceOnlyBackfilledMemoryBlocksTheWaiter() {
+    Claim download = claimMemory("first", true, 60);
+    Claim copy = claimMemory("copier", false, 80);
+    claimMemory("writer", false, 10);
+    Claim backfilled = claimMemory("second", true, 15);
+    assertThat(backfilled.granted()).isDone();
+
+    download.lifetime().complete(true);
+    Claim later = claimMemory("third", true, 5);
+
+    assertThat(later.granted()).isNotDone();
+    backfilled.lifetime().complete(true);
+    assertThat(copy.granted()).isDone();
+    assertThat(later.granted()).isDone();
+  }
+
+  private Claim claimMemory(String name, boolean download, long bytes) {
+    var bucket =
+        new Bucket(null, null, Subscriber.newBuilder().setName(name).build(), _ -> {}, null);
+    var connection = new ClientConnection(createStub(Request.class), null, Duration.ofHours(1));
+    var lifetime = new CompletableFuture<Boolean>();
+    return new Claim(
+        clientBudget.reserveBytesUntil(
+            new Requester(bucket, connection, download), bytes, lifetime),
+        lifetime);
+  }
+
+  /** Its methods return 1 or another stub. */
+  private static <T> T createStub(Class<T> type) {
+    return Reflection.newProxy(
+        type,
+        (_, method, _) ->
+            method.getReturnType().isInterface() ? createStub(method.getReturnType()) : 1L);
   }
 }
