@@ -80,7 +80,7 @@ final class GroupRebuilder {
     RaftOptions options = new RaftNodeOptions(group).getRaftOptions();
     if (stateMachine.getAppliedIndex() < position.getIndex()) {
       if (DurableFiles.exists(paths.log())) {
-        applyRemainingEntries(group, options, stateMachine);
+        applyRemainingEntries(group, rebuild.getLastIndex(), options, stateMachine);
       }
       stateMachine.markRestored(position.getIndex());
     }
@@ -112,18 +112,19 @@ final class GroupRebuilder {
 
   /** Applies the whole log, because any entry in it may have been acknowledged. */
   private static void applyRemainingEntries(
-      RaftGroup group, RaftOptions options, ReplicatedStateMachine<?> stateMachine)
+      RaftGroup group,
+      long minLastIndex,
+      RaftOptions options,
+      ReplicatedStateMachine<?> stateMachine)
       throws IOException {
     Path directory = group.getPaths().log();
     var log = RaftLogStorage.openLog(directory, options, new ConfigurationManager());
     try {
       long firstIndex = Math.max(log.getFirstLogIndex(), stateMachine.getAppliedIndex() + 1);
-      long lastIndex = log.getLastLogIndex();
+      // The library reports an empty log if its last block is unreadable.
+      long lastIndex = Math.max(minLastIndex, log.getLastLogIndex());
       for (long index = firstIndex; index <= lastIndex; index++) {
-        LogEntry entry = log.getEntry(index);
-        if (entry == null || entry.isCorrupted()) {
-          throw new IOException("entry " + index + " in " + directory + " is damaged");
-        }
+        LogEntry entry = log.readIntactEntry(index);
         if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData().hasRemaining()) {
           stateMachine.applyEntries(
               List.of(new ReplicatedStateMachine.Entry(index, entry.getData())));

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -149,7 +150,7 @@ public final class GroupRecovery {
           if (status.getCode() != Status.Code.UNIMPLEMENTED) {
             throw status
                 .augmentDescription(
-                    "%s cannot verify its replica of group %d"
+                    "%s cannot verify its replica of group %d; repair that node, or stop it and pass --accept-data-loss"
                         .formatted(node, request.getGroupIndex()))
                 .asRuntimeException();
           }
@@ -239,6 +240,7 @@ public final class GroupRecovery {
           "the replicas of group %d changed from %s to %s during its recovery; run the command again"
               .formatted(groupIndex, listReplicaIds(firstSurvey), listReplicaIds(survey)));
     }
+    Endpoint survivorNode = ReplicaStatuses.getAddress(plan.replicaId());
     var request =
         RebuildGroupRequest.newBuilder()
             .setGroupIndex(groupIndex)
@@ -246,17 +248,26 @@ public final class GroupRecovery {
             .setRebuild(
                 GroupRebuild.newBuilder()
                     .setPosition(position)
+                    .setLastIndex(
+                        Objects.requireNonNull(survey.replicas().get(survivorNode))
+                            .getLastPosition()
+                            .getIndex())
                     .addAllVoterIds(chooseVoters(survey, plan.replicaId())))
             .build();
     Rpcs.await(
         GroupSurvey.callNode(
-            context.transport(),
-            ReplicaStatuses.getAddress(plan.replicaId()),
-            RaftServiceGrpc.getRebuildGroupMethod(),
-            request));
-    if (!hasLeader(
+            context.transport(), survivorNode, RaftServiceGrpc.getRebuildGroupMethod(), request));
+    GroupSurvey result =
         awaitSurvey(
-            groupIndex, GroupRecovery::hasLeader, System.nanoTime() + REBUILD_TIMEOUT.toNanos()))) {
+            groupIndex,
+            answers -> hasLeader(answers) || answers.hasPhase(survivorNode, Phase.FAILED),
+            System.nanoTime() + REBUILD_TIMEOUT.toNanos());
+    if (result.hasPhase(survivorNode, Phase.FAILED)) {
+      throw new IllegalStateException(
+          "the rebuild of group %d failed on %s, which will retry; if its log shows a permanent error, stop that node and run the command again"
+              .formatted(groupIndex, survivorNode));
+    }
+    if (!hasLeader(result)) {
       throw new IllegalStateException(
           "group %d has no leader %d minutes after its rebuild from %s"
               .formatted(groupIndex, REBUILD_TIMEOUT.toMinutes(), plan.replicaId()));

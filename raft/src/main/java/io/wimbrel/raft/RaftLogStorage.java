@@ -165,6 +165,14 @@ final class RaftLogStorage extends RocksDBLogStorage {
     return recent != null ? recent : super.getEntry(index);
   }
 
+  LogEntry readIntactEntry(long index) throws IOException {
+    LogEntry entry = super.getEntry(index);
+    if (entry == null || entry.isCorrupted()) {
+      throw new IOException("entry " + index + " in " + directory + " is damaged");
+    }
+    return entry;
+  }
+
   @Override
   public boolean appendEntry(LogEntry entry) {
     return appendEntries(List.of(entry)) == 1;

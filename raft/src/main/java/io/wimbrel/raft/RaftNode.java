@@ -21,6 +21,7 @@ import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +100,20 @@ final class RaftNode<R> {
 
   SnapshotVerifier getVerifier() {
     return verifier;
+  }
+
+  /** Reads the entries that a rebuild would apply. */
+  void verifyUnappliedEntries() {
+    long lastIndex = logManager.getLastLogIndex(true);
+    long firstIndex =
+        Math.max(logManager.getFirstLogIndex(), driver.getStateMachine().getAppliedIndex() + 1);
+    try {
+      for (long index = firstIndex; index <= lastIndex; index++) {
+        logStorage.readIntactEntry(index);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void activateNode() {

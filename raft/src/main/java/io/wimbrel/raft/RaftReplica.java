@@ -105,6 +105,7 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
     if (current == null) {
       throw group.createUnavailableError("its log is not open");
     }
+    current.verifyUnappliedEntries();
     current.getVerifier().verifyState(group.getPaths().verification());
   }
 

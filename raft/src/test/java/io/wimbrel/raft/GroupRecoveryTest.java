@@ -3,6 +3,7 @@ package io.wimbrel.raft;
 import static io.wimbrel.raft.TestGroup.waitUntilAsserted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.file.DurableFiles;
@@ -188,6 +189,26 @@ class GroupRecoveryTest extends GroupTestBase {
   }
 
   @Test
+  void unreadableLogIsNotTakenForEmpty() throws IOException {
+    startGroup();
+    group.stopNodes(0, 1, 2);
+    Path dataDirectory = group.getDataDirectory(1);
+    // A crash loses the applied state, and the next start moves the WAL into a table.
+    DurableFiles.deleteTree(RaftRuntime.getStateDirectory(dataDirectory, "test"));
+    startSurvivors();
+    LogDamage.damageFile(ReplicaPaths.resolvePaths(dataDirectory, 0).log(), ".sst", "first");
+    assertThatThrownBy(() -> recoverGroup(2, true)).hasMessageContaining("cannot verify");
+
+    group.stopNodes(2);
+    assertThatThrownBy(() -> recoverGroup(1, true)).hasMessageContaining("failed on");
+
+    group.stopNodes(1);
+    group.startNodes(2);
+    waitUntilAsserted(() -> assertThat(recoverGroup(2, true).outcome()).isEqualTo(Outcome.REBUILT));
+    assertThat(group.getMember(2).state().listValues()).contains("first");
+  }
+
+  @Test
   void damagedLogsOfMajorityWaitForRecovery() throws IOException {
     startGroup();
     group.isolateNode(2);
@@ -279,8 +300,12 @@ class GroupRecoveryTest extends GroupTestBase {
   }
 
   private void startCorruptAndIntactSurvivor() {
-    group.startNodes(1, 2);
+    startSurvivors();
     group.getMember(1).state().snapshotCorrupt = true;
+  }
+
+  private void startSurvivors() {
+    group.startNodes(1, 2);
     waitUntilAsserted(() ->
         assertThat(List.of(1, 2))
             .allMatch(index -> ReplicaStatuses.isLogOpen(group.getMember(index).getStatus())));
