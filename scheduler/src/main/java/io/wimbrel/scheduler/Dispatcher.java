@@ -103,15 +103,16 @@ final class Dispatcher {
   void pollGrants(PollGrantsRequest request, Consumer<PollGrantsResponse> responder) {
     workers.handlePoll(
         request,
-        response -> responder.accept(addBacklogState(response, request.getSafeHealth())),
+        response -> responder.accept(addBacklogState(response, request)),
         environment.getTimeNanos());
   }
 
   /**
-   * Adds the state from which a worker decides how to stage its repairs, and which failed ones to
-   * return.
+   * Adds the state from which a worker decides how to stage its repairs, and which failed or slow
+   * ones to return.
    */
-  private PollGrantsResponse addBacklogState(PollGrantsResponse response, int safeHealth) {
+  private PollGrantsResponse addBacklogState(
+      PollGrantsResponse response, PollGrantsRequest request) {
     var builder =
         response.toBuilder()
             .setWorkerCount(workers.getWorkerCount())
@@ -119,7 +120,10 @@ final class Dispatcher {
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
-    builder.setUrgentBacklog(hasUrgentBacklog(safeHealth));
+    builder.setUrgentBacklog(hasUrgentBacklog(request.getSafeHealth()));
+    workers
+        .computeTransferTimeout(request.getWorkerId(), environment.getTimeNanos())
+        .ifPresent(timeout -> builder.setTransferTimeoutMs(timeout.toMillis()));
     return builder.build();
   }
 

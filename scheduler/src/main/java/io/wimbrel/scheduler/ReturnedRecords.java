@@ -1,6 +1,5 @@
 package io.wimbrel.scheduler;
 
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ReturnedRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +12,11 @@ final class ReturnedRecords {
   /** A record takes about 400 bytes. Beyond this the oldest is dropped, which costs one read. */
   private static final int MAX_RECORD_COUNT = 10_000;
 
-  private final Long2ObjectLinkedOpenHashMap<ChunkRecord> records =
+  private final Long2ObjectLinkedOpenHashMap<ReturnedRecord> records =
       new Long2ObjectLinkedOpenHashMap<>();
 
   void addRecord(ReturnedRecord returned) {
-    records.putAndMoveToLast(
-        createKey(returned.getShardId(), returned.getChunkIndex()), returned.getRecord());
+    records.putAndMoveToLast(createKey(returned.getShardId(), returned.getChunkIndex()), returned);
     if (records.size() > MAX_RECORD_COUNT) {
       records.removeFirst();
     }
@@ -28,7 +26,7 @@ final class ReturnedRecords {
     return records.containsKey(createKey(chunk.shardId(), chunk.chunkIndex()));
   }
 
-  @Nullable ChunkRecord removeRecord(SelectedChunk chunk) {
+  @Nullable ReturnedRecord removeRecord(SelectedChunk chunk) {
     return records.remove(createKey(chunk.shardId(), chunk.chunkIndex()));
   }
 

@@ -1,6 +1,5 @@
 package io.wimbrel.scheduler;
 
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
@@ -12,13 +11,14 @@ import io.wimbrel.protocol.v1.WorkerStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ final class WorkerPool {
   /** The longest that a worker is passed over while a chunk on which it failed awaits another. */
   private static final long REASSIGNMENT_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private record StartedChunk(SelectedChunk chunk, long chargedBytes) {}
+  private record StartedChunk(
+      SelectedChunk chunk, long chargedBytes, long grantedNanos, int timeoutCount) {}
 
   /** A chunk that a worker returned, so that another one makes the next attempt. */
   private record Reassignment(SelectedChunk chunk, int health, long timeNanos) {}
@@ -53,6 +54,7 @@ final class WorkerPool {
   private static final class PolledWorker {
     final Long2ObjectLinkedOpenHashMap<StartedChunk> startedChunks =
         new Long2ObjectLinkedOpenHashMap<>();
+    final WorkerSpeed speed = new WorkerSpeed();
     PollGrantsRequest request = PollGrantsRequest.getDefaultInstance();
     long polledNanos;
 
@@ -69,6 +71,9 @@ final class WorkerPool {
 
     /** The records that go to other workers if this one expires. */
     List<ReturnedRecord> runningRecords = List.of();
+
+    /** Its last running_records were empty. Older builds send none. */
+    boolean reportedIdle;
   }
 
   private final Map<Long, PolledWorker> workers = new LinkedHashMap<>();
@@ -113,14 +118,20 @@ final class WorkerPool {
     }
 
     sendResponse(worker, emptyResponse);
+    if (!worker.startedChunks.isEmpty() || !worker.runningRecords.isEmpty()) {
+      // A grant that awaits another worker's claim says nothing about this worker's speed.
+      worker.speed.addBusyTime(worker.reportedIdle ? 0 : nowNanos - worker.polledNanos, nowNanos);
+    }
     request.getResultsList().forEach(result -> acceptReturnedRecord(worker, result, nowNanos));
-    endGrants(worker, request.getResultsList());
+    endGrants(worker, request.getResultsList(), nowNanos);
     if (request.getAcceptedSequence() != worker.request.getSequence()) {
-      revokeGrants(worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST);
+      revokeGrants(
+          worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST, nowNanos);
     }
     worker.unconfirmedGrants = List.of();
     if (request.hasRunningRecords()) {
       worker.runningRecords = request.getRunningRecords().getRecordsList();
+      worker.reportedIdle = worker.runningRecords.isEmpty();
     }
     worker.request = request.toBuilder().clearResults().build();
     worker.polledNanos = nowNanos;
@@ -166,8 +177,6 @@ final class WorkerPool {
     trace.recordGranted(worker.request.getWorkerName(), chunks);
     PollGrantsResponse.Builder response = emptyResponse.toBuilder();
     for (SelectedChunk chunk : chunks) {
-      worker.startedChunks.put(
-          chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant()));
       Grant.Builder grant =
           response
               .addGrantsBuilder()
@@ -175,10 +184,13 @@ final class WorkerPool {
               .setShardId(chunk.shardId())
               .setChunkIndex(chunk.chunkIndex())
               .setHealth(chunk.health());
-      ChunkRecord record = returnedRecords.removeRecord(chunk);
-      if (record != null) {
-        grant.setRecord(record);
+      ReturnedRecord returned = returnedRecords.removeRecord(chunk);
+      if (returned != null) {
+        grant.setRecord(returned.getRecord()).setTimeoutCount(returned.getTimeoutCount());
       }
+      worker.startedChunks.put(
+          chunk.arrivalNumber(),
+          new StartedChunk(chunk, budget.chargeGrant(), nowNanos, grant.getTimeoutCount()));
     }
     worker.unconfirmedGrants = chunks;
     startedCount += chunks.size();
@@ -189,20 +201,36 @@ final class WorkerPool {
 
   /**
    * Returns the waiting worker whose last reassignment is oldest, so that a failing chunk reaches
-   * every worker in turn. Returns null while such a chunk awaits a worker that has no free slot.
+   * every worker in turn. Returns null while the chunk awaits a worker that has no free slot,
+   * because the waiting ones failed on it or are slow.
    */
   private @Nullable PolledWorker chooseWorker(int health, long nowNanos) {
-    PolledWorker chosen =
-        Collections.min(
-            responders.keySet(),
-            Comparator.comparing((PolledWorker worker) -> isPassedOver(worker, health, nowNanos))
-                .thenComparingLong(worker -> worker.reassignmentNumber));
-    return isPassedOver(chosen, health, nowNanos)
-            && workers.values().stream()
-                .anyMatch(
-                    other -> !other.request.getFailing() && !isPassedOver(other, health, nowNanos))
-        ? null
-        : chosen;
+    Predicate<PolledWorker> passedOver = worker -> isPassedOver(worker, health, nowNanos);
+    Optional<Long> fastestNanos = estimateFastestRepairNanos(passedOver.negate(), nowNanos);
+    return responders.keySet().stream()
+        .filter(worker ->
+            fastestNanos.isEmpty()
+                || !(passedOver.test(worker) || worker.speed.isSlow(fastestNanos.get(), nowNanos)))
+        .min(
+            Comparator.comparing(passedOver::test)
+                .thenComparingLong(worker -> worker.reassignmentNumber))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the transfer_timeout_ms for workerId, or nothing if no other worker could take over.
+   */
+  Optional<Duration> computeTransferTimeout(long workerId, long nowNanos) {
+    return estimateFastestRepairNanos(worker -> worker.request.getWorkerId() != workerId, nowNanos)
+        .map(WorkerSpeed::computeTransferTimeout);
+  }
+
+  /** Returns the least repair duration among the workers that match filter and are not failing. */
+  private Optional<Long> estimateFastestRepairNanos(Predicate<PolledWorker> filter, long nowNanos) {
+    return workers.values().stream()
+        .filter(worker -> !worker.request.getFailing() && filter.test(worker))
+        .map(worker -> worker.speed.estimateRepairNanos(nowNanos))
+        .min(Comparator.naturalOrder());
   }
 
   /** Returns whether the next chunk, which has this health, may be the one that worker returned. */
@@ -260,7 +288,8 @@ final class WorkerPool {
       }
       if (elapsedNanos >= WORKER_TIMEOUT_NANOS) {
         worker.runningRecords.forEach(returnedRecords::addRecord);
-        revokeGrants(worker, streamStartedChunks(worker), GrantOutcome.GRANT_OUTCOME_EXPIRED);
+        revokeGrants(
+            worker, streamStartedChunks(worker), GrantOutcome.GRANT_OUTCOME_EXPIRED, nowNanos);
         iterator.remove();
       }
     }
@@ -310,14 +339,16 @@ final class WorkerPool {
   }
 
   private void revokeGrants(
-      PolledWorker worker, Stream<SelectedChunk> chunks, GrantOutcome outcome) {
+      PolledWorker worker, Stream<SelectedChunk> chunks, GrantOutcome outcome, long nowNanos) {
     var result = GrantResult.newBuilder().setTerm(trace.getTerm()).setOutcome(outcome);
     endGrants(
-        worker, chunks.map(chunk -> result.setGrantId(chunk.arrivalNumber()).build()).toList());
+        worker,
+        chunks.map(chunk -> result.setGrantId(chunk.arrivalNumber()).build()).toList(),
+        nowNanos);
   }
 
   /** Ignores results that are repeated, or belong to an expired grant or another term. */
-  private void endGrants(PolledWorker worker, List<GrantResult> results) {
+  private void endGrants(PolledWorker worker, List<GrantResult> results, long nowNanos) {
     var endedResults = new ArrayList<GrantResult>(results.size());
     for (GrantResult result : results) {
       StartedChunk started =
@@ -336,6 +367,9 @@ final class WorkerPool {
       if (result.getOutcome() == GrantOutcome.GRANT_OUTCOME_REPAIRED
           || result.getOutcome() == GrantOutcome.GRANT_OUTCOME_PARTIAL) {
         repairedCount++;
+        worker.speed.recordRepair(nowNanos - started.grantedNanos());
+      } else if (result.getReturnedRecord().getTimeoutCount() > started.timeoutCount()) {
+        worker.speed.recordTimeout(nowNanos - started.grantedNanos(), nowNanos);
       }
       endedResults.add(result);
     }

@@ -7,12 +7,15 @@ import io.wimbrel.protocol.v1.ReturnedRecord;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Staging;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A grant from its receipt to its outcome: begin, then attempts of a transfer and a commit. */
 final class ActiveRepair {
   /** Failure detection marks a silent host offline within this time. */
   private static final long DETECTION_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private static final long MIN_TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   final long term;
   final Grant grant;
@@ -26,6 +29,15 @@ final class ActiveRepair {
 
   /** When the last request to begin was sent. */
   volatile long begunNanos;
+
+  /** When the current download or upload began. */
+  volatile long phaseStartNanos;
+
+  /** The running transfer. Null after its early commit, when a restart would cost more reads. */
+  @Nullable Future<?> cancellableTransfer;
+
+  /** {@link #applyTransferTimeout} has cancelled the transfer. */
+  boolean timedOut;
 
   /** It occupies a concurrency slot. A repair that retries or awaits a claim holds only memory. */
   boolean running;
@@ -75,10 +87,24 @@ final class ActiveRepair {
         .setShardId(grant.getShardId())
         .setChunkIndex(grant.getChunkIndex())
         .setRecord(admission.hasRecord() ? admission.getRecord() : grant.getRecord())
+        .setTimeoutCount(grant.getTimeoutCount() + (timedOut ? 1 : 0))
         .build();
   }
 
+  /**
+   * Cancels a download or upload that has taken timeoutNanos. The minimum timeout doubles with each
+   * cancellation, so a chunk that is slow on every worker is still repaired.
+   */
+  void applyTransferTimeout(long timeoutNanos, long nowNanos) {
+    double minNanos = Math.scalb((double) MIN_TRANSFER_TIMEOUT_NANOS, grant.getTimeoutCount());
+    if (cancellableTransfer != null
+        && nowNanos - phaseStartNanos >= Math.max(timeoutNanos, (long) minNanos)) {
+      timedOut |= cancellableTransfer.cancel(false);
+    }
+  }
+
   void recordTransferEnd(@Nullable RepairResult result) {
+    cancellableTransfer = null;
     transferResult = result;
     if (result != null) {
       transferredBytes += result.downloadedBytes() + result.uploadedBytes();

@@ -46,6 +46,11 @@ final class RepairClaims {
     repairs.remove(repair);
   }
 
+  /** Returns the repairs that have begun and not ended. */
+  Iterable<ActiveRepair> getRepairs() {
+    return repairs;
+  }
+
   RunningRecords createRunningRecords() {
     var records = RunningRecords.newBuilder();
     repairs.stream()

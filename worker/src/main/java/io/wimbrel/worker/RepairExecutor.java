@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class RepairExecutor implements RepairRetries.Listener {
   private final List<ActiveRepair> awaitingClaims = new ArrayList<>();
 
   private long claimPollNanos;
+  private long schedulerTerm;
   private int activeCount;
 
   RepairExecutor(
@@ -98,6 +100,7 @@ final class RepairExecutor implements RepairRetries.Listener {
         response.getUrgentBacklog(), activeCount + response.getGrantsCount());
     retries.setWorkerCount(response.getWorkerCount());
     applyRetryLimits(response);
+    applyTransferTimeout(response);
     beginGrants(response.getTerm(), response.getGrantsList());
   }
 
@@ -118,6 +121,20 @@ final class RepairExecutor implements RepairRetries.Listener {
       retries.returnRepairs(repair ->
           repair.isOverdue(nowNanos) && repair.admission.getHealth() > response.getQueuedMinimum());
       returnAwaitingGrants(repair -> repair.grant.getHealth() > response.getQueuedMinimum());
+    }
+  }
+
+  /** While repair is paused, no other worker could take over a cancelled transfer. */
+  private void applyTransferTimeout(PollGrantsResponse response) {
+    long nowNanos = environment.getTimeNanos();
+    if (response.getTerm() != schedulerTerm) {
+      // A new scheduler has not measured the workers yet, so all of them count as fast.
+      schedulerTerm = response.getTerm();
+      claims.getRepairs().forEach(repair -> repair.phaseStartNanos = nowNanos);
+    }
+    if (response.hasTransferTimeoutMs() && !response.getPaused()) {
+      long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(response.getTransferTimeoutMs());
+      claims.getRepairs().forEach(repair -> repair.applyTransferTimeout(timeoutNanos, nowNanos));
     }
   }
 
@@ -156,6 +173,9 @@ final class RepairExecutor implements RepairRetries.Listener {
         request.addChunkIndexes(grant.getChunkIndex()).addGrantedHealths(grant.getHealth());
         if (grant.hasRecord()) {
           request.putGrantedRecords(grant.getChunkIndex(), grant.getRecord());
+        }
+        if (grant.getTimeoutCount() > 0) {
+          request.addTimedOutIndexes(grant.getChunkIndex());
         }
       }
       environment
@@ -283,13 +303,17 @@ final class RepairExecutor implements RepairRetries.Listener {
 
   private void startTransfer(ActiveRepair repair, long epoch) {
     repair.epoch = epoch;
+    repair.phaseStartNanos = environment.getTimeNanos();
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
             repair.grant.getChunkIndex(),
             repair.admission,
             epoch,
-            () -> stagingPolicy.chooseStaging(repair),
+            () -> {
+              repair.phaseStartNanos = environment.getTimeNanos();
+              return stagingPolicy.chooseStaging(repair);
+            },
             () ->
                 stagingPolicy.permitsPartialCommit(
                     repair, stagedHealth, environment.getTimeNanos()),
@@ -299,16 +323,21 @@ final class RepairExecutor implements RepairRetries.Listener {
                     environment.operations().getPieceTransferNanos(),
                     environment.getTimeNanos()),
             repair.failedAttemptCount > 0);
-    environment
-        .operations()
-        .transferPieces(
-            request,
-            commit -> commitEarly(repair, commit),
-            result -> handleTransferResult(repair, result));
+    repair.cancellableTransfer =
+        environment
+            .operations()
+            .transferPieces(
+                request,
+                commit -> commitEarly(repair, commit),
+                result -> handleTransferResult(repair, result));
   }
 
   /** The final commit repeats these replacements, so the failure of this one loses nothing. */
   private void commitEarly(ActiveRepair repair, RepairCommit commit) {
+    if (repair.timedOut) {
+      return;
+    }
+    repair.cancellableTransfer = null;
     // The final commit's read must not be spent on another repair meanwhile.
     reads.chargeRead();
     repair.finalReadCharged = true;
@@ -340,6 +369,12 @@ final class RepairExecutor implements RepairRetries.Listener {
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
     repair.recordTransferEnd(result);
+    if (repair.timedOut) {
+      // A cancelled transfer has no statistics, so the bandwidth limit counts one download.
+      repair.transferredBytes += repair.admission.getRecord().getLength();
+      failRepair(repair);
+      return;
+    }
     if (repair.finalReadCharged) {
       repair.finalReadCharged = false;
       reads.refundRead();

@@ -31,6 +31,7 @@ import io.wimbrel.transfer.Transfers;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -174,15 +175,16 @@ public final class WorkerNode implements Node {
     }
 
     @Override
-    public void transferPieces(
+    public Future<?> transferPieces(
         RepairRequest request,
         Consumer<RepairCommit> stageListener,
         ResultCallback<RepairResult> callback) {
       startsIdle.complete(false);
-      loop.forwardResult(
+      CompletableFuture<RepairResult> transfer =
           repairer.repairChunk(
-              request, commit -> loop.submitInput(() -> stageListener.accept(commit))),
-          callback);
+              request, commit -> loop.submitInput(() -> stageListener.accept(commit)));
+      loop.forwardResult(transfer, callback);
+      return transfer;
     }
 
     @Override

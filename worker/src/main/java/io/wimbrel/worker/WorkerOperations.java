@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** The worker's asynchronous operations. A callback never runs before its call returns. */
@@ -42,8 +43,9 @@ public interface WorkerOperations {
    * fails after a time without progress.
    *
    * @param stageListener receives the pieces to commit early, at most once and before callback runs
+   * @return a future whose cancellation ends the transfer; callback then receives null
    */
-  void transferPieces(
+  Future<?> transferPieces(
       RepairRequest request,
       Consumer<RepairCommit> stageListener,
       ResultCallback<RepairResult> callback);

@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,6 +44,8 @@ class WorkerTest {
   private record Call<Q, R>(Q request, ResultCallback<R> callback) {}
 
   private static final class FakeOperations implements WorkerOperations {
+    RepairRequest lastRequest;
+    Future<?> lastTransfer;
     final ArrayDeque<Call<PollGrantsRequest, PollGrantsResponse>> polls = new ArrayDeque<>();
     final ArrayDeque<ResultCallback<BeginRepairsResponse>> begins = new ArrayDeque<>();
     final ArrayDeque<Call<CommitRepairsRequest, CommitRepairsResponse>> commits =
@@ -83,11 +87,14 @@ class WorkerTest {
     }
 
     @Override
-    public void transferPieces(
+    public Future<?> transferPieces(
         RepairRequest request,
         Consumer<RepairCommit> stageListener,
         ResultCallback<RepairResult> callback) {
       transfers.add(new Call<>(stageListener, callback));
+      lastRequest = request;
+      lastTransfer = new CompletableFuture<>();
+      return lastTransfer;
     }
 
     @Override
@@ -339,6 +346,34 @@ class WorkerTest {
 
     assertThat(operations.transfers).isEmpty();
     assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_FAILED);
+  }
+
+  @Test
+  void transferTimeoutAppliesToTheDownloadAndTheUploadSeparately() {
+    startTransfers(1);
+    advanceTime(9000);
+    var _ = operations.lastRequest.staging().get();
+    advanceTime(9000);
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+    assertThat(operations.lastTransfer).isNotCancelled();
+
+    advanceTime(1000);
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+    assertThat(operations.lastTransfer).isCancelled();
+  }
+
+  @Test
+  void slowTransferContinuesWithoutATimeoutWhilePausedAndAfterItsEarlyCommit() {
+    startTransfers(1);
+    advanceTime(60_000);
+    answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(2));
+    advanceTime(500);
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0).setPaused(true));
+    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
+    advanceTime(500);
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+
+    assertThat(operations.lastTransfer).isNotCancelled();
   }
 
   private void answerPoll(PollGrantsResponse.Builder response) {

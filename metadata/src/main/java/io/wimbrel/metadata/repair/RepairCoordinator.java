@@ -69,7 +69,7 @@ public final class RepairCoordinator {
   /** The grants of one request that begin with a read or without, and those that wait. */
   private record Selection(int[] readIndexes, IntSet reusedIndexes, IntSet claimedIndexes) {}
 
-  /** A chunk that begins this often without a commit is blocked, whatever ended its repairs. */
+  /** A chunk that begins this often without a commit is blocked, unless its transfers are slow. */
   private static final int BLOCKING_BEGIN_COUNT = 3;
 
   /** For this long after a committed repair, targets are assumed to exist. */
@@ -194,6 +194,7 @@ public final class RepairCoordinator {
       boolean reused = record != null && isRecordCurrent(health, current, chunkIndex, record);
       (reused ? reusedIndexes : readIndexes).add(chunkIndex);
       if (current.begun().countBegin(chunkIndex) >= BLOCKING_BEGIN_COUNT
+          && !request.getTimedOutIndexesList().contains(chunkIndex)
           && health.getChunkHealth(chunkIndex) <= config.repairThreshold()) {
         current.blocked().addChunk(health, chunkIndex);
       }

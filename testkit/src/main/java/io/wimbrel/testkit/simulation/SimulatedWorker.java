@@ -18,6 +18,8 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.worker.Worker;
 import io.wimbrel.worker.WorkerEnvironment;
 import io.wimbrel.worker.WorkerOperations;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** Runs the production {@link Worker}. */
@@ -113,17 +115,18 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   public void renewEpochLease(EpochLease lease) {}
 
   @Override
-  public void transferPieces(
+  public Future<?> transferPieces(
       RepairRequest request,
       Consumer<RepairCommit> stageListener,
       ResultCallback<RepairResult> callback) {
     int incarnation = getIncarnation();
+    CompletableFuture<RepairResult> transfer =
+        repairer.repairChunk(
+            request, commit -> submitInput(incarnation, 0, () -> stageListener.accept(commit)));
     var _ =
-        repairer
-            .repairChunk(
-                request, commit -> submitInput(incarnation, 0, () -> stageListener.accept(commit)))
-            .whenComplete(
-                (result, _) -> submitInput(incarnation, 0, () -> callback.handleResult(result)));
+        transfer.whenComplete(
+            (result, _) -> submitInput(incarnation, 0, () -> callback.handleResult(result)));
+    return transfer;
   }
 
   @Override

@@ -25,8 +25,8 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
     Supplier<Staging> staging = () -> overrideStaging(request.staging().get());
     UnaryOperator<RepairCommit> restoreId =
         commit -> commit.toBuilder().setChunkId(request.record().getChunkId()).build();
-    return repairer
-        .repairChunk(
+    CompletableFuture<RepairResult> transfer =
+        repairer.repairChunk(
             new RepairRequest(
                 request.shardId(),
                 request.chunkIndex(),
@@ -36,8 +36,9 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
                 request.partialCommitPermit(),
                 request.stalled(),
                 request.retry()),
-            commit -> stageListener.accept(restoreId.apply(commit)))
-        .thenApply(result ->
+            commit -> stageListener.accept(restoreId.apply(commit)));
+    CompletableFuture<RepairResult> restored =
+        transfer.thenApply(result ->
             new RepairResult(
                 result.outcome(),
                 restoreId.apply(result.commit()),
@@ -47,6 +48,9 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
                 result.succeededRequestCount(),
                 result.failedRequestCount(),
                 result.serviceNanos()));
+    // Cancellation does not propagate upstream.
+    var _ = restored.whenComplete((_, _) -> transfer.cancel(false));
+    return restored;
   }
 
   private Staging overrideStaging(Staging chosen) {

@@ -110,7 +110,9 @@ class InterruptedRepairsTest {
     putChunks(100, 6);
     time.advanceTime(Duration.ofSeconds(28));
 
-    assertThat(cluster.model.getRepairedCount()).isEqualTo(100);
+    assertThat(cluster.model.getDegradedChunks(6)).isEmpty();
+    assertThat(cluster.model.getRepairedCount())
+        .isEqualTo(108L - cluster.model.getDegradedChunks(5).size());
   }
 
   @Test
