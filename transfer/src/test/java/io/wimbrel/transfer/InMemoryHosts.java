@@ -52,6 +52,9 @@ public final class InMemoryHosts implements HostClient {
   /** Successful probes are answered once this future completes. */
   public volatile CompletableFuture<Boolean> probeGate = CompletableFuture.completedFuture(true);
 
+  /** Reads and writes of responsive hosts are answered once this future completes. */
+  volatile CompletableFuture<Boolean> responseGate = CompletableFuture.completedFuture(true);
+
   /** When false, a silent or stalled request ends only by cancellation. */
   volatile boolean timeoutsEnabled = true;
 
@@ -165,8 +168,10 @@ public final class InMemoryHosts implements HostClient {
     if (fault == Fault.UNREACHABLE) {
       response.completeExceptionally(new HostException(HostException.Code.UNREACHABLE, "refused"));
     } else if (fault != Fault.SILENT && fault != Fault.STALLED) {
-      response.completeAsync(
-          handler, delayMs == 0 ? Runnable::run : createDelayedExecutor(delayMs));
+      var _ =
+          responseGate.thenRun(() ->
+              response.completeAsync(
+                  handler, delayMs == 0 ? Runnable::run : createDelayedExecutor(delayMs)));
     } else if (timeoutsEnabled) {
       createDelayedExecutor(Math.min(timeout.toMillis(), PROGRESS_TIMEOUT.toMillis()) / 20)
           .execute(() ->

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import io.wimbrel.transfer.fleet.DurationEstimate;
 import io.wimbrel.transfer.fleet.HostTracker;
@@ -33,6 +34,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs operations directly, on the system clock plus an offset. */
@@ -168,6 +171,27 @@ class PieceOperationTest implements TaskTimer {
     assertThat(context.hosts().createPlacement(1000, 1).sampleCandidates(1000, startNanos))
         .hasSize(29)
         .noneMatch(host -> host.getHostId() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void slowUploadTriesUnreachableHostsAgainBeforeItFails(boolean partitionEnds) {
+    fixture.injectFault(IntStream.rangeClosed(17, 30).boxed().toList(), Fault.UNREACHABLE);
+    fixture.hosts.responseGate = new CompletableFuture<>();
+    CompletableFuture<PieceUpload.Result> upload =
+        startUpload(createContextWithoutSpareHosts(), TransferPolicy.CLIENT_WRITE, 1000);
+    await().until(() -> fixture.hosts.writeCount.get() == 30);
+
+    if (partitionEnds) {
+      fixture.hosts.faults.clear();
+    }
+    clockOffsetSeconds = 70;
+    fixture.hosts.responseGate.complete(true);
+
+    assertThat(upload.join().storedPieces())
+        .extracting(StoredPiece::getHostId)
+        .doesNotHaveDuplicates()
+        .hasSize(partitionEnds ? 30 : 16);
   }
 
   @Test

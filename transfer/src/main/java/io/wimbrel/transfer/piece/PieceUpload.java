@@ -63,6 +63,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   private static final int MAX_REQUESTS_WITHIN_CAP = 3;
 
   private static final int MAX_REFUSAL_COUNT = 256;
+  private static final long FAILURE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MIN_ABANDON_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Confirmed pieces wait at most this long for slower ones before they are reported. */
@@ -88,6 +89,13 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   /** Pieces for which no host or request remains. */
   private long exhaustedMask;
 
+  /** When exhaustedMask last became non-zero. */
+  private long exhaustionNanos;
+
+  /** A host has confirmed a piece so long after that, that the failures may have ended. */
+  private boolean failuresOutdated;
+
+  private final List<TrackedHost> unreachableHosts = new ArrayList<>();
   private int refusalCount;
 
   private List<TrackedHost> unrankedCandidates = List.of();
@@ -203,7 +211,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
         return null;
       }
     }
-    if (reopenPiecesOfRestartedHosts()) {
+    if (reopenPiecesOfRestartedHosts() || reopenExhaustedPieces()) {
       return advanceOperation(nowNanos);
     }
     boolean allHostsFull =
@@ -244,9 +252,35 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     return reopenedMask != 0;
   }
 
+  /**
+   * A short partition uses up a piece's requests, while on slow links the other pieces take a
+   * minute longer. So a client's upload tries again before it fails. Each round needs a new
+   * confirmation.
+   */
+  private boolean reopenExhaustedPieces() {
+    if (!priority.isClient()
+        || !failuresOutdated
+        || unreachableHosts.isEmpty()
+        || (storedPieces.size() >= plan.requiredCount() && isSpreadSufficient())) {
+      return false;
+    }
+    for (int index : PieceMasks.toIndexes(remainingMask)) {
+      // confirmPiece must still see that the piece has had other requests.
+      requestCounts[index] = Math.min(requestCounts[index], 1);
+    }
+    unreachableHosts.forEach(placement::releaseHost);
+    unreachableHosts.clear();
+    exhaustedMask = 0;
+    failuresOutdated = false;
+    return true;
+  }
+
   @Override
   void handleFailure(PieceRequest request, HostException.Code code, long nowNanos) {
     placement.removeProviderPiece(request.host);
+    if (code == HostException.Code.TIMEOUT || code == HostException.Code.UNREACHABLE) {
+      unreachableHosts.add(request.host);
+    }
     // A host whose disk hangs still answers probes, so a timeout does not make it suspect for long.
     if (code == HostException.Code.FULL
         || code == HostException.Code.STORAGE_ERROR
@@ -301,6 +335,9 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
             ? placement.chooseHost(index, nowNanos)
             : null;
     if (host == null) {
+      if (exhaustedMask == 0) {
+        exhaustionNanos = nowNanos;
+      }
       exhaustedMask |= 1L << index;
       return false;
     }
@@ -344,6 +381,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       return;
     }
     long nowNanos = context.getTimeNanos();
+    failuresOutdated |= exhaustedMask != 0 && nowNanos - exhaustionNanos >= FAILURE_LIFETIME_NANOS;
     if (host.contradictsBootId(bootId)) {
       // The shard records the piece only if the host shows this boot id in its next probe.
       host.recordWriteRefusal(nowNanos);
