@@ -40,6 +40,6 @@ A request can be delayed before its shard hears of it, for example in a proxy, w
 
 ## Tests
 
-With the order and the check disabled, 9 tests of `WriteOrderTableTest` and 5 of `AbandonedWriteTest` failed. The latter's `keepsNextWriteIfTheTicketIsLateAndNoDisconnectionIsSeen` is expected to fail. The checker accepts a superseded write only if another write took effect while it ran (`ExactReadTest`).
+With the order and the check disabled, 9 tests of `WriteOrderTableTest` and 5 of `AbandonedWriteTest` failed. The latter's `keepsNextWriteIfTheTicketIsLateAndNoDisconnectionIsSeen` is expected to fail. The checker accepts a superseded write only if another write took effect while it ran (`ExactReadTest`). Its first version also accepted any deletion that had not been answered; the tester of this fix (a model) found that.
 
 In one run on real processes, the newer version survived 3 of 3 writes to a gateway that was cut off for 15 s, 8 of 8 to a paused one, and a body that arrived late on an open connection. On 905709d, all of the last nine reverted or deleted it. Six clients sent 360 PUTs, conditional PUTs and deletions to one key through two gateways; none got 503, and no following read returned a version that was finished before the write began.

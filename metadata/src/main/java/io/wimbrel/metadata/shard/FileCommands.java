@@ -141,6 +141,8 @@ final class FileCommands {
         context.traceChange(() -> ShardChanges.describeDeletedFile(subscriberId, file.getInfo()));
         removeVersion(subscriberId, file);
         chunkCount += Extents.countChunks(file.getExtentsList());
+      } else if (request.getHeader().hasWriteTicket()) {
+        context.traceChange(() -> ShardChanges.describeDeletedAbsentKey(subscriberId, key));
       }
     }
     return request.getKeysCount() - keyIndex;

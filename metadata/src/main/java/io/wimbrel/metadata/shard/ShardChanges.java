@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.protocol.v1.AbsentKeyDeleted;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksRemoved;
@@ -66,6 +67,12 @@ final class ShardChanges {
                 .setSubscriberId(subscriberId)
                 .setKey(info.getKey())
                 .setVersion(info.getVersion()));
+  }
+
+  static ShardChange.Builder describeDeletedAbsentKey(int subscriberId, String key) {
+    return ShardChange.newBuilder()
+        .setAbsentKeyDeleted(
+            AbsentKeyDeleted.newBuilder().setSubscriberId(subscriberId).setKey(key));
   }
 
   static ShardChange.Builder describeSupersededWrite(int subscriberId, String key, String etag) {

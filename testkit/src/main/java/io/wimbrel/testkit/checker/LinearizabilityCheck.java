@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.v1.AbsentKeyDeleted;
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.FileDeleted;
 import io.wimbrel.protocol.v1.FileSaved;
@@ -28,7 +29,8 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
   private final long loadingEnd;
   private final Findings findings;
   private final Map<Write, List<ClientOperation>> unmatchedWrites = new HashMap<>();
-  private final Map<Write, Long> supersessionTimes = new HashMap<>();
+  private final Map<Write, Long> supersedingCommitTimes = new HashMap<>();
+  private final Map<ObjectKey, Long> lastCommitTimes = new HashMap<>();
   private final List<Commit> commits = new ArrayList<>();
 
   LinearizabilityCheck(
@@ -84,33 +86,33 @@ final class LinearizabilityCheck implements ClientOperations.Listener, EventHand
     if (change.hasFileSaved() && time > loadingEnd) {
       FileSaved saved = change.getFileSaved();
       var key = new ObjectKey(saved.getSubscriberId(), saved.getKey());
-      commits.add(new Commit(new Write(key, saved.getEtag()), time));
+      addCommit(key, saved.getEtag(), time);
     } else if (change.hasFileDeleted()) {
       FileDeleted deleted = change.getFileDeleted();
       var key = new ObjectKey(deleted.getSubscriberId(), deleted.getKey());
-      commits.add(new Commit(new Write(key, FileVersions.ABSENT), time));
+      addCommit(key, FileVersions.ABSENT, time);
+    } else if (change.hasAbsentKeyDeleted()) {
+      AbsentKeyDeleted deleted = change.getAbsentKeyDeleted();
+      addCommit(
+          new ObjectKey(deleted.getSubscriberId(), deleted.getKey()), FileVersions.ABSENT, time);
     } else if (change.hasWriteSuperseded()) {
       WriteSuperseded superseded = change.getWriteSuperseded();
       var key = new ObjectKey(superseded.getSubscriberId(), superseded.getKey());
-      supersessionTimes.put(new Write(key, superseded.getEtag()), time);
+      supersedingCommitTimes.put(
+          new Write(key, superseded.getEtag()), lastCommitTimes.getOrDefault(key, Times.ORIGIN));
     }
   }
 
-  /**
-   * The shard's report is not enough: another write must have taken effect during operation. The
-   * deletion of an absent key has no commit, so its request counts instead.
-   */
+  private void addCommit(ObjectKey key, String contentHash, long time) {
+    commits.add(new Commit(new Write(key, contentHash), time));
+    lastCommitTimes.put(key, time);
+  }
+
+  /** The shard's report is not enough: another write must have committed during operation. */
   private boolean wasSuperseded(ClientOperation operation, String contentHash) {
-    ObjectKey key = operation.key;
-    long startTime = operation.invocationTime;
-    if (operation.isRead()
-        || supersessionTimes.getOrDefault(new Write(key, contentHash), Times.ORIGIN) < startTime) {
-      return false;
-    }
-    return versions.listVersionsSince(key, startTime).size() > 1
-        || (versions.hadContentSince(key, FileVersions.ABSENT, startTime)
-            && listUnmatched(new Write(key, FileVersions.ABSENT)).stream()
-                .anyMatch(deletion -> deletion.completionTime >= startTime));
+    return !operation.isRead()
+        && supersedingCommitTimes.getOrDefault(new Write(operation.key, contentHash), Times.ORIGIN)
+            >= operation.invocationTime;
   }
 
   /** Matching each commit with the write that completes first finds a matching if one exists. */

@@ -5,6 +5,8 @@ import io.wimbrel.protocol.v1.ClientInvoked;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Valid and invalid histories for exact_read and linearizability. */
 final class ExactReadTest {
@@ -65,6 +67,25 @@ final class ExactReadTest {
     history.completeOperation(writeId, ClientCompleted.Outcome.OK, "");
 
     history.assertViolations(Rule.DURABLE_UPLOAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsWriteThatADeletionSupersededOnlyIfThatCommittedMeanwhile(boolean concurrent) {
+    int deletionId = history.invokeOperation(ClientInvoked.Operation.DELETE, "");
+    if (!concurrent) {
+      saveFile("b", 1);
+      history.commitDeletion();
+    }
+    int writeId = history.invokeOperation(ClientInvoked.Operation.PUT, "a");
+    if (concurrent) {
+      history.commitDeletionOfAbsentKey();
+    }
+    history.supersedeWrite("a");
+    history.completeOperation(writeId, ClientCompleted.Outcome.OK, "");
+    history.completeOperation(deletionId, ClientCompleted.Outcome.OK, "");
+
+    history.assertViolations(concurrent ? new Rule[0] : new Rule[] {Rule.DURABLE_UPLOAD});
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.wimbrel.protocol.v1.ScenarioFaultPhase.SCENARIO_FAULT_PHASE_STA
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.protobuf.Message;
+import io.wimbrel.protocol.v1.AbsentKeyDeleted;
 import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ClientCompleted;
@@ -213,6 +214,11 @@ final class TestHistory {
     commitChange(
         ShardChange.newBuilder()
             .setWriteSuperseded(WriteSuperseded.newBuilder().setKey(KEY).setEtag(contentHash)));
+  }
+
+  void commitDeletionOfAbsentKey() {
+    commitChange(
+        ShardChange.newBuilder().setAbsentKeyDeleted(AbsentKeyDeleted.newBuilder().setKey(KEY)));
   }
 
   void commitDeletion() {
