@@ -12,8 +12,6 @@ Found by the tester of hosts and maintenance (a model). Hosts had 7% free, and `
 
 Those decisions now fail unless the path is known to exist or to be absent. A node also stores the last listing of each volume, which it identifies by the creation time of `backup.lock`. The backups of a volume that has disappeared still count.
 
-The same reading found that a remounted volume never received the key rotations that it had missed, so a restore could revive a key. The keys are now written again when the directory's inode changes.
-
 Treating a missing directory as an error was rejected: the node creates it again below the mount point.
 
 ## Cost
@@ -22,4 +20,4 @@ After `backup_directory` is moved or deleted as a whole, early expiry respects i
 
 ## Tests
 
-`KnownBackupsTest.unreadableDirectoryIsNotEmpty`, `backupOnUnmountedVolumeCountsUntilRetentionEnds` and `PrivateKeyDirectoriesTest.remountedVolumeReceivesRotationThatItMissed`. Each failed without its part of the fix.
+`KnownBackupsTest.unreadableDirectoryIsNotEmpty` and `backupOnUnmountedVolumeCountsUntilRetentionEnds`. Each failed without its part of the fix. Another tester (a model) reran the unmounted case, and lost no file.

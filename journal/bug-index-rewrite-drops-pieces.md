@@ -20,4 +20,4 @@ None. Such pieces stay unavailable until the host restarts.
 
 ## Test
 
-`DiskFaultTest.indexCompactionLosesNoPieceThatTheStartCouldNotRead` failed without the fix.
+`DiskFaultTest.indexCompactionLosesNoPieceThatTheStartCouldNotRead` failed without the fix. Another tester (a model) reran the case, and lost no file.

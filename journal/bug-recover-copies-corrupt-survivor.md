@@ -23,4 +23,4 @@ A recovery, and its dry run, first read all metadata on each survivor. A node th
 
 ## Tests
 
-`GroupRecoveryTest.recoveryFindsCorruptionThatNoReadHasReached` and `corruptSurvivorDoesNotOverwriteIntactOneThatIsBehind`. Both failed without the verification.
+`GroupRecoveryTest.recoveryFindsCorruptionThatNoReadHasReached` and `corruptSurvivorDoesNotOverwriteIntactOneThatIsBehind`. Both failed without the verification. Another tester (a model) reran the case, and read all 200 files.

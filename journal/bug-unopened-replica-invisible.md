@@ -18,4 +18,4 @@ None.
 
 ## Tests
 
-Both cases of `ReplicaListingTest` failed without the fix.
+Both cases of `ReplicaListingTest` failed without the fix. Another tester (a model) reran the case, and saw it pass for one node.

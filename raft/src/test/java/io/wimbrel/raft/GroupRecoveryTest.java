@@ -167,6 +167,8 @@ class GroupRecoveryTest extends GroupTestBase {
     group.reconnectNode(1);
     startCorruptAndIntactSurvivor();
 
+    new GroupRecovery(group.getMember(2).context(), Duration.ZERO, true, 0).recoverGroup(0, true);
+    assertThat(group.getMember(1).getStatus().getStateCorrupt()).isTrue();
     GroupRecovery.Result result = recoverGroup(2, true);
 
     assertThat(result.outcome()).isEqualTo(Outcome.REBUILT);

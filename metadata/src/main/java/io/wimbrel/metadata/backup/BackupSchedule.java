@@ -86,7 +86,7 @@ public final class BackupSchedule {
       } else if (isBackupDue(directory, interval, Instant.now())) {
         writeDueBackup();
       }
-      new KnownBackups(context).refreshStartTimes(Instant.now());
+      new KnownBackups(context).requireMountedVolume(Instant.now());
       alerts.clearAlert(FAILED_ALERT, context.name());
     } catch (IOException | RuntimeException e) {
       alerts.raiseAlert(

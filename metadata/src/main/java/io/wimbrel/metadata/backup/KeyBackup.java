@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   private void writeLocally(Subscriber subscriber) {
     try {
+      new KnownBackups(context).requireMountedVolume(Instant.now());
       directory.writeSubscriber(subscriber);
     } catch (IOException e) {
       throw createRevocationFailure(subscriber, describeFailure(e));

@@ -28,6 +28,15 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
         Duration.ofSeconds(context.config().trashRetentionS()));
   }
 
+  /** Refreshes the listing, and throws if all known backups are on other volumes. */
+  void requireMountedVolume(Instant now) throws IOException {
+    if (!refreshStartTimes(now).isEmpty() && directory.listStartTimes().isEmpty()) {
+      throw new IOException(
+          "the backups in %s have disappeared; mount their volume, or run 'wimbrel metadata backup' to use this one"
+              .formatted(directory.path()));
+    }
+  }
+
   /** Stores the directory's listing, and returns the start times of all known backups. */
   public List<Instant> refreshStartTimes(Instant now) throws IOException {
     Optional<String> volumeId = directory.findVolumeId();

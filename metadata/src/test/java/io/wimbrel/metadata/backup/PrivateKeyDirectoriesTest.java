@@ -19,6 +19,7 @@ import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -122,6 +123,26 @@ class PrivateKeyDirectoriesTest {
       assertThat(keys.addLostChanges(before).subscribers())
           .extracting(Subscriber::getAccessKeyId)
           .containsExactly(rotated.getAccessKeyId());
+    }
+  }
+
+  @Test
+  void refusesRevocationWhileVolumeWithBackupsIsUnmounted() throws IOException {
+    try (NodeContext context = nodes.openContext(0, nodes.getClient().config())) {
+      var keys = new KeyBackup(context, new AlertRegistry());
+      var backups = new KnownBackups(context);
+      BackupDirectory volume = backups.directory();
+      Files.createDirectories(context.dataDirectory());
+      volume.createLockFile();
+      Files.createFile(volume.getBackupFile(Instant.now()));
+      backups.refreshStartTimes(Instant.now());
+      Subscriber rotated = Secrets.generateSubscriber("acme");
+
+      Path unmounted = Files.move(volume.path(), directory.resolve("volume"));
+      assertThatThrownBy(() -> keys.recordRevocation(rotated)).hasMessageContaining("mount");
+
+      Files.move(unmounted, volume.path());
+      keys.recordRevocation(rotated);
     }
   }
 
