@@ -22,6 +22,18 @@ The host reports this state in its probe answer, and from feature level 3 it is 
 
 Once uploads have used their share, the host accepts routine repair again, in the last 5% as before. The rule needs no history, so it survives restarts.
 
+## Runs
+
+One each, on a shared machine at load averages of 40 to 75. `scenarios/nearly-full-hosts.json` recreates the original case: 25 client requests failed before the fix, and none with it, of 49 uploads and 147 reads. Times to safety were 10.4, 6.4 and 4.7 s before, and 12.3, 9.2 and 4.0 s after. `trash-pressure.json` passed with the fix, without a failed request.
+
+## Faults of the first version
+
+A tester of this fix (a model) found them on real processes.
+
+- **Chunks at risk waited.** The urgent pieces were chosen before the download, among those of a complete repair. A repair that then stopped at safety built other indexes, all marked routine, and was refused. They are now chosen after the staging. `ChunkRepairerTest.everyStagingMakesAChunkSafeOnHostsThatDeferRoutineRepair` failed without that.
+- **Moves failed for ever.** The cap per machine still counted deferring hosts, so it left a move no target. Both caps now come from the same hosts. `MultiAddressPlacementTest.movesAPieceWhileAThirdMachineDefersRoutineRepair` failed without that.
+- **No report named the rule.** `explain`, the refusal of a drain and the runbook were reworded. `host list` still shows such a host only by its free bytes.
+
 ## Cost
 
 If all hosts reach 7.5% free, safe chunks stay as low as 20 pieces until hosts return or are added, or uploads use their 2.5%. Drains and moves wait too, and `host drain` does not count such hosts as targets. Uploads still get 503 after their share, or when chunks at risk need it: the hosts are then full. Until hosts, workers and the feature level are upgraded, the old behaviour remains in part.

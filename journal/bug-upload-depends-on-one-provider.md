@@ -38,6 +38,6 @@ Uploads stop while fewer than 10 hosts outside the largest provider work, and ar
 
 In `UploadSpreadTest`, `rejectsAChunkThatDependsOnOneProvider`, `rejectsSuchAChunkWhileTheFailingHostsCountAsOnline` and `waitsForSlowProviders` failed without the fix. With it, the same uploads got 503 on real processes.
 
-`rejectsAChunkAtOneProviderOfFour` was the expected failure of small clusters. `rejectsAChunkAtOneProviderOfFew` and both `countsProviders...` tests also failed without the second fix.
+`rejectsAChunkAtOneProviderOfFour` was the expected failure of small clusters. `rejectsAChunkAtOneProviderOfFew` and both `countsProviders...` tests also failed without the second fix. With it, `ProviderSpreadIT` and the unchanged `scenarios/provider-outages.json` passed once; in the latter, which has one provider for 20 s, 48 requests failed.
 
 Tests that required the unsafe upload were replaced. `ProviderSpreadIT` uploads its later files with two of four providers, and requires a refusal with one. `ChunkWriterTest.storesEveryPieceWhileLargeProvidersFailAllWrites` has two healthy providers instead of one. The history checker accepts a failed upload if faults left fewer than 10 writable hosts outside one provider.

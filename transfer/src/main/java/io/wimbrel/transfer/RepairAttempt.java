@@ -79,8 +79,7 @@ final class RepairAttempt {
     if (targetMask == 0) {
       return completeRepair();
     }
-    Placement placement = createPlacement();
-    if (!placement.hasEligibleHost(context.getTimeNanos())) {
+    if (!createPlacement().hasEligibleHost(context.getTimeNanos())) {
       return finishRepair(Outcome.BLOCKED);
     }
     TransferPolicy policy =
@@ -90,8 +89,7 @@ final class RepairAttempt {
         .followPriority(this::computePriority)
         .startOperation(owner)
         .thenComposeAsync(
-            download -> rebuildPieces(download, placement),
-            context.getDecodingExecutor(chunk.codec(), policy.priority()));
+            this::rebuildPieces, context.getDecodingExecutor(chunk.codec(), policy.priority()));
   }
 
   /**
@@ -118,8 +116,7 @@ final class RepairAttempt {
     return locations.selectPieces(context.hosts()::isOffline);
   }
 
-  private CompletableFuture<RepairResult> rebuildPieces(
-      PieceDownload.Result download, Placement initialPlacement) {
+  private CompletableFuture<RepairResult> rebuildPieces(PieceDownload.Result download) {
     applyEvidence(download);
     if (!download.sufficient()) {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
@@ -156,7 +153,7 @@ final class RepairAttempt {
             targetMask,
             /* cachedMask= */ 0,
             requiredCount);
-    Placement placement = liveMask == request.liveMask() ? initialPlacement : createPlacement();
+    Placement placement = createPlacement();
     if (!Frame.isSliced(chunk.codec().getFormat().getSealedBytes())
         && context.client().isFlushLimited()) {
       context.hosts().shareTargets(placement);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -103,6 +104,18 @@ class ChunkRepairerTest {
 
     assertThat(fixture.startRepair(record).join().commit().getReplacementsList()).hasSize(5);
     assertThat(fixture.writeChunk(plaintext).getHostIdsList()).doesNotContain(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyStagingMakesAChunkSafeOnHostsThatDeferRoutineRepair(Staging staging) {
+    fixture.takeOffline(record, 0, 18);
+    fixture.changeStatus(spareHosts, status -> status.setDefersRoutineRepair(true));
+
+    RepairResult result =
+        fixture.startRepair(record, staging, false, IntStream.range(30, 40).toArray()).join();
+
+    assertThat(result.commit().getReplacementsList()).hasSize(8);
   }
 
   @Test

@@ -87,10 +87,14 @@ class ChunkWriterTest {
   void storesEveryPieceWhileLargeProvidersFailAllWrites(Fault fault, int failingProviderCount) {
     int hostsPerProvider = 500;
     fixture.transfers.updateHosts(
-        IntStream.range(0, (failingProviderCount + 2) * hostsPerProvider)
+        IntStream.range(0, (failingProviderCount + 1) * hostsPerProvider)
             .mapToObj(index ->
                 TransferFixture.createHostRecord(
-                    index + 1, "provider-" + index / hostsPerProvider, 1000))
+                    index + 1,
+                    index < failingProviderCount * hostsPerProvider
+                        ? "provider-" + index / hostsPerProvider
+                        : "healthy-" + index % 2,
+                    1000))
             .toList());
     failHosts(failingProviderCount * hostsPerProvider, fault);
 

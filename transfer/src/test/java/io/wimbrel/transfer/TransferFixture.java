@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -113,7 +114,8 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
     return startRepair(record, Staging.COMPLETE, false);
   }
 
-  CompletableFuture<RepairResult> startRepair(ChunkRecord record, Staging staging, boolean retry) {
+  CompletableFuture<RepairResult> startRepair(
+      ChunkRecord record, Staging staging, boolean retry, int... preferredIndexes) {
     long liveMask = 0;
     long drainingMask = 0;
     for (int index = 0; index < record.getHostIdsCount(); index++) {
@@ -129,6 +131,7 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
             .setRecord(record)
             .setLiveMask(liveMask & ~record.getUnreadableMask())
             .setDrainingMask(drainingMask)
+            .addAllPreferredIndexes(Ints.asList(preferredIndexes))
             .build();
     return transfers
         .getRepairer()

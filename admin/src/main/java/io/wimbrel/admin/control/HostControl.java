@@ -108,7 +108,7 @@ public final class HostControl {
     if (remainingCount < requiredCount) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "after draining %d hosts only %d would accept pieces, but a chunk needs %d; add hosts first"
+              "after draining %d hosts only %d would have space for moved pieces, but a chunk needs %d; add hosts first"
                   .formatted(hostIds.size(), remainingCount, requiredCount))
           .asRuntimeException();
     }

@@ -137,7 +137,7 @@ public final class ExplainQuery {
     } else if (state == ChunkState.CHUNK_STATE_BLOCKED) {
       return new Diagnosis(
           "blocked",
-          "No host can accept another piece of it, or every attempt fails. Add hosts or capacity, or see the repair_blocked alert.");
+          "No host can accept another piece of it without using the space kept for uploads, or every attempt fails. Add hosts or capacity, or see the repair_blocked alert.");
     }
     return diagnoseDelay(status, state, health, chunksAhead);
   }

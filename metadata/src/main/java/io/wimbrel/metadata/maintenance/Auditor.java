@@ -70,7 +70,7 @@ final class Auditor {
                 .toList(),
             ledShards));
     hosts.forEach(host -> startVisitIfDue(host, !led.isEmpty(), nowNanos));
-    updateAlerts(hosts);
+    updateAlerts(hosts, !led.isEmpty());
     if (!changes.isEmpty()) {
       context.cluster().updateHosts(changes);
     }
@@ -211,7 +211,7 @@ final class Auditor {
     }
   }
 
-  private void updateAlerts(List<HostRecord> hosts) {
+  private void updateAlerts(List<HostRecord> hosts, boolean leading) {
     List<HostStatus> statuses = hosts.stream().map(HostRecord::getStatus).toList();
     context.updateHostAlert(
         "hosts_quarantined",
@@ -233,10 +233,11 @@ final class Auditor {
             audits.keySet().stream()
                 .filter(hostId -> getAudit(hostId).isUnverified())
                 .collect(Collectors.toUnmodifiableSet()));
+    // No shard relies on the audits of a node that leads none.
     context.updateHostAlert(
         UnverifiedHosts.ALERT_NAME,
         "cluster",
-        unverifiedHosts.listAlertedHosts(statuses, context.config()),
+        leading ? unverifiedHosts.listAlertedHosts(statuses, context.config()) : List.of(),
         UnverifiedHosts.PROBLEM);
   }
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The small host has room for 20 pieces, so its repair reserve is one piece. */
 class SpaceReclamationTest {
@@ -90,6 +91,20 @@ class SpaceReclamationTest {
     fixture.oldestDownloadAge = Duration.ZERO;
     fixture.reclaimSpace(SMALL_HOST_ID, 10);
     assertThat(listChunkIds(true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A replaced piece is deleted although a download's record may still name it",
+      withExceptions = AssertionError.class)
+  void keepsAReplacedPieceOfARunningDownload() {
+    saveFiles(19);
+    fixture.oldestDownloadAge = Duration.ofHours(1);
+    movePieces(1);
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 2);
+
+    assertThat(listChunkIds(true)).containsExactly(1L);
   }
 
   @Test

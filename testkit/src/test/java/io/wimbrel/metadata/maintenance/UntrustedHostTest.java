@@ -238,6 +238,19 @@ class UntrustedHostTest {
   }
 
   @Test
+  void reportsUnverifiedHostsOnlyWhileItLeadsAShard() {
+    fixture.stallRequests("readPiece", 1, 2, 3);
+    fixture.runJobs(Duration.ofSeconds(400));
+
+    fixture.setLeading(false);
+    fixture.runJobs(Duration.ofSeconds(1));
+    assertThat(fixture.listAlertNames()).doesNotContain("hosts_unverified");
+
+    fixture.setLeading(true);
+    assertThat(fixture.auditor.findUnverifiedAlert(fixture.inventory)).isPresent();
+  }
+
+  @Test
   void raisesAnAlertAndQuarantinesNothingWhenMostHostsAreUnanswered() {
     fixture.stallRequests("readPiece", 1, 2, 3);
     fixture.runJobs(Duration.ofSeconds(400));

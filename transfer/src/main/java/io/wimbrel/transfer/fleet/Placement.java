@@ -311,13 +311,16 @@ public final class Placement {
   }
 
   private boolean isBelowCap(TrackedHost host) {
-    int providerCap = urgentMask == 0 ? pool.getRoutineProviderCap() : pool.getProviderCap();
-    return countProviderPieces(host) < providerCap && isBelowMachineCap(host);
+    return countProviderPieces(host) < getCaps().providerCap() && isBelowMachineCap(host);
+  }
+
+  private PlacementPool.Caps getCaps() {
+    return pool.getCaps(/* routine= */ urgentMask == 0);
   }
 
   private boolean isBelowMachineCap(TrackedHost host) {
-    return countedHosts.size() < pool.getMachineCap()
-        || countPieces(host, TrackedHost::getMachineId) < pool.getMachineCap();
+    return countedHosts.size() < getCaps().machineCap()
+        || countPieces(host, TrackedHost::getMachineId) < getCaps().machineCap();
   }
 
   private @Nullable TrackedHost sampleHosts(Predicate<TrackedHost> filter, long nowNanos) {

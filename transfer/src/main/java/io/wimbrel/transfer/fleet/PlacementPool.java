@@ -32,13 +32,23 @@ final class PlacementPool {
   /** An age group gets at most this multiple of its even share of a chunk. */
   private static final double AGE_GROUP_CAP_FACTOR = 1.5;
 
+  /**
+   * The most pieces of a chunk in one group of hosts.
+   *
+   * @param providerCap max_pieces_per_provider, raised as little as lets a whole chunk be placed
+   * @param machineCap for one address, whatever providers its hosts claim: as many as a chunk can
+   *     lose and stay safe, raised as little as lets a whole chunk be placed without any address
+   *     exceeding providerCap. It is never below providerCap, so it has no effect while each
+   *     address has one provider.
+   */
+  record Caps(int providerCap, int machineCap) {}
+
   /** Each host appears in proportion to its bounded free space, and at least once. */
   private final List<TrackedHost> slots = new ArrayList<>();
 
   private final List<List<TrackedHost>> hostsByProvider;
-  private final int providerCap;
-  private final int routineProviderCap;
-  private final int machineCap;
+  private final Caps caps;
+  private final Caps routineCaps;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
   private final boolean providerLossSurvivable;
@@ -65,24 +75,15 @@ final class PlacementPool {
     providerLossSurvivable =
         ProviderLoss.isSurvivable(
             spreadPiecesEvenly(registeredHosts, config.totalPieces()), config.dataPieces());
-    int pieceCount = Math.min(config.totalPieces(), hosts.size());
+
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
-    providerCap = computeProviderCap(hosts, config);
-    routineProviderCap =
-        computeProviderCap(
+    caps = computeCaps(hosts, config);
+    routineCaps =
+        computeCaps(
             hosts.stream()
                 .filter(host -> HostStatuses.acceptsRoutineRepair(host.getRecord().getStatus()))
                 .toList(),
             config);
-    int[] machineLimits =
-        groupHosts(hosts, TrackedHost::getMachineId).stream()
-            .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))
-            .toArray();
-    int minMachineCap = Math.max(providerCap, config.totalPieces() - config.minUploadPieces());
-    machineCap =
-        machineLimits.length <= 1
-            ? Integer.MAX_VALUE
-            : computeAttainableCap(machineLimits, minMachineCap, pieceCount);
   }
 
   boolean isEmpty() {
@@ -101,24 +102,9 @@ final class PlacementPool {
     return hostsByProvider;
   }
 
-  /** Returns max_pieces_per_provider, raised as little as lets a whole chunk be placed. */
-  int getProviderCap() {
-    return providerCap;
-  }
-
-  /** Returns the same for the hosts that accept routine repair. */
-  int getRoutineProviderCap() {
-    return routineProviderCap;
-  }
-
-  /**
-   * Returns the most pieces at one address, whatever providers its hosts claim: as many as a chunk
-   * can lose and stay safe, raised as little as lets a whole chunk be placed without any address
-   * exceeding the provider cap. It is never below the provider cap, so it has no effect while each
-   * address has one provider.
-   */
-  int getMachineCap() {
-    return machineCap;
+  /** Returns the caps for all hosts, or if routine is set for those that accept routine repair. */
+  Caps getCaps(boolean routine) {
+    return routine ? routineCaps : caps;
   }
 
   /**
@@ -165,11 +151,20 @@ final class PlacementPool {
     return List.copyOf(hosts.stream().collect(Collectors.groupingBy(groupId)).values());
   }
 
-  private static int computeProviderCap(List<TrackedHost> hosts, ClusterConfig config) {
-    return computeAttainableCap(
-        countProviderHosts(hosts),
-        config.maxPiecesPerProvider(),
-        Math.min(config.totalPieces(), hosts.size()));
+  private static Caps computeCaps(List<TrackedHost> hosts, ClusterConfig config) {
+    int pieceCount = Math.min(config.totalPieces(), hosts.size());
+    int providerCap =
+        computeAttainableCap(countProviderHosts(hosts), config.maxPiecesPerProvider(), pieceCount);
+    int[] machineLimits =
+        groupHosts(hosts, TrackedHost::getMachineId).stream()
+            .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))
+            .toArray();
+    int minMachineCap = Math.max(providerCap, config.totalPieces() - config.minUploadPieces());
+    return new Caps(
+        providerCap,
+        machineLimits.length <= 1
+            ? Integer.MAX_VALUE
+            : computeAttainableCap(machineLimits, minMachineCap, pieceCount));
   }
 
   private static int[] countProviderHosts(List<TrackedHost> hosts) {

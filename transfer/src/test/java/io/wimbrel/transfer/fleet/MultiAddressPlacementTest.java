@@ -12,19 +12,46 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** One machine lists 1,000 hosts in its /64 prefix, each with its own address and provider. */
 class MultiAddressPlacementTest {
   private static final int MACHINE_HOST_COUNT = 1000;
   private static final int OTHER_HOST_COUNT = 100;
 
+  private final Random random = new Random(1);
+  private final HostTracker tracker =
+      new HostTracker(
+          ConfigFiles.createStandaloneConfig(Map.of()),
+          TaskTimer.createSystemTimer(ForkJoinPool.commonPool()),
+          () -> random);
+
+  /** The second machine has 10 pieces, which was the cap while the third accepted moves. */
+  @Test
+  void movesAPieceWhileAThirdMachineDefersRoutineRepair() {
+    tracker.updateHosts(
+        IntStream.range(0, 60)
+            .mapToObj(index -> {
+              int machineIndex = index / 20;
+              var host =
+                  TransferFixture.createHostRecord(index + 1, "provider-" + machineIndex, 1000)
+                      .toBuilder();
+              host.getStatusBuilder().setDefersRoutineRepair(machineIndex == 2);
+              return host.setAddress("192.0.2.%d:%d".formatted(machineIndex + 1, index + 1))
+                  .build();
+            })
+            .toList());
+    Placement placement = tracker.createPlacement(1000, 4);
+    placement.setUrgentPieces(0);
+    IntStream.rangeClosed(1, 30).forEach(placement::excludeHost);
+    IntStream.rangeClosed(6, 30).mapToObj(tracker::findHost).forEach(placement::addProviderPiece);
+    placement.movePiece(0, tracker.findHost(1));
+
+    assertThat(placement.chooseHost(0, System.nanoTime()))
+        .isNotNull()
+        .satisfies(host -> assertThat(host.getHostId()).isBetween(31, 40));
+  }
+
+  /** One machine lists 1,000 hosts in its /64 prefix, each with its own address and provider. */
   @Test
   void boundsThePiecesOnOneMachineWithManyAddresses() {
-    var random = new Random(1);
-    var tracker =
-        new HostTracker(
-            ConfigFiles.createStandaloneConfig(Map.of()),
-            TaskTimer.createSystemTimer(ForkJoinPool.commonPool()),
-            () -> random);
     tracker.updateHosts(
         IntStream.rangeClosed(1, MACHINE_HOST_COUNT + OTHER_HOST_COUNT)
             .mapToObj(MultiAddressPlacementTest::createHostRecord)
