@@ -2,7 +2,7 @@
 
 Status: open
 
-Fixed up to 12 s per piece. From 15 s, no fix is possible. Found by `scenarios/slow-hosts-4002.json` and `4005`, which violated `no_stall`: no repair was committed for 30 s.
+In simulation it is fixed up to 12 s per piece, but a real run at 10.5 s still stalled. From 15 s, no fix is possible. Found by `scenarios/slow-hosts-4002.json` and `4005`, which violated `no_stall`: no repair was committed for 30 s.
 
 ## Cause
 
@@ -55,11 +55,15 @@ The unchanged scenarios, on a shared 8-core machine:
 | | a40fd7bc | 8 to 26 | 21.75 | Passed |
 | | fefca08a | 140 to 190 | 69.25 | Violated `no_stall`; the metadata groups kept losing their leaders |
 | | With the fix | About 55 | 16.25 | Passed |
+| | With both fixes | 20 to 120 | 37.75 | Violated `no_stall`, and later `durable_upload`: for 20 s, no metadata leader answered two reads |
 | `4005` | fefca08a | 45 to 115 | 27.5 | Passed |
 | | With the fix | 45 to 90 | 36.5 | Violated `no_stall` |
 | | With the fix, and later ones of downloads and gateways | 65 to 90 | 12.25 | Passed |
+| | With both fixes | About 50 | 27.5 | Passed |
 
-In that violation, no repair began for the first 14 s, because the scheduler lost its lease and was then killed. The first download took 12 s, and the first upload 8.5 s.
+In the violation of `4005`, no repair began for the first 14 s, because the scheduler lost its lease and was then killed. The first download took 12 s, and the first upload 8.5 s.
+
+In the last run of `4002`, repairs began at 17.7 s, after a failover, and the first download was recorded at 46.6 s. That is almost three times a piece's duration, although the only gateway was down from 22 to 40 s. So clients do not explain it. The cause is unknown, and one run does not show whether the second fix contributes. Two leads: repairs that start together may each wait for a source behind another, and a worker may take the hosts' queues for its own and limit its link.
 
 ## Cost
 
