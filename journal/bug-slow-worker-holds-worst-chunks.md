@@ -18,16 +18,20 @@ Running a second repair beside the slow one was rejected: two early and two fina
 
 The first version failed `InterruptedRepairsTest.newSchedulersRepeatNoRunningRepair`: a new scheduler has no estimates, so equally slow workers cancelled their transfers. Timeouts now restart with each term, and repairs of earlier terms count in the estimates.
 
+The tester of this fix (a model) found two mistakes under a bandwidth limit by reading it: a cancelled upload was not charged, and a transfer was cancelled although the limit allowed no new grant. Both are fixed, each with a test that failed before.
+
 ## Cost
 
 - The bytes of a cancelled transfer are wasted. Pieces that it stored await collection.
 - While other workers are idle or fast, a chunk on slow hosts restarts after 10, 20, 40 s and so on, and can take about three times as long. Each worker that it leaves may idle for up to 30 s.
 - A worker that keeps reaching the timeout adds little throughput.
 - A move after a scheduler failover or a change of the chunk's health can cost one more read.
-- A repair stays on a slow worker once it has committed pieces.
+- A repair stays on a slow worker once it has committed pieces, even if the chunk is still at risk. This case is open, and an expected failure in `WorkerTest`.
 
 ## Test
 
 `SlowWorkersTest` covers idle, busy, equally slow and crashing workers, and a failover. `WorkerTest` covers when a transfer is cancelled. Eight of their cases failed with the timeout removed.
+
+The tester's script now repairs all 16 chunks within 13 s, with 32 reads. It takes as long with the metadata nodes, hosts and fast worker still on 905709d. With both workers sharing 24 Mbit/s, all chunks were safe after 88 s, at 3.3 reads per repair.
 
 `InterruptedRepairsTest.transfersThatTakeMinutesDoNotStopNewWorkers` expected exactly 100 repairs, but its eight slow chunks now restart and finish too. It still requires all 100 others within the same time.

@@ -121,9 +121,13 @@ final class Dispatcher {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
     builder.setUrgentBacklog(hasUrgentBacklog(request.getSafeHealth()));
-    workers
-        .computeTransferTimeout(request.getWorkerId(), environment.getTimeNanos())
-        .ifPresent(timeout -> builder.setTransferTimeoutMs(timeout.toMillis()));
+    long nowNanos = environment.getTimeNanos();
+    // A chunk that must wait for bandwidth gains nothing by returning, unless others would take it.
+    if (heap.getQueuedCount() > 0 || budget.getAllowedGrantCount(nowNanos) > 0) {
+      workers
+          .computeTransferTimeout(request.getWorkerId(), nowNanos)
+          .ifPresent(timeout -> builder.setTransferTimeoutMs(timeout.toMillis()));
+    }
     return builder.build();
   }
 

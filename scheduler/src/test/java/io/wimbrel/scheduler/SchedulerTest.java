@@ -8,6 +8,8 @@ import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.LeaseRequest;
+import io.wimbrel.protocol.v1.PollGrantsRequest;
+import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardIds;
 import java.util.ArrayList;
@@ -323,6 +325,23 @@ class SchedulerTest {
 
     // A full repair moves 30 pieces of 128 bytes.
     assertThat(fixture.pollGrants(100, result.setTransferredBytes(30).build())).hasSize(3);
+  }
+
+  @Test
+  void transferTimeoutIsAbsentWhileTheBandwidthLimitWouldDelayTheNextGrant() {
+    fixture.scheduler.updateCluster(0, Settings.newBuilder().setRepairLimitBytesPerS(1000).build());
+    first.addChunks(1, 15);
+    fixture.advanceTime(1000);
+    assertThat(fixture.pollGrants(1)).hasSize(1);
+    var request = PollGrantsRequest.newBuilder().setWorkerId(8);
+    var responses = new ArrayList<PollGrantsResponse>();
+    fixture.scheduler.pollGrants(request.setSequence(1).build(), responses::add);
+    fixture.advanceTime(4000);
+    fixture.scheduler.pollGrants(request.setSequence(2).build(), responses::add);
+
+    assertThat(responses)
+        .extracting(PollGrantsResponse::hasTransferTimeoutMs)
+        .containsExactly(false, true);
   }
 
   @Test

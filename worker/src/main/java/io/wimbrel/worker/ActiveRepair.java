@@ -24,8 +24,8 @@ final class ActiveRepair {
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
 
-  /** Null until the first download has ended. Guarded by the {@link StagingPolicy}. */
-  @Nullable Staging staging;
+  /** Null until the first download has ended. Set by the {@link StagingPolicy}. */
+  volatile @Nullable Staging staging;
 
   /** When the last request to begin was sent. */
   volatile long begunNanos;

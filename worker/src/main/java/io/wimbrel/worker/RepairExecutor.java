@@ -370,8 +370,10 @@ final class RepairExecutor implements RepairRetries.Listener {
     long nowNanos = environment.getTimeNanos();
     repair.recordTransferEnd(result);
     if (repair.timedOut) {
-      // A cancelled transfer has no statistics, so the bandwidth limit counts one download.
-      repair.transferredBytes += repair.admission.getRecord().getLength();
+      // A cancelled transfer has no statistics, so the bandwidth limit counts whole phases.
+      int dataPieces = environment.config().dataPieces();
+      long pieceCount = repair.staging == null ? dataPieces : environment.config().totalPieces();
+      repair.transferredBytes += pieceCount * repair.admission.getRecord().getLength() / dataPieces;
       failRepair(repair);
       return;
     }

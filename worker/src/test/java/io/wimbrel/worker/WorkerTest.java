@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkerTest {
   private record Call<Q, R>(Q request, ResultCallback<R> callback) {}
@@ -376,6 +377,33 @@ class WorkerTest {
     assertThat(operations.lastTransfer).isNotCancelled();
   }
 
+  @Test
+  void cancelledUploadCountsAsAFullRepair() {
+    startTransfers(1);
+    var _ = operations.lastRequest.staging().get();
+    advanceTime(10_000);
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+    operations.transfers.remove().callback().handleResult(null);
+    advanceTime(500);
+
+    assertThat(getPoll().getResults(0).getTransferredBytes()).isEqualTo(3000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A repair that moves after a commit would take five metadata reads",
+      withExceptions = AssertionError.class)
+  void slowTransferEndsIfItsEarlyCommitLeftTheChunkAtRisk() {
+    startTransfers(1);
+    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
+    advanceTime(60_000);
+    var response = CommitRepairsResponse.newBuilder().addHealths(14).addReplacedPieceCounts(1);
+    operations.commits.remove().callback().handleResult(response.build());
+    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+
+    assertThat(operations.lastTransfer).isCancelled();
+  }
+
   private void answerPoll(PollGrantsResponse.Builder response) {
     operations.polls.remove().callback().handleResult(response.setTerm(1).build());
   }
@@ -428,7 +456,8 @@ class WorkerTest {
 
   private void startTransfers(int count) {
     grantChunks(count);
-    var begun = BegunRepair.newBuilder().setRecord(ChunkRecord.getDefaultInstance()).build();
+    var begun =
+        BegunRepair.newBuilder().setRecord(ChunkRecord.newBuilder().setLength(1000)).build();
     operations
         .begins
         .remove()
