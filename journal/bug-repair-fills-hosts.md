@@ -34,6 +34,8 @@ A tester of this fix (a model) found them on real processes.
 - **Moves failed for ever.** The cap per machine still counted deferring hosts, so it left a move no target. Both caps now come from the same hosts. `MultiAddressPlacementTest.movesAPieceWhileAThirdMachineDefersRoutineRepair` failed without that.
 - **No report named the rule.** `explain`, the refusal of a drain and the runbook were reworded. `host list` still shows such a host only by its free bytes.
 
+The tester's two cases were rerun once with these corrections. Chunks with 12 pieces took the live hosts from 8% to 0.3% free within 5 s; the stall had shown in only one of its four runs. All 112 stuck chunks were moved.
+
 ## Cost
 
 If all hosts reach 7.5% free, safe chunks stay as low as 20 pieces until hosts return or are added, or uploads use their 2.5%. Drains and moves wait too, and `host drain` does not count such hosts as targets. Uploads still get 503 after their share, or when chunks at risk need it: the hosts are then full. Until hosts, workers and the feature level are upgraded, the old behaviour remains in part.
