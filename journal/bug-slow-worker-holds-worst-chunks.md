@@ -1,6 +1,6 @@
 # A worker with a slow link holds the worst chunks
 
-Status: fixed
+Status: open after an early commit, and for a delay that the fix causes; otherwise fixed
 
 Found by the tester of the recorded histories (a model), on real processes. With 32 of 70 hosts offline and one of two workers limited to 1 Mbit/s, four chunks at 13 to 17 pieces got no commit for 100 s. The other worker was idle, or repaired healthier chunks. A second outage took two of them to 10 and 11.
 
@@ -20,6 +20,8 @@ The first version failed `InterruptedRepairsTest.newSchedulersRepeatNoRunningRep
 
 The tester of this fix (a model) found two mistakes under a bandwidth limit by reading it: a cancelled upload was not charged, and a transfer was cancelled although the limit allowed no new grant. Both are fixed, each with a test that failed before.
 
+On real processes, that tester saw two equal workers cancel a lone chunk twice: its first commit took 103 s, against 48 s with one worker. `SlowWorkersTest.idleWorkersDelayNoChunkThatIsSlowOnAllOfThem` is expected to fail. The fix stays, because this delay is bounded and the old one was not.
+
 ## Cost
 
 - The bytes of a cancelled transfer are wasted. Pieces that it stored await collection.
@@ -34,4 +36,4 @@ The tester of this fix (a model) found two mistakes under a bandwidth limit by r
 
 The tester's script now repairs all 16 chunks within 13 s, with 32 reads. It takes as long with the metadata nodes, hosts and fast worker still on 905709d. With both workers sharing 24 Mbit/s, all chunks were safe after 88 s, at 3.3 reads per repair.
 
-`InterruptedRepairsTest.transfersThatTakeMinutesDoNotStopNewWorkers` expected exactly 100 repairs, but its eight slow chunks now restart and finish too. It still requires all 100 others within the same time.
+`InterruptedRepairsTest.transfersThatTakeMinutesDoNotStopNewWorkers` expected exactly 100 repairs, but its eight slow chunks now restart and finish too. It still requires all 100 others within the same time. The tester judged it as strict.

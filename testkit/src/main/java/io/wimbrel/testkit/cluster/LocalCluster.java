@@ -155,7 +155,10 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
     Runnable cleanup =
         () -> {
           processes.destroyCluster();
-          cleanupProcess.destroyForcibly().onExit().join();
+          // onExit waits by process id, which may have been reused since an earlier cleanup.
+          if (cleanupProcess.destroyForcibly().isAlive()) {
+            cleanupProcess.onExit().join();
+          }
         };
     // The cleanup is idempotent, so the hook stays registered after close.
     Runtime.getRuntime().addShutdownHook(new Thread(cleanup, "cluster-cleanup"));

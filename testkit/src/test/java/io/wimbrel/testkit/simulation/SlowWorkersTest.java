@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transfers that never fail, but take minutes on some workers or on all. */
 class SlowWorkersTest {
@@ -89,6 +90,21 @@ class SlowWorkersTest {
 
     assertThat(cluster.model.getRepairedCount()).isOne();
     assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An idle worker has no measurement, and counts as fast",
+      withExceptions = AssertionError.class)
+  void idleWorkersDelayNoChunkThatIsSlowOnAllOfThem() {
+    for (int i = 0; i < 4; i++) {
+      addWorker(SLOW_DURATION);
+    }
+    putChunks(1, 4);
+
+    time.advanceTime(SLOW_DURATION.plusSeconds(30));
+
+    assertThat(cluster.model.getRepairedCount()).isOne();
   }
 
   @Test
