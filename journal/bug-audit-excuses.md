@@ -16,7 +16,7 @@ Any request could fail throughout `pause_roles`, `kill_all_processes` and `repla
 
 ## Runs
 
-All shared 8 cores with other clusters. None passed as a whole, and none showed a wrong byte.
+All shared 8 cores with other clusters. Only the last passed as a whole, and none showed a wrong byte.
 
 | Commit | Part | Result |
 | --- | --- | --- |
@@ -24,6 +24,7 @@ All shared 8 cores with other clusters. None passed as a whole, and none showed 
 | 8895736b | All phases, and those two checks | 98,476 operations were linearizable. Two copies failed in the same way; all else passed. |
 | 4adf3134 | The last nine checks | Did not start, because its ports were reserved. |
 | 4adf3134 | The same | `restore_backup`, `recover_lost_majority`, `spread_relabelled_hosts`, `damage_host_index`, `count_returned_pieces`, `report_total_outage`, `quarantine_corrupt_host` passed. The run was stopped for lack of time, without `record_incident`, `distrust_returning_hosts`. |
+| 23dfd102, with the rewrite of recovered records | Everything | Passed; 67,626 operations were linearizable. |
 
 Both failed checks were wrong. `enforce_limits` did not skew the clock of the signer from `awscrt`. `report_loss` expected 407 unavailable files and got 406, after the cluster had adopted 133 pieces that the check did not count.
 

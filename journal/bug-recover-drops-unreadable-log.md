@@ -20,4 +20,4 @@ The unapplied entries are read twice.
 
 ## Test
 
-`GroupRecoveryTest.unreadableLogIsNotTakenForEmpty` failed without the verification, and also without the required index.
+`GroupRecoveryTest.unreadableLogIsNotTakenForEmpty` failed without the verification, and also without the required index. Another tester (a model) saw the command refuse, stopped the damaged node, and recovered 50 of 50 files.

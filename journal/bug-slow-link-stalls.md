@@ -56,6 +56,7 @@ The unchanged scenarios, on a shared 8-core machine:
 | | fefca08a | 140 to 190 | 69.25 | Violated `no_stall`; the metadata groups kept losing their leaders |
 | | With the fix | About 55 | 16.25 | Passed |
 | | With both fixes | 20 to 120 | 37.75 | Violated `no_stall`, and later `durable_upload`: for 20 s, no metadata leader answered two reads |
+| | 21568196, with a higher CPU priority | About 20 at its end | 10.5 | Passed |
 | `4005` | fefca08a | 45 to 115 | 27.5 | Passed |
 | | With the fix | 45 to 90 | 36.5 | Violated `no_stall` |
 | | With the fix, and later ones of downloads and gateways | 65 to 90 | 12.25 | Passed |
@@ -63,7 +64,7 @@ The unchanged scenarios, on a shared 8-core machine:
 
 In the violation of `4005`, no repair began for the first 14 s, because the scheduler lost its lease and was then killed. The first download took 12 s, and the first upload 8.5 s.
 
-In the last run of `4002`, repairs began at 17.7 s, after a failover, and the first download was recorded at 46.6 s. That is almost three times a piece's duration, although the only gateway was down from 22 to 40 s. So clients do not explain it. The cause is unknown, and one run does not show whether the second fix contributes. Two leads: repairs that start together may each wait for a source behind another, and a worker may take the hosts' queues for its own and limit its link.
+In the last failed run of `4002`, repairs began at 17.7 s, after a failover, and the first download was recorded at 46.6 s. That is almost three times a piece's duration, although the only gateway was down from 22 to 40 s. So clients do not explain it. The cause is unknown, and one run does not show whether the second fix contributes. Two leads: repairs that start together may each wait for a source behind another, and a worker may take the hosts' queues for its own and limit its link.
 
 ## Cost
 

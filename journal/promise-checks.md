@@ -4,30 +4,36 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 
 | Promise | Latest check | Build | Result |
 | --- | --- | --- | --- |
-| Durable uploads, exact and linearizable reads | Client record: 28,225 requests, two gateways, 14 kinds of fault | fefca08a | Held |
-| The same | `scripts/audit`: nine phases, 98,476 operations; [no run passed whole](bug-audit-excuses.md) | 8895736b | Linearizable; [two copies got 503](bug-copy-fails-after-overwrite.md); regression test |
-| A disconnected client's write is dropped | Tester | 8fb6776b | [Broken](bug-abandoned-write-reverts-later-one.md); the scripts pass since |
-| Rolling upgrade from 905709d; its backup restores | Tester: two upgrades under load with host kills, 11,050 requests; one restore | 1571e581 | Held; [`host remove` failed meanwhile](bug-host-remove-during-upgrade.md) |
+| Durable uploads, exact and linearizable reads | Client records: 19,000 requests under kills, pauses and partitions; 27,435 contended ones | ba5ce77e; d7cff183 | Held |
+| The same | [`scripts/audit`](bug-audit-excuses.md), whole | 23dfd102 | Held |
+| An abandoned write reverts no later one | Tester: 106 direct writes, and proxies | d7cff183 | [Broken behind proxies and pipelined requests](bug-abandoned-write-reverts-later-one.md); partly fixed, with regression tests |
+| Data and backups of 905709d and 0529017 open; rolling upgrade | Tester: three upgrades under load, with kills and snapshots between builds | ba5ce77e | Held |
 | No running host is marked offline | `scenarios/collapsed-links.json` | 1571e581 | Held |
 | Self-copies, listings' memory, repeated completions, XML errors | Tester's scripts | 9de10286 | Held |
-| Saved files stay readable | One-hour soak | fefca08a | [Broken while the machine was out of memory](bug-soak-reads-fail.md); also [under overload](bug-downloads-wait-under-overload.md) |
+| Saved files stay readable | [One-hour soak](bug-soak-reads-fail.md) | ba5ce77e | Held; open [under overload](bug-downloads-wait-under-overload.md) |
+| The same, and uploads succeed | `process-faults.json`, at load averages of 60 to 138 | d7cff183 | Broken: 453 requests failed; its nodes got 403 CPU seconds, and leaders stepped down 28 times. No wrong byte or lost chunk. |
+| | The same, at about 20 and a higher CPU priority | 21568196 | Held |
 | Reads and repair from exactly 10 pieces | Tester | fefca08a | Held |
-| Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | fefca08a | Held |
-| Progress on slow links | `slow-hosts-4002` and `4005` | Up to 9da6f00c | [One run failed](bug-slow-link-stalls.md) |
+| Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | ba5ce77e | Held |
+| The worst chunks are repaired despite failing or slow workers | Two testers | ba5ce77e; 348057f4 | Held, except for [slow workers](bug-slow-worker-holds-worst-chunks.md), which are partly fixed |
+| Pieces survive host kills, collection and full disks | Tester | ba5ce77e | Held, except [after read errors](bug-index-rewrite-drops-pieces.md); that script passes since |
+| Repair and moves on nearly full hosts | Two testers | d7cff183; 21568196 | Broken by a fix; [one case is open](bug-full-provider-stops-moves.md) |
+| Progress on slow links | `slow-hosts-4002` and `4005` | Up to 21568196 | [Some runs failed](bug-slow-link-stalls.md) |
 | AWS CLI, rclone, restic; TLS; a full spool disk; a revoked key on a cut-off gateway | Tester | fefca08a | Held |
 | `aws-chunked` framing, trailers; stalled clients; readiness | Tester | 8fb6776b | Held |
 | Slow clients, leases during collection, deletion and rotation during a PUT | Tester | 9de10286 | Held |
 | Long keys | Tester | 8fb6776b | Deletion held; [`health` was wrong below depth 32](bug-deep-keys-stop-shard.md); regression test |
 | Audits and quarantine | Tester | fefca08a | Broken for small shards and [by a partitioned node](bug-partitioned-node-quarantines-hosts.md); regression tests |
-| Early expiry keeps what a backup needs | Tester | eaddef60 | [Broken by a fix](bug-early-expiry.md); regression test |
+| Early expiry keeps what a backup needs | Two testers | ba5ce77e; d7cff183 | [Broken by an outage of the volume](bug-backup-outage-expires-trash.md); that script passes since |
 | Provider spread of uploads; `host import` | Tester: 128 PUTs with failing providers | eaddef60 | Held |
 | `metadata recover`, interrupted or with a stale survivor; damaged logs | Tester | fefca08a | Held |
 | Restore on five nodes with pauses and kills; replacement; retirement | Tester | 8fb6776b | Held; [broken before](bug-restore-yields-empty-shard.md) |
-| Corrupt metadata files | Tester | 5a391fe6 | [Open for `metadata recover`](bug-corrupt-table-spreads.md); one hang, whose script passes since |
-| Full metadata disks; a restart during a retirement | Tester | 905709d | Broken; regression tests |
+| Corrupt metadata files | Two testers | d7cff183; 348057f4 | [Broken by an unreadable log](bug-recover-drops-unreadable-log.md); that script passes since |
+| Old, empty and full metadata disks; `add` and `retire` with kills | Tester | ba5ce77e | Held, except for [replicas that cannot be opened](bug-unopened-replica-invisible.md) |
+| `status`, `health`, `loss`, metrics and the dashboard match the hosts | Tester: 12 outages | ba5ce77e | Held, except for [surplus pieces](bug-surplus-hides-entries.md); regression test |
 | Restore: revoked keys, ids, moved pieces, deleted subscribers | Tester | f3a5cd16 | Held; [a rotation locked a subscriber out](bug-restore-revives-key.md); regression test |
 | `status`, `impact`, `loss`, `incidents`, `fsck`, drains, collection without kills | Tester | 905709d | Held |
 | `explain`, backups beside a paused node, `gc` without a shard | Tester | 905709d | Broken; regression tests |
 | `safe` with unchecked hosts; import of removed hosts | Tester | f3a5cd16 | Held |
 
-No tester has checked: the fixes of repair scheduling, compaction, hedging and link windows; pieces on the hosts after collection under kills; the dashboard; snapshots between two builds; memory bounds; 1,000 machines.
+No tester has checked: the change from feature level 2 to 3 with ordered writes; the refusal of a revocation on an unmounted volume; stale trash; hedging, link windows and the shares of slow links; memory bounds; 1,000 machines.

@@ -1,0 +1,45 @@
+package io.wimbrel.metadata.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A chunk is wholly at provider 1, and provider 2 has as many empty hosts. */
+class AttainableCapTest {
+  private static final int TOTAL_PIECES = 4;
+
+  @Test
+  void chunkAtOneOfTwoProvidersIsMisplaced() {
+    assertChunkMisplaced(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A provider that accepts no moves raises the cap for its own pieces too",
+      withExceptions = AssertionError.class)
+  void chunkAtNearlyFullProviderIsMisplaced() {
+    assertChunkMisplaced(true);
+  }
+
+  private static void assertChunkMisplaced(boolean sourceDefersRepair) {
+    List<HostStatus> statuses =
+        IntStream.rangeClosed(1, 2 * TOTAL_PIECES)
+            .mapToObj(hostId ->
+                HostStatus.newBuilder()
+                    .setHostId(hostId)
+                    .setOnline(true)
+                    .setProviderId(hostId <= TOTAL_PIECES ? 1 : 2)
+                    .setDefersRoutineRepair(sourceDefersRepair && hostId <= TOTAL_PIECES)
+                    .build())
+            .toList();
+    var rules = new ProviderRules(HostStatusTable.EMPTY.withStatuses(1, statuses), TOTAL_PIECES);
+    ChunkRecord record = ChunkRecord.newBuilder().addAllHostIds(List.of(1, 2, 3, 4)).build();
+
+    assertThat(rules.computeRequiredCap(record)).isGreaterThan(rules.computeAttainableCap());
+  }
+}
