@@ -24,6 +24,8 @@ That position would be wrong beside a conditional write, and is unknown once the
 
 Every commit is now checked, whatever its age. So the probes that tell a close from a half-close had to become invisible: they are the first bytes of `HTTP/1.1 ` instead of `100 Continue`, which also works for HTTP/1.0. The checks during a commit are gone.
 
+The tester of this fix (a model) still lost 8 of 8 newer versions after a gateway's pause, in each of three ways. A pipelined request hid the close, so such connections are now probed too. HAProxy's `mode tcp` apparently absorbs one probe, so there are now three. Its `mode http` keeps the connection open without `option abortonclose`, which is the case below. Both new tests failed before those changes, which were not rerun on real processes.
+
 Rejected: answering 503 to every overtaken write, which fails ordinary concurrent writers; and dropping a write if anything was committed since its start, which drops the next write in favour of the abandoned one.
 
 ## What cannot be fixed
@@ -35,7 +37,7 @@ A request can be delayed before its shard hears of it, for example in a proxy, w
 - One more linearizable read per write. It runs beside an upload's transfer, but precedes a deletion's commit.
 - Up to three more store reads and writes per key, and at most 524,288 small rows per shard.
 - Of two overlapping writes, the one that started last now prevails, and not the one that finished last.
-- Every write of a half-closed client takes one more second.
+- A write of a half-closed or pipelining client takes one more second.
 - Tickets apply from feature level 3. Below it, only the check before the commit does.
 
 ## Tests

@@ -14,7 +14,7 @@ The copy needs 40 MiB at once. So that it cannot starve, no later request got me
 
 Other subscribers' requests may use the free memory for as long as the first waiter would not fit even without them. Clients that have been slow may not, or they would take back what they have just yielded. In a rerun, the PUT and GET took 0.7 and 0.2 s.
 
-The first version never counted the memory of those requests, so a stream of them could starve the copy. The tester of this fix (a model) found that by reading it.
+The first version never counted the memory of those requests, so a stream of them could starve the copy. The tester of this fix (a model) found that by reading it, and starved a copy for 45 and 60 s. In a rerun, it took 3.2 and 3.9 s.
 
 ## Cost
 

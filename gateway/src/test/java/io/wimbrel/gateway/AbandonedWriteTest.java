@@ -72,6 +72,36 @@ class AbandonedWriteTest {
   }
 
   @Test
+  void dropsWriteWhoseDisconnectionIsBehindAPipelinedRequest() throws IOException {
+    delayNextCall(ShardRequest.class);
+    try (var deletion = sendDelayedRequest("DELETE")) {
+      deletion.sendBody(new byte[] {'G', 'E', 'T'});
+    }
+
+    gateway.putObject("key", new byte[2]);
+    finishRequests();
+
+    assertThat(gateway.listKeys()).containsExactly("key");
+  }
+
+  /** A proxy may close without a reset after the first probe, so that only the third fails. */
+  @Test
+  void sendsThreeProbesBeforeTheCommitOfAHalfClosedClient() throws IOException {
+    delayNextCall(ShardRequest.class);
+    var probesRead = new CompletableFuture<Void>();
+    try (var deletion = sendDelayedRequest("DELETE")) {
+      deletion.closeOutput();
+      gateway.putObject("key", new byte[2]);
+      gateway.namespace.requestInterceptor = _ -> probesRead.join();
+      callReleased.complete(null);
+
+      assertThat(deletion.readBytes(3)).containsExactly('H', 'T', 'T');
+    } finally {
+      probesRead.complete(null);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the shard cannot tell the write from a new one of another client",
       withExceptions = AssertionError.class)

@@ -178,13 +178,17 @@ public final class ClientConnection {
 
   /**
    * Throws if the client has disconnected. The request's age does not matter, because it may have
-   * waited in the socket's buffer. Takes DISCONNECT_CHECK_INTERVAL if the client has half-closed.
+   * waited in the socket's buffer. Takes DISCONNECT_CHECK_INTERVAL if the client has half-closed or
+   * pipelined.
    */
   public void verifyConnected() {
-    if (hasInputEnded()) {
+    if (hasInputEnded() || pipelined) {
       sendProbe();
-      Uninterruptibles.sleepUninterruptibly(DISCONNECT_CHECK_INTERVAL);
-      sendProbe();
+      // A proxy may close without a reset after the first probe, so that only the third fails.
+      for (int index = 0; index < 2; index++) {
+        Uninterruptibles.sleepUninterruptibly(DISCONNECT_CHECK_INTERVAL.dividedBy(2));
+        sendProbe();
+      }
     }
   }
 
