@@ -11,7 +11,7 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | No running host is marked offline | `scenarios/collapsed-links.json` | 1571e581 | Held |
 | Self-copies, listings' memory, repeated completions, XML errors | Tester's scripts | 9de10286 | Held |
 | Saved files stay readable | [One-hour soak](bug-soak-reads-fail.md) | ba5ce77e | Held; open [under overload](bug-downloads-wait-under-overload.md) |
-| The same, and uploads succeed | `process-faults.json`, at load averages of 60 to 138 | d7cff183 | Broken: 453 requests failed; its nodes got 403 CPU seconds, and leaders stepped down 28 times. No wrong byte or lost chunk. |
+| The same, and uploads succeed | `process-faults.json`, at load averages of 60 to 138 | d7cff183 | Broken: 453 unexcused errors; its nodes got 403 CPU seconds, and leaders stepped down 28 times. No wrong byte or lost chunk. |
 | | The same, at about 20 and a higher CPU priority | 21568196 | Held |
 | Reads and repair from exactly 10 pieces | Tester | fefca08a | Held |
 | Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | ba5ce77e | Held |
