@@ -56,3 +56,5 @@ Every option has that cost in some measure. Once repair needs more space than re
 ## Tests
 
 `SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` was the expected failure. It, `defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace`, both `DeferredRepairTest.safeChunk...` cases and the two `ChunkRepairerTest` cases about deferring hosts failed with the rule disabled.
+
+The fix widened [a bug in moves](bug-full-provider-stops-moves.md), which is open.
