@@ -1,13 +1,25 @@
-# A lost chunk keeps a dead provider registered, which stops uploads
+# A lost chunk kept a dead provider registered, which stopped uploads
 
-Status: open
+Status: fixed
 
-Found by the tester of [the refusal of uploads at one provider](bug-upload-depends-on-one-provider.md) (a model), in two runs. One of two providers of 24 hosts failed with the only pieces of a file. Uploads got 503. `host remove` refused because of the lost chunk, and `host drain` because only 24 hosts had space.
+Found by the tester of [the refusal of uploads at one provider](bug-upload-depends-on-one-provider.md) (a model), in one complete run. One of two providers of 24 hosts failed with the only pieces of a file. Uploads got 503. `host remove` refused because of the lost chunk, and `host drain` because only 24 hosts had space. A developer (a model) reproduced all three on real processes, in one run.
 
 ## Cause
 
-Uploads now require a spread that the registered hosts could attain. A removal counts chunks that are already unavailable, and a drain needs 30 targets even for offline hosts.
+Uploads require a spread that the registered hosts could attain, so dead hosts must be removed or drained. A removal counts chunks that are already unavailable, and a drain needed 30 targets even for offline hosts.
 
-## Why it is open
+## Fix
 
-No fix has been tried, and there is no test yet. Permitting the drain of offline hosts may suffice. Deleting the file, adding hosts, or setting `max_pieces_per_provider` to 30 should resume uploads; none was run.
+A drain needs no targets if none of its hosts is live, because it then takes no target away. The 503, both refusals and the runbook name that command.
+
+`host remove` still refuses, on purpose: it would give up the only pieces of a chunk, which a drain keeps.
+
+In one rerun, uploads resumed within a second of the drain. When the provider returned, the unavailable file was read correctly. Within 35 s of `host cancel-drain`, all chunks had 30 pieces and none was misplaced.
+
+## Cost
+
+Files that are uploaded after such a drain can depend on one provider. Hosts that return stay draining until the operator cancels that. Until then, with under 30 other hosts, `repair_blocked` is active.
+
+## Test
+
+Both cases of `HostControlTest.drainsHostsThatAreNotLiveWithoutEnoughTargets` failed without the fix.

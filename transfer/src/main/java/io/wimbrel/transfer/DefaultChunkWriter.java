@@ -122,7 +122,7 @@ final class DefaultChunkWriter implements ChunkWriter {
           if (!upload.spreadSufficient()) {
             throw new TransferException(
                 TransferException.Code.TOO_FEW_TARGETS,
-                "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed"
+                "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed; if those hosts stay offline, the operator can resume uploads by running 'wimbrel host drain' on them"
                     .formatted(context.scheme().dataPieces(), upload.statistics().failedCount()));
           }
           return chunk.addAllPieces(upload.storedPieces()).build();

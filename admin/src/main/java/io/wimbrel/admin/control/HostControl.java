@@ -95,9 +95,14 @@ public final class HostControl {
 
   /**
    * Starts moving pieces off the hosts, unless too few hosts would remain to hold a whole chunk.
+   * Hosts that are not live can always be drained: that removes no target, and uploads stop
+   * requiring pieces on them.
    */
   public static void startDrain(ClusterAccess access, Set<Integer> hostIds) {
-    access.fetchHosts(hostIds);
+    boolean anyHostLive =
+        access.fetchHosts(hostIds).stream()
+            .map(HostRecord::getStatus)
+            .anyMatch(HostStatuses::isLive);
     long remainingCount =
         access.fetchSnapshot().getHosts().stream()
             .map(HostRecord::getStatus)
@@ -105,10 +110,10 @@ public final class HostControl {
                 HostStatuses.acceptsRoutineRepair(status) && !hostIds.contains(status.getHostId()))
             .count();
     int requiredCount = access.getConfig().totalPieces();
-    if (remainingCount < requiredCount) {
+    if (anyHostLive && remainingCount < requiredCount) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "after draining %d hosts only %d would have space for moved pieces, but a chunk needs %d; add hosts first"
+              "after draining %d hosts only %d would have space for moved pieces, but a chunk needs %d; add hosts first, or drain only hosts that are offline or quarantined"
                   .formatted(hostIds.size(), remainingCount, requiredCount))
           .asRuntimeException();
     }
@@ -165,7 +170,7 @@ public final class HostControl {
     if (impact.pieces() > 0 && atRiskCount > 0) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first"
+              "the hosts hold %d pieces, and without them %d chunks would have fewer than %d live pieces; run 'wimbrel host drain' first, which also resumes uploads that these hosts block"
                   .formatted(impact.pieces(), atRiskCount, access.getConfig().minUploadPieces()))
           .asRuntimeException();
     }

@@ -1,6 +1,7 @@
 package io.wimbrel.admin.query;
 
 import io.grpc.BindableService;
+import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
@@ -12,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 
 /** A cluster of one metadata node and one shard, whose services a test supplies. */
-final class FakeCluster {
+public final class FakeCluster {
   private FakeCluster() {}
 
   /** Returns a client's context, which also runs the services. */
-  static NodeContext startCluster(Path directory, BindableService... services) throws IOException {
+  public static NodeContext startCluster(Path directory, BindableService... services)
+      throws IOException {
     Credentials.createCredentials(directory.resolve("credentials"), List.of());
     Endpoint address;
     try (var socket = new ServerSocket(0)) {
@@ -30,5 +32,10 @@ final class FakeCluster {
     var context = NodeContext.openClient(ConfigFiles.createConfig(settings));
     context.transport().startServer(address, List.of(services));
     return context;
+  }
+
+  public static <T> void sendResponse(StreamObserver<T> observer, T response) {
+    observer.onNext(response);
+    observer.onCompleted();
   }
 }

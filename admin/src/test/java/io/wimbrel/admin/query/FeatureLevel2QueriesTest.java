@@ -1,5 +1,6 @@
 package io.wimbrel.admin.query;
 
+import static io.wimbrel.admin.query.FakeCluster.sendResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
@@ -105,10 +106,5 @@ class FeatureLevel2QueriesTest {
   void statusHasReadCountsOfLeaders() {
     assertThat(StatusQuery.fetchStatus(new ClusterAccess(context)).metadataReadsByPurpose())
         .containsEntry("repair", 7L);
-  }
-
-  private static <T> void sendResponse(StreamObserver<T> observer, T response) {
-    observer.onNext(response);
-    observer.onCompleted();
   }
 }
