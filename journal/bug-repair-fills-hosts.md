@@ -32,7 +32,7 @@ A tester of this fix (a model) found them on real processes.
 
 - **Chunks at risk waited.** The urgent pieces were chosen before the download, among those of a complete repair. A repair that then stopped at safety built other indexes, all marked routine, and was refused. They are now chosen after the staging. `ChunkRepairerTest.everyStagingMakesAChunkSafeOnHostsThatDeferRoutineRepair` failed without that.
 - **Moves failed for ever.** The cap per machine still counted deferring hosts, so it left a move no target. Both caps now come from the same hosts. `MultiAddressPlacementTest.movesAPieceWhileAThirdMachineDefersRoutineRepair` failed without that.
-- **No report named the rule.** `explain`, the refusal of a drain and the runbook were reworded. `host list` still shows such a host only by its free bytes.
+- **No report named the rule.** `explain`, the refusal of a drain and the runbook were reworded. `host list` [followed later](bug-host-list-omits-deferred-repair.md).
 
 The tester's two cases were rerun once with these corrections. Chunks with 12 pieces took the live hosts from 8% to 0.3% free within 5 s; the stall had shown in only one of its four runs. All 112 stuck chunks were moved.
 

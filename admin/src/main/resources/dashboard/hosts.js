@@ -46,12 +46,12 @@ export function renderHostFilters(counts) {
 
 function createProviderRow(provider) {
   const createCountLink = (count, filter) => (count === 0 ? "0" : createHostLink(formatCount(count), { provider: provider.name, ...filter }));
-  const [offline, ...others] = CONDITIONS.slice(0, 4).map((condition) => createCountLink(provider.hosts_by_condition[condition], { condition }));
+  const [offline, ...others] = CONDITIONS.slice(0, 5).map((condition) => createCountLink(provider.hosts_by_condition[condition], { condition }));
   const failureBadge = provider.hosts_by_condition.offline === provider.hosts ? createBadge("all offline", "unsafe") : "";
   return [createName(provider.name), createCountLink(provider.hosts), createElement("span", {}, offline, " ", failureBadge), ...others, formatBytes(provider.online_free_bytes)];
 }
 
 export function refreshProviders() {
-  const header = ["Provider", "Hosts", "Offline", "Slow", "Full", "Failing audits", "Free online"];
+  const header = ["Provider", "Hosts", "Offline", "Slow", "Full", "Deferring repair", "Failing audits", "Free online"];
   return refreshPanel("providers", fetchResult("providers"), (providers) => createPagedTable(header, providers, createProviderRow));
 }

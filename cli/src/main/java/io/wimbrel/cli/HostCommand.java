@@ -91,6 +91,7 @@ final class HostCommand {
                     "OFFLINE",
                     "SLOW",
                     "FULL",
+                    "DEFERRING REPAIR",
                     "FAILING AUDITS",
                     "FREE ONLINE"),
                 providers,
@@ -101,6 +102,7 @@ final class HostCommand {
                         provider.countHosts(HostQuery.Condition.OFFLINE),
                         provider.countHosts(HostQuery.Condition.SLOW),
                         provider.countHosts(HostQuery.Condition.FULL),
+                        provider.countHosts(HostQuery.Condition.DEFERS_ROUTINE_REPAIR),
                         provider.countHosts(HostQuery.Condition.FAILING_AUDITS),
                         TextFormat.formatBytes(provider.onlineFreeBytes()))));
   }

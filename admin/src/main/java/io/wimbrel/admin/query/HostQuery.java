@@ -26,6 +26,7 @@ public final class HostQuery {
     OFFLINE,
     SLOW,
     FULL,
+    DEFERS_ROUTINE_REPAIR,
     FAILING_AUDITS,
     QUARANTINED,
     DRAINING,
@@ -48,6 +49,7 @@ public final class HostQuery {
         case OFFLINE -> !status.getOnline();
         case SLOW -> status.getOnline() && host.getProbeLatencyMs() >= SLOW_LATENCY_MS;
         case FULL -> status.getFull();
+        case DEFERS_ROUTINE_REPAIR -> status.getDefersRoutineRepair();
         case FAILING_AUDITS -> host.getFailedAuditCount() > 0;
         case QUARANTINED -> status.getQuarantined();
         case DRAINING -> status.getDraining();
