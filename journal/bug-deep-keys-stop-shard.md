@@ -31,3 +31,5 @@ Deep keys that were saved below level 3 keep their directories, so deleting a th
 ## Test
 
 `FileCommandsTest.deletesDeepKeysInBoundedStepsThatRetryDoesNotRepeat` and `boundsDirectoriesOfDeepKeysAndRemovesThoseOfEarlierLevels`, `ProposalBatcherTest.limitsDeepKeysPerEntryAndLetsSubscribersTakeTurns` and `DatabaseTest` failed with the fix disabled.
+
+`FileCommandsTest.deletesDeepKeysOfEarlierLevelsWithAtMostTwiceTheReads` is the expected failure for keys that were saved below level 3: deleting two takes 2,056 store reads, against 76 for new ones.

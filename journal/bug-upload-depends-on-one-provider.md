@@ -40,4 +40,4 @@ In `UploadSpreadTest`, `rejectsAChunkThatDependsOnOneProvider`, `rejectsSuchAChu
 
 `rejectsAChunkAtOneProviderOfFour` was the expected failure of small clusters. `rejectsAChunkAtOneProviderOfFew` and both `countsProviders...` tests also failed without the second fix. With it, `ProviderSpreadIT` and the unchanged `scenarios/provider-outages.json` passed once; in the latter, which has one provider for 20 s, 48 requests failed.
 
-Tests that required the unsafe upload were replaced. `ProviderSpreadIT` uploads its later files with two of four providers, and requires a refusal with one. `ChunkWriterTest.storesEveryPieceWhileLargeProvidersFailAllWrites` has two healthy providers instead of one. The history checker accepts a failed upload if faults left fewer than 10 writable hosts outside one provider.
+Tests that required the unsafe upload were replaced. `ProviderSpreadIT` uploads its later files with two of four providers, and requires a refusal with one. `ChunkWriterTest.storesEveryPieceWhileLargeProvidersFailAllWrites` has two healthy providers of 250 hosts instead of one of 500, so the same share of hosts fails. The history checker accepts a failed upload if faults left fewer than 10 writable hosts outside one provider.

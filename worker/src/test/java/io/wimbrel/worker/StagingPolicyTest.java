@@ -42,6 +42,20 @@ class StagingPolicyTest {
   }
 
   @Test
+  void repairWithFiveSecondPiecesIsStalledAtItsStartUnlessItsWorkerCommits() {
+    var policy = new StagingPolicy(new ReadBudget());
+    long stallNanos = Duration.ofSeconds(5).toNanos();
+    var first = new ActiveRepair(1, Grant.getDefaultInstance(), false, 0);
+    assertThat(policy.isStalled(first, stallNanos - 1, 0)).isFalse();
+    assertThat(policy.isStalled(first, stallNanos, 0)).isTrue();
+
+    policy.recordCommit(1);
+    var second = new ActiveRepair(1, Grant.getDefaultInstance(), false, stallNanos);
+    assertThat(policy.isStalled(second, stallNanos, stallNanos)).isFalse();
+    assertThat(policy.isStalled(second, stallNanos, stallNanos + 1)).isTrue();
+  }
+
+  @Test
   void completeRepairOfAChunkAtRiskCommitsEarlyOnceNoOtherWaits() {
     var policy = new StagingPolicy(new ReadBudget());
     var repair = new ActiveRepair(1, Grant.newBuilder().setHealth(18).build(), true, 0);

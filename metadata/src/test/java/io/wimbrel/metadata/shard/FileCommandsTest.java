@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileCommandsTest extends ShardFixture {
   @Test
@@ -500,5 +501,43 @@ class FileCommandsTest extends ShardFixture {
                   .build()));
       assertThat(upgraded.assertConsistent().getDirectoryCount()).isZero();
     }
+  }
+
+  /** The work is linear in the keys, so two stand for the 1,000 that one request may delete. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "A key saved below feature level 3 keeps a directory per slash, and its deletion reads each",
+      withExceptions = AssertionError.class)
+  void deletesDeepKeysOfEarlierLevelsWithAtMostTwiceTheReads(@TempDir Path oldDirectory) {
+    List<String> keys =
+        IntStream.range(0, 2).mapToObj(index -> index + "/".repeat(1022) + "f").toList();
+    try (var upgraded = TestShard.createLeader(oldDirectory, FeatureLevels.LEVEL_2)) {
+      keys.forEach(key -> upgraded.putFile(key));
+      upgraded.clusterFeatureLevel = FeatureLevels.LEVEL_3;
+      upgraded.updateHosts(status -> status);
+      keys.forEach(key -> shard.putFile(key));
+
+      assertThat(countDeletionReads(upgraded, keys))
+          .isLessThanOrEqualTo(2 * countDeletionReads(shard, keys));
+    }
+  }
+
+  /** Deletes keys, and returns the store reads that this took. */
+  private static long countDeletionReads(TestShard target, List<String> keys) {
+    long previousCount = countStoreReads(target);
+    Rpcs.await(
+        target.replica.deleteFiles(
+            DeleteFilesRequest.newBuilder()
+                .setHeader(TestShard.createHeader())
+                .addAllKeys(keys)
+                .build()));
+    return countStoreReads(target) - previousCount;
+  }
+
+  private static long countStoreReads(TestShard target) {
+    return target.stateMachine.getStore().getReadCounts().values().stream()
+        .mapToLong(Long::longValue)
+        .sum();
   }
 }
