@@ -24,8 +24,11 @@ public final class PieceEvents {
     if (!writes.isEmpty()) {
       events.recordEvent(() -> {
         var event = HostPiecesChanged.newBuilder().setChange(HostPiecesChanged.Change.STORED);
-        writes.forEach(
-            write -> addPiece(event.addEpochs(write.epoch()), write.host(), write.key()));
+        writes.forEach(write ->
+            addPiece(
+                event.addEpochs(write.epoch()).addLengths(write.payload().remaining()),
+                write.host(),
+                write.key()));
         return event.build();
       });
     }

@@ -28,6 +28,7 @@ final class ChunkModel {
   boolean wasUnavailable;
 
   long firstWriteTime = Times.NEVER;
+  int sealedPieceBytes;
   long unreadableMask;
   long verifiedMask;
   int activeGrantCount;

@@ -83,9 +83,10 @@ public final class HistoryChecker {
             new ReplacementCheck(model, outline, findings),
             falseDetections,
             releases,
-            // These four update the model. The handlers after them see the state after the event.
+            // These five update the model. The handlers after them see the state after the event.
             new MetadataReplay(model, findings),
             new HostReplay(model, outline, findings),
+            new RepairDeferrals(model, outline, reachability),
             versions,
             grants,
             repairs,

@@ -3,7 +3,7 @@ package io.wimbrel.testkit.checker;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The actual state of a host, from the injected faults. */
+/** The actual state of a host, from the injected faults and its acknowledgements. */
 final class HostModel {
   final int id;
 
@@ -25,6 +25,19 @@ final class HostModel {
 
   /** The host never answers again. */
   boolean destroyed;
+
+  long capacityBytes;
+
+  /** Sealed bytes, the trash included. */
+  long usedBytes;
+
+  /** The value of usedBytes at the end of loading. */
+  long loadedBytes;
+
+  /** The host's free space justifies a recorded defers_routine_repair; see RepairDeferrals. */
+  boolean mayDeferRoutineRepair;
+
+  long lastDeferralTime = Times.ORIGIN;
 
   HostModel(int id) {
     this.id = id;

@@ -34,10 +34,7 @@ final class HostReplay implements EventHandler {
   public void handleEvent(HistoryEvent event) {
     switch (event.message()) {
       case HostPiecesChanged changed -> changePieces(changed, event.timeNanos());
-      case ScenarioHostsAdded added ->
-          added
-              .getHostIdsList()
-              .forEach(id -> model.getHost(id).processName = added.getProcessName());
+      case ScenarioHostsAdded added -> addHosts(added);
       case HostCorruptionEnded ended -> {
         int hostId = outline.hostIdsByDiskId.get(ended.getDiskId());
         updateAllCopies(copies -> copies.endCorruption(id -> id == hostId));
@@ -56,6 +53,13 @@ final class HostReplay implements EventHandler {
           when fault.getPhase() == SCENARIO_FAULT_PHASE_STARTED && fault.getDisk().equals("old") ->
           revertDisks(fault);
       default -> {}
+    }
+  }
+
+  private void addHosts(ScenarioHostsAdded added) {
+    added.getHostIdsList().forEach(id -> model.getHost(id).processName = added.getProcessName());
+    for (int index = 0; index < added.getCapacitiesBytesCount(); index++) {
+      model.getHost(added.getHostIds(index)).capacityBytes = added.getCapacitiesBytes(index);
     }
   }
 
@@ -79,6 +83,11 @@ final class HostReplay implements EventHandler {
           model.getShard(changed.getShardIds(index)).getChunk(changed.getChunkIds(index));
       int piece = changed.getPieceIndexes(index);
       chunk.firstWriteTime = Math.min(chunk.firstWriteTime, time);
+      if (changed.getLengthsCount() > 0) {
+        chunk.sealedPieceBytes = changed.getLengths(index);
+      }
+      HostModel host = model.getHost(hostId);
+      host.usedBytes -= getUsedBytes(chunk, hostId, piece);
       switch (change) {
         case STORED -> chunk.copies.addCopy(hostId, piece, getEpoch(changed, index), afterLoading);
         case TRASHED, EXPIRED -> {
@@ -86,6 +95,9 @@ final class HostReplay implements EventHandler {
           // chunk.
           if (chunk.committed || chunk.getHostId(piece) != hostId) {
             chunk.copies.updateFlags(hostId, piece, PieceCopies.TRASHED, 0);
+          }
+          if (change == HostPiecesChanged.Change.EXPIRED) {
+            chunk.copies.updateFlags(hostId, piece, PieceCopies.EXPIRED, 0);
           }
         }
         case RESTORED -> chunk.copies.updateFlags(hostId, piece, 0, PieceCopies.TRASHED);
@@ -95,10 +107,18 @@ final class HostReplay implements EventHandler {
             findings.addViolation(
                 Rule.CONSISTENT_HISTORY, "a piece of %s has the change %s", chunk, change);
       }
+      host.usedBytes += getUsedBytes(chunk, hostId, piece);
+      if (!afterLoading) {
+        host.loadedBytes = host.usedBytes;
+      }
       if (chunk.getHostId(piece) == hostId) {
         model.updateChunk(chunk, () -> chunk.updateValidity(piece));
       }
     }
+  }
+
+  private static int getUsedBytes(ChunkModel chunk, int hostId, int piece) {
+    return chunk.copies.usesSpace(hostId, piece) ? chunk.sealedPieceBytes : 0;
   }
 
   /** Returns 0 for a history of an earlier version, which recorded no epochs. */
@@ -166,9 +186,10 @@ final class HostReplay implements EventHandler {
   /** Call when the killed processes have stopped, so that their last writes are reverted too. */
   private void revertDisks(ScenarioProcessFault fault) {
     var hostIds = new IntOpenHashSet();
-    hostsByProcessFaultId
-        .getOrDefault(fault.getFaultId(), List.of())
-        .forEach(host -> hostIds.add(host.id));
+    for (HostModel host : hostsByProcessFaultId.getOrDefault(fault.getFaultId(), List.of())) {
+      hostIds.add(host.id);
+      host.usedBytes = host.loadedBytes;
+    }
     if (!hostIds.isEmpty()) {
       model.markInjected();
       updateAllCopies(copies -> copies.revertDisks(hostIds::contains));

@@ -11,6 +11,9 @@ final class PieceCopies {
   static final int DROPPED = 2;
   static final int CORRUPTED = 4;
 
+  /** The copy was deleted from the trash. Only space accounting uses this flag. */
+  static final int EXPIRED = 16;
+
   /** The result of {@link #getFlags} for a copy that was never acknowledged; every flag is set. */
   private static final int ABSENT = -1;
 
@@ -18,7 +21,7 @@ final class PieceCopies {
   private static final int STORED_AFTER_LOADING = 8;
 
   private static final int DEFECTS = TRASHED | DROPPED | CORRUPTED;
-  private static final int FLAG_BITS = 4;
+  private static final int FLAG_BITS = 5;
   private static final int PIECE_BITS = 6;
 
   /**
@@ -36,7 +39,7 @@ final class PieceCopies {
   }
 
   void addCopy(int hostId, int piece, long epoch, boolean afterLoading) {
-    if (!updateFlags(hostId, piece, 0, DEFECTS)) {
+    if (!updateFlags(hostId, piece, 0, DEFECTS | EXPIRED)) {
       if (lastRun == null || lastRun.epoch() != epoch) {
         lastRun = new EpochRun(copies.size(), epoch, lastRun);
       }
@@ -56,6 +59,10 @@ final class PieceCopies {
 
   boolean hasCopy(int hostId, int piece) {
     return findCopy(hostId, piece) >= 0;
+  }
+
+  boolean usesSpace(int hostId, int piece) {
+    return (getFlags(hostId, piece) & (DROPPED | EXPIRED)) == 0;
   }
 
   /** Returns whether the host acknowledged the copy and the cluster has not deleted it. */
@@ -87,7 +94,10 @@ final class PieceCopies {
   boolean revertDisks(IntPredicate hostFilter) {
     return updateCopies(
         hostFilter,
-        copy -> (copy & STORED_AFTER_LOADING) == 0 ? copy & ~(DROPPED | TRASHED) : copy | DROPPED);
+        copy ->
+            (copy & STORED_AFTER_LOADING) == 0
+                ? copy & ~(DROPPED | TRASHED | EXPIRED)
+                : copy | DROPPED);
   }
 
   private boolean updateCopies(IntPredicate hostFilter, IntUnaryOperator update) {

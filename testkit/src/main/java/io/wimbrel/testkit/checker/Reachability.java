@@ -62,6 +62,11 @@ final class Reachability {
             .anyMatch(name -> isConnected(name, time, time, METADATA, SCHEDULER, HOST));
   }
 
+  /** Returns whether the metadata nodes could probe hostProcess and commit the result at time. */
+  boolean canProbeHosts(String hostProcess, long time) {
+    return isConnected(hostProcess, time, time, METADATA) && isMetadataReachable(time, time, HOST);
+  }
+
   boolean isReachableByWorkers(String hostProcess, long time) {
     return isConnected(hostProcess, time, time, WORKER);
   }

@@ -30,6 +30,7 @@ final class ShardHost {
 
   /** As {@link #acceptsPieces}, for a chunk that is already safe if routine is set. */
   boolean acceptsRepair(boolean routine) {
-    return acceptsPieces() && !(routine && status.getDefersRoutineRepair());
+    return acceptsPieces()
+        && !(routine && status.getDefersRoutineRepair() && host.mayDeferRoutineRepair);
   }
 }

@@ -332,6 +332,7 @@ public final class ClusterHosts implements AutoCloseable {
             .addHostIds(hostId)
             .addProviders(host.getProvider())
             .addAddresses(host.getAddress())
+            .addCapacitiesBytes(host.getCapacityBytes())
             .addBandwidthsMbit(bandwidthMbitByPort.getOrDefault(port, 0.0));
         hosts.add(new LocalHost(hostId, port, host.getProvider(), process, false));
       }

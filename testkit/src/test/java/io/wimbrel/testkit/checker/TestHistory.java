@@ -59,6 +59,8 @@ final class TestHistory {
   static final int HOST_COUNT = 60;
   static final String KEY = "file";
   private static final int TOTAL_PIECES = 30;
+  private static final int PIECE_BYTES = 100;
+  private static final long CAPACITY_BYTES = 1000 * PIECE_BYTES;
   private static final List<String> PROCESSES =
       List.of(
           "runner",
@@ -95,7 +97,7 @@ final class TestHistory {
             .setTotalPieces(TOTAL_PIECES)
             .setMinUploadPieces(20)
             .setRepairThreshold(25)
-            .setPieceBytes(100)
+            .setPieceBytes(PIECE_BYTES)
             .setShardCount(1)
             .setMaxPiecesPerProvider(5)
             .setExternalCluster(external));
@@ -108,7 +110,10 @@ final class TestHistory {
               .addAllDiskIds(hostIds.stream().map(Long::valueOf).toList()));
       addEvent(
           "runner",
-          ScenarioHostsAdded.newBuilder().setProcessName("host-0").addAllHostIds(hostIds));
+          ScenarioHostsAdded.newBuilder()
+              .setProcessName("host-0")
+              .addAllHostIds(hostIds)
+              .addAllCapacitiesBytes(Collections.nCopies(HOST_COUNT, CAPACITY_BYTES)));
       commitOnline(1, HOST_COUNT, true);
       addSchedulerEvent(TermStartedEvent.newBuilder().setTerm(1));
     }
@@ -179,6 +184,7 @@ final class TestHistory {
             .addShardIds(0)
             .addChunkIds(chunkId)
             .addPieceIndexes(piece)
+            .addLengths(PIECE_BYTES)
             .addEpochs(writeEpoch));
   }
 
