@@ -1,17 +1,35 @@
 # No piece moves away from a nearly full provider
 
-Status: open
+Status: fixed for providers with 5 to 7.5% free; open for those with no free byte
 
-Found by the tester of [the space for uploads](bug-repair-fills-hosts.md) (a model), in one run. One provider with 6.1% free held 191 chunks, and the operator imported an empty one. No chunk counted as misplaced, and none moved. After the first provider was killed, 8 of 8 reads failed. 905709d moved them all.
+Found by the tester of [the space for uploads](bug-repair-fills-hosts.md) (a model), in two runs. One provider with 6.1% free held 191 chunks, and the operator imported an empty one. No chunk counted as misplaced, and none moved. After the first provider was killed, 8 of 8 reads failed. 905709d moved them all.
 
 ## Cause
 
 One cap applies to all providers, and rises until the others can take the excess of any one. The old provider could take none from the new, so the cap became 30, which also excused its own excess. By reading, 905709d does that once a provider is full. The space for uploads extended it to hosts with 5 to 7.5% free.
 
-## Why it is open
+The wrong guess behind that was to call a move routine, "a piece that its chunk is safe without". A chunk with 30 pieces at one provider is one failure from loss.
 
-No fix has been tried. Counting those hosts as targets again would make moves towards them fail without end. A cap for each source provider changes cached health and a replicated command. Undoing the space for uploads would leave the same bug for full providers, and let repair stop uploads again.
+## Fix
 
-## Test
+A move between providers is not routine. Hosts with 5 to 7.5% free accept it, so they count for the cap again, and the second set of caps in placement is gone.
 
-`AttainableCapTest.chunkAtNearlyFullProviderIsMisplaced` is expected to fail.
+Only counting those hosts was rejected, because moves towards them would fail without end.
+
+## Cost
+
+Moves can use a provider's space for uploads, as at 905709d.
+
+## Why the rest is open
+
+A provider with no free byte still raises the cap. Uploads stop at 5%, so that takes repair which has used the whole reserve of all but nine of its hosts, and at most one other provider with space. Three fixes were compared by reading, and none was built.
+
+| Option | Assessment |
+| --- | --- |
+| Count full hosts too | Every chunk that is uploaded to the new provider is misplaced and cannot move. Each retry reads its record, which breaks the read bound. |
+| Exempt the only provider with space | Each change of that state recounts all its chunks, and moves keep the old provider at that threshold. |
+| A cap for each source provider | Correct, but cached health must hold each chunk's provider, which changes the checkpoint format. |
+
+## Tests
+
+`AttainableCapTest.chunkAtNearlyFullProviderIsMisplaced` was the expected failure. It and `MultiAddressPlacementTest.movesAPieceToAThirdMachineThatDefersRoutineRepair` failed without the fix. `AttainableCapTest.chunkAtFullProviderIsMisplaced` is expected to fail.

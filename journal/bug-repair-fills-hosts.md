@@ -57,4 +57,4 @@ Every option has that cost in some measure. Once repair needs more space than re
 
 `SpaceReclamationTest.acceptsAnUploadAfterRoutineRepairHasUsedAllThatItMay` was the expected failure. It, `defersOnlyRoutineRepairAndOnlyWhileUploadsCanUseTheSpace`, both `DeferredRepairTest.safeChunk...` cases and the two `ChunkRepairerTest` cases about deferring hosts failed with the rule disabled.
 
-The fix widened [a bug in moves](bug-full-provider-stops-moves.md), which is open.
+The fix widened [a bug in moves](bug-full-provider-stops-moves.md). Its correction exempts moves between providers from the rule, and replaces the test of the machine cap named above.

@@ -86,6 +86,15 @@ final class DefaultChunkWriter implements ChunkWriter {
         context
             .codecs()
             .createCodec(chunk.getChunkId(), chunk.getSalt().toByteArray(), chunk.getLength());
+    Placement placement =
+        context
+            .hosts()
+            .createPlacement(
+                codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
+    if (options.spreadRequired()) {
+      placement.requireSpread(context.config());
+    }
+    requireTargets(placement, options.requiredCount());
     long pieceMask = choosePieces(options.pieceCount());
     byte[][] pieces = codec.encodePieces(plaintext);
     codec.sealPieces(pieces, pieceMask);
@@ -98,14 +107,6 @@ final class DefaultChunkWriter implements ChunkWriter {
             pieceMask,
             options.cachedMask(),
             options.requiredCount());
-    Placement placement =
-        context
-            .hosts()
-            .createPlacement(
-                codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
-    if (options.spreadRequired()) {
-      placement.requireSpread(context.config());
-    }
     return new PieceUpload(context, options.policy(), plan, placement)
         .startOperation(owner)
         .thenApply(upload -> {
@@ -120,13 +121,30 @@ final class DefaultChunkWriter implements ChunkWriter {
                         upload.statistics().failedCount()));
           }
           if (!upload.spreadSufficient()) {
-            throw new TransferException(
-                TransferException.Code.TOO_FEW_TARGETS,
-                "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed; if those hosts stay offline, the operator can resume uploads by running 'wimbrel host drain' on them"
-                    .formatted(context.scheme().dataPieces(), upload.statistics().failedCount()));
+            throw createSpreadException(upload.statistics().failedCount());
           }
           return chunk.addAllPieces(upload.storedPieces()).build();
         });
+  }
+
+  /** Each attempt that cannot succeed would leave garbage on the hosts that still have space. */
+  private void requireTargets(Placement placement, int requiredCount) {
+    if (placement.countUploadTargets() < requiredCount) {
+      throw new TransferException(
+          TransferException.Code.TOO_FEW_TARGETS,
+          "a chunk needs %d pieces on distinct hosts, but %d live hosts have space for uploads"
+              .formatted(requiredCount, placement.countUploadTargets()));
+    }
+    if (!placement.isSpreadAttainable()) {
+      throw createSpreadException(0);
+    }
+  }
+
+  private TransferException createSpreadException(int failedRequestCount) {
+    return new TransferException(
+        TransferException.Code.TOO_FEW_TARGETS,
+        "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed; if those hosts stay offline, the operator can resume uploads by running 'wimbrel host drain' on them"
+            .formatted(context.scheme().dataPieces(), failedRequestCount));
   }
 
   private long choosePieces(int pieceCount) {

@@ -28,6 +28,18 @@ class UploadSpreadTest {
     fixture.changeStatus(listOtherHosts(otherOnlineCount), status -> status.setOnline(false));
 
     assertUploadIsRejected();
+    assertThat(fixture.hosts.writeCount).hasValue(0);
+  }
+
+  @Test
+  void writesNoPieceUntilEnoughHostsHaveSpace() {
+    addProviders(1);
+    fillHostsAfter(19);
+    assertThatThrownBy(this::uploadChunk).cause().isInstanceOf(TransferException.class);
+    assertThat(fixture.hosts.writeCount).hasValue(0);
+
+    fillHostsAfter(20);
+    assertThat(uploadChunk()).filteredOn(hostId -> hostId != 0).hasSize(20);
   }
 
   @ParameterizedTest
@@ -131,6 +143,17 @@ class UploadSpreadTest {
           TransferFixture.createHostRecord(
               index + 1, "provider-" + index / HOSTS_PER_PROVIDER, 1000));
     }
+    fixture.transfers.updateHosts(fixture.hostRecords.values());
+  }
+
+  /** Leaves the hosts above lastHostId only their reserve for repair, and empties the others. */
+  private void fillHostsAfter(int lastHostId) {
+    fixture.hosts.faults.clear();
+    fixture.injectFault(
+        fixture.hostRecords.keySet().stream().filter(hostId -> hostId > lastHostId).toList(),
+        Fault.FULL);
+    fixture.hostRecords.replaceAll((hostId, host) ->
+        host.toBuilder().setStoredBytes(hostId > lastHostId ? 24_000 : 0).build());
     fixture.transfers.updateHosts(fixture.hostRecords.values());
   }
 

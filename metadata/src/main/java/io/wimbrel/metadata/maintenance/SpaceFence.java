@@ -6,6 +6,8 @@ import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -17,15 +19,18 @@ final class SpaceFence {
   /** Several times what a gateway needs to learn of an epoch, or to lease the previous one. */
   private static final Duration LEASE_GRACE = Duration.ofSeconds(10);
 
+  /** Each fence causes a pass, so this bounds the passes while uploads continue. */
+  private static final Duration MIN_EPOCH_INTERVAL = Duration.ofSeconds(20);
+
+  private record PendingEpoch(long epoch, long startNanos) {}
+
   private final Shard shard;
   private final LongSupplier clockNanos;
   private final AtomicBoolean requested = new AtomicBoolean();
   private volatile boolean surplusWaiting;
 
-  /** The epoch that started at epochStartNanos and is to be fenced, or 0. */
-  private long pendingEpoch;
-
-  private long epochStartNanos;
+  /** Oldest first. With only one, pieces that were written in it would wait for two graces. */
+  private final Deque<PendingEpoch> pendingEpochs = new ArrayDeque<>();
 
   SpaceFence(Shard shard, LongSupplier clockNanos) {
     this.shard = shard;
@@ -42,24 +47,26 @@ final class SpaceFence {
     requestFence();
   }
 
-  /** Starts a requested epoch, or fences it when it is due. Returns whether it fenced. */
+  /** Starts a requested epoch, and fences the oldest when it is due. Returns whether it fenced. */
   boolean advanceFence() {
-    if (pendingEpoch == 0) {
-      if (requested.getAndSet(false)) {
-        pendingEpoch = Rpcs.await(shard.advanceWriteEpoch());
-        epochStartNanos = clockNanos.getAsLong();
-      }
+    if ((pendingEpochs.isEmpty() || hasAge(pendingEpochs.getLast(), MIN_EPOCH_INTERVAL))
+        && requested.getAndSet(false)) {
+      pendingEpochs.add(
+          new PendingEpoch(Rpcs.await(shard.advanceWriteEpoch()), clockNanos.getAsLong()));
+    }
+    if (pendingEpochs.isEmpty() || !hasAge(pendingEpochs.getFirst(), computeGrace())) {
       return false;
     }
-    if (clockNanos.getAsLong() - epochStartNanos < computeGrace().toNanos()) {
-      return false;
-    }
-    Rpcs.await(shard.fenceEpochs(pendingEpoch));
-    pendingEpoch = 0;
+    Rpcs.await(shard.fenceEpochs(pendingEpochs.getFirst().epoch()));
+    pendingEpochs.removeFirst();
     surplusWaiting = false;
     // The passes that follow request another fence if they still need one.
     requested.set(false);
     return true;
+  }
+
+  private boolean hasAge(PendingEpoch epoch, Duration minAge) {
+    return clockNanos.getAsLong() - epoch.startNanos() >= minAge.toNanos();
   }
 
   /** From feature level 3 uploads lease their epochs, so only repairs need the whole grace. */

@@ -52,8 +52,7 @@ public record ProviderRules(HostStatusTable hosts, int totalPieces) {
     for (HostStatus status : hosts.getStatuses()) {
       if (status.getProviderId() != UNKNOWN_PROVIDER) {
         hostCounts.addTo(status.getProviderId(), 1);
-        acceptingCounts.addTo(
-            status.getProviderId(), HostStatuses.acceptsRoutineRepair(status) ? 1 : 0);
+        acceptingCounts.addTo(status.getProviderId(), HostStatuses.acceptsPieces(status) ? 1 : 0);
       }
     }
     int cap = 0;

@@ -15,26 +15,30 @@ class AttainableCapTest {
 
   @Test
   void chunkAtOneOfTwoProvidersIsMisplaced() {
-    assertChunkMisplaced(false);
+    assertChunkMisplaced(HostStatus.getDefaultInstance());
+  }
+
+  @Test
+  void chunkAtNearlyFullProviderIsMisplaced() {
+    assertChunkMisplaced(HostStatus.newBuilder().setDefersRoutineRepair(true).build());
   }
 
   @Test
   @ExpectedToFail(
       value = "A provider that accepts no moves raises the cap for its own pieces too",
       withExceptions = AssertionError.class)
-  void chunkAtNearlyFullProviderIsMisplaced() {
-    assertChunkMisplaced(true);
+  void chunkAtFullProviderIsMisplaced() {
+    assertChunkMisplaced(HostStatus.newBuilder().setFull(true).build());
   }
 
-  private static void assertChunkMisplaced(boolean sourceDefersRepair) {
+  private static void assertChunkMisplaced(HostStatus sourceStatus) {
     List<HostStatus> statuses =
         IntStream.rangeClosed(1, 2 * TOTAL_PIECES)
             .mapToObj(hostId ->
-                HostStatus.newBuilder()
+                (hostId <= TOTAL_PIECES ? sourceStatus.toBuilder() : HostStatus.newBuilder())
                     .setHostId(hostId)
                     .setOnline(true)
                     .setProviderId(hostId <= TOTAL_PIECES ? 1 : 2)
-                    .setDefersRoutineRepair(sourceDefersRepair && hostId <= TOTAL_PIECES)
                     .build())
             .toList();
     var rules = new ProviderRules(HostStatusTable.EMPTY.withStatuses(1, statuses), TOTAL_PIECES);

@@ -23,7 +23,7 @@ public record SpreadModel(int cap, int totalPieces) {
       Collection<HostStatus> hosts, int configuredCap, int totalPieces) {
     Multiset<Integer> registered = countProviders(hosts.stream());
     Multiset<Integer> accepting =
-        countProviders(hosts.stream().filter(HostStatuses::acceptsRoutineRepair));
+        countProviders(hosts.stream().filter(HostStatuses::acceptsPieces));
     return IntStream.range(configuredCap, totalPieces)
         .mapToObj(candidate -> new SpreadModel(candidate, totalPieces))
         .filter(model -> !registered.isEmpty() && model.hasTargets(registered, accepting))

@@ -120,6 +120,19 @@ class SpaceReclamationTest {
     assertThat(listChunkIds(true)).isEmpty();
   }
 
+  @Test
+  void collectsGarbageOfAPendingEpochAfterOneGrace() {
+    saveFiles(19);
+    fixture.backupAges = List.of();
+    fixture.reclaimSpace(SMALL_HOST_ID, 5);
+    fixture.storeChunk(20, 100, SMALL_HOST_ID);
+
+    fixture.reclaimSpace(SMALL_HOST_ID, 60);
+    assertThat(listChunkIds(false)).contains(20L);
+    fixture.reclaimSpace(SMALL_HOST_ID, 25);
+    assertThat(listChunkIds(false)).hasSize(19).doesNotContain(20L);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 8", "true, 58"})
   void releasesASurplusPieceOnlyWhenItCanBeDeleted(boolean repairNeeded, int unfencedSeconds) {

@@ -125,9 +125,22 @@ public final class Placement {
 
   /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
   public boolean isSpreadSufficient(Collection<TrackedHost> holders) {
+    return survivesProviderLoss(Collections2.transform(holders, TrackedHost::getProviderId));
+  }
+
+  /** Returns whether the live hosts with space for uploads can meet {@link #requireSpread}. */
+  public boolean isSpreadAttainable() {
+    return survivesProviderLoss(pool.getUploadProviderIds());
+  }
+
+  /** Counts the live hosts with space for uploads, up to total_pieces. */
+  public int countUploadTargets() {
+    return pool.getUploadProviderIds().size();
+  }
+
+  private boolean survivesProviderLoss(Collection<Integer> providerIds) {
     return minSurvivingPieceCount == 0
-        || ProviderLoss.isSurvivable(
-            Collections2.transform(holders, TrackedHost::getProviderId), minSurvivingPieceCount);
+        || ProviderLoss.isSurvivable(providerIds, minSurvivingPieceCount);
   }
 
   /** Marks every piece outside pieceMask as one that the chunk is safe without. */
@@ -135,8 +148,9 @@ public final class Placement {
     urgentMask = pieceMask;
   }
 
+  /** A move between providers is not routine, because the chunk may depend on its source. */
   public boolean isRoutinePiece(int pieceIndex) {
-    return !PieceMasks.containsIndex(urgentMask, pieceIndex);
+    return !PieceMasks.containsIndex(urgentMask | misplacedMask, pieceIndex);
   }
 
   /** Excludes a host that the chunk's record names. */
@@ -311,16 +325,12 @@ public final class Placement {
   }
 
   private boolean isBelowCap(TrackedHost host) {
-    return countProviderPieces(host) < getCaps().providerCap() && isBelowMachineCap(host);
-  }
-
-  private PlacementPool.Caps getCaps() {
-    return pool.getCaps(/* routine= */ urgentMask == 0);
+    return countProviderPieces(host) < pool.getCaps().providerCap() && isBelowMachineCap(host);
   }
 
   private boolean isBelowMachineCap(TrackedHost host) {
-    return countedHosts.size() < getCaps().machineCap()
-        || countPieces(host, TrackedHost::getMachineId) < getCaps().machineCap();
+    return countedHosts.size() < pool.getCaps().machineCap()
+        || countPieces(host, TrackedHost::getMachineId) < pool.getCaps().machineCap();
   }
 
   private @Nullable TrackedHost sampleHosts(Predicate<TrackedHost> filter, long nowNanos) {

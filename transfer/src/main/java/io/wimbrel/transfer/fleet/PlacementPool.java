@@ -48,10 +48,10 @@ final class PlacementPool {
 
   private final List<List<TrackedHost>> hostsByProvider;
   private final Caps caps;
-  private final Caps routineCaps;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
   private final boolean providerLossSurvivable;
+  private final List<Integer> uploadProviderIds;
 
   PlacementPool(List<TrackedHost> registeredHosts, ClusterConfig config) {
     List<TrackedHost> hosts =
@@ -75,15 +75,10 @@ final class PlacementPool {
     providerLossSurvivable =
         ProviderLoss.isSurvivable(
             spreadPiecesEvenly(registeredHosts, config.totalPieces()), config.dataPieces());
+    uploadProviderIds = spreadPiecesEvenly(hosts, config.totalPieces());
 
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
     caps = computeCaps(hosts, config);
-    routineCaps =
-        computeCaps(
-            hosts.stream()
-                .filter(host -> HostStatuses.acceptsRoutineRepair(host.getRecord().getStatus()))
-                .toList(),
-            config);
   }
 
   boolean isEmpty() {
@@ -102,9 +97,8 @@ final class PlacementPool {
     return hostsByProvider;
   }
 
-  /** Returns the caps for all hosts, or if routine is set for those that accept routine repair. */
-  Caps getCaps(boolean routine) {
-    return routine ? routineCaps : caps;
+  Caps getCaps() {
+    return caps;
   }
 
   /**
@@ -123,6 +117,11 @@ final class PlacementPool {
   /** Returns whether a chunk could survive the loss of any provider if all hosts were live. */
   boolean isProviderLossSurvivable() {
     return providerLossSurvivable;
+  }
+
+  /** Returns the provider of each piece of the best upload that the hosts' records permit. */
+  List<Integer> getUploadProviderIds() {
+    return uploadProviderIds;
   }
 
   /** Returns the providers of up to pieceCount pieces, which go to the providers in turn. */

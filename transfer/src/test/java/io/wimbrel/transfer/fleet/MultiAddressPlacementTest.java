@@ -25,7 +25,7 @@ class MultiAddressPlacementTest {
 
   /** The second machine has 10 pieces, which was the cap while the third accepted moves. */
   @Test
-  void movesAPieceWhileAThirdMachineDefersRoutineRepair() {
+  void movesAPieceToAThirdMachineThatDefersRoutineRepair() {
     tracker.updateHosts(
         IntStream.range(0, 60)
             .mapToObj(index -> {
@@ -46,7 +46,8 @@ class MultiAddressPlacementTest {
 
     assertThat(placement.chooseHost(0, System.nanoTime()))
         .isNotNull()
-        .satisfies(host -> assertThat(host.getHostId()).isBetween(31, 40));
+        .satisfies(host -> assertThat(host.getHostId()).isBetween(41, 60));
+    assertThat(placement.isRoutinePiece(0)).isFalse();
   }
 
   /** One machine lists 1,000 hosts in its /64 prefix, each with its own address and provider. */
