@@ -31,6 +31,7 @@ import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesResponse;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
@@ -76,6 +77,10 @@ final class InMemoryNamespace implements ShardCaller {
   private int returnedChunkCount;
   private int remainingFailureCount;
   volatile int livePieceCount;
+
+  /** The modification time that commits report, or 0 as below feature level 3. */
+  volatile long reportedTimeMs;
+
   volatile Consumer<Object> requestInterceptor = _ -> {};
 
   synchronized void failNextCalls(int count) {
@@ -135,7 +140,15 @@ final class InMemoryNamespace implements ShardCaller {
       case PutFilesRequest request ->
           PutFilesResponse.newBuilder()
               .addErrors(saveFile(request.getHeader(), request.getFiles(0)))
+              .addModifiedAtMs(reportedTimeMs)
               .build();
+      case UpdateAttributesRequest request -> {
+        getFiles(request.getHeader())
+            .computeIfPresent(
+                request.getInfo().getKey(),
+                (_, file) -> file.toBuilder().setInfo(request.getInfo()).build());
+        yield UpdateAttributesResponse.newBuilder().setModifiedAtMs(reportedTimeMs).build();
+      }
       case GetFileRequest request -> getFile(request);
       case ListFilesRequest request -> listFiles(request);
       case ListUploadsRequest request -> listUploads(request);
@@ -156,11 +169,6 @@ final class InMemoryNamespace implements ShardCaller {
 
   private Empty applyUpdate(Object message) {
     switch (message) {
-      case UpdateAttributesRequest request ->
-          getFiles(request.getHeader())
-              .computeIfPresent(
-                  request.getInfo().getKey(),
-                  (_, file) -> file.toBuilder().setInfo(request.getInfo()).build());
       case BeginUploadRequest request ->
           uploads.put(
               request.getUpload().getUploadId(),
@@ -342,6 +350,6 @@ final class InMemoryNamespace implements ShardCaller {
       throw Status.FAILED_PRECONDITION.withDescription(rejection).asRuntimeException();
     }
     uploads.remove(upload.info().getUploadId());
-    return request.getInfo();
+    return request.getInfo().toBuilder().setModifiedAtMs(reportedTimeMs).build();
   }
 }

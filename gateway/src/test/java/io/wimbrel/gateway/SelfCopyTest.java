@@ -5,13 +5,17 @@ import static io.wimbrel.gateway.GatewayFixture.assertS3Error;
 import static io.wimbrel.gateway.GatewayFixture.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 
 /** A copy onto its own key, while another request changes that key. */
 class SelfCopyTest {
@@ -53,6 +57,20 @@ class SelfCopyTest {
     assertThat(gateway.getContent("key")).isEqualTo(createContent(100));
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, false", "100, true", "192000, true"})
+  void reportsTheModificationTimeThatTheShardSaved(int length, boolean dataRewritten) {
+    String etag = gateway.putObject("key", createContent(length)).eTag();
+    Instant savedTime = Instant.now().plus(1, ChronoUnit.HOURS).truncatedTo(ChronoUnit.SECONDS);
+    gateway.namespace.reportedTimeMs = savedTime.toEpochMilli();
+
+    var response =
+        copyObject(
+            request -> request.metadataDirective("REPLACE").ifMatch(dataRewritten ? etag : null));
+
+    assertThat(response.copyObjectResult().lastModified()).isEqualTo(savedTime);
+  }
+
   private void assertCopyFailsAfter(Runnable concurrentWrite) {
     gateway.chunks.readInterceptor =
         () -> {
@@ -62,8 +80,8 @@ class SelfCopyTest {
     assertS3Error("ServiceUnavailable", () -> copyObject(_ -> {}));
   }
 
-  private void copyObject(Consumer<CopyObjectRequest.Builder> options) {
-    gateway.client.copyObject(
+  private CopyObjectResponse copyObject(Consumer<CopyObjectRequest.Builder> options) {
+    return gateway.client.copyObject(
         options.andThen(request ->
             request
                 .sourceBucket(BUCKET)

@@ -161,8 +161,9 @@ final class WriteOperations {
             .clearAttributes()
             .putAllAttributes(attributes)
             .build();
-    exchange.getBucket().updateAttributes(source, file);
-    sendCopyResult(exchange, "CopyObjectResult", file);
+    long modifiedAtMs = exchange.getBucket().updateAttributes(source, file);
+    sendCopyResult(
+        exchange, "CopyObjectResult", file.toBuilder().setModifiedAtMs(modifiedAtMs).build());
   }
 
   private static void sendCopyResult(Exchange exchange, String rootName, FileInfo copy)

@@ -23,6 +23,7 @@ import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.NewFile;
 import io.wimbrel.protocol.v1.PartInfo;
 import io.wimbrel.protocol.v1.PutFilesRequest;
+import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -35,7 +36,9 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
@@ -121,29 +124,36 @@ public final class Bucket {
     return file;
   }
 
-  void putFile(NewFile file) {
-    commitWrite(header -> {
-      String rejection =
-          callShard(
+  /** Returns the saved modification time. */
+  long putFile(NewFile file) {
+    return commitFile(
+        file.getInfo(),
+        header -> {
+          PutFilesResponse response =
+              callShard(
                   NamespaceServiceGrpc.getPutFilesMethod(),
-                  PutFilesRequest.newBuilder().setHeader(header).addFiles(file).build())
-              .getErrors(0);
-      if (!rejection.isEmpty()) {
-        throw parseRejection(rejection);
-      }
-    });
+                  PutFilesRequest.newBuilder().setHeader(header).addFiles(file).build());
+          String rejection = response.getErrors(0);
+          if (!rejection.isEmpty()) {
+            throw parseRejection(rejection);
+          }
+          return response.getModifiedAtMsCount() == 0 ? 0 : response.getModifiedAtMs(0);
+        });
   }
 
-  /** Stores the attributes and modification time of file, if the key still holds source. */
-  public void updateAttributes(FileInfo source, FileInfo file) {
-    commitWrite(header ->
-        callShard(
-            NamespaceServiceGrpc.getUpdateAttributesMethod(),
-            UpdateAttributesRequest.newBuilder()
-                .setHeader(header)
-                .setInfo(file)
-                .setIfUnchanged(source)
-                .build()));
+  /** Stores the attributes of file if the key still holds source, and returns the saved time. */
+  public long updateAttributes(FileInfo source, FileInfo file) {
+    return commitFile(
+        file,
+        header ->
+            callShard(
+                    NamespaceServiceGrpc.getUpdateAttributesMethod(),
+                    UpdateAttributesRequest.newBuilder()
+                        .setHeader(header)
+                        .setInfo(file)
+                        .setIfUnchanged(source)
+                        .build())
+                .getModifiedAtMs());
   }
 
   /** A new attempt omits the keys that are done, because another write may have followed. */
@@ -222,17 +232,21 @@ public final class Bucket {
             request.setUpload(createUploadRequest(header, key, uploadId)).build()));
   }
 
-  public void completeUpload(
+  /** Returns the saved modification time. */
+  public long completeUpload(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
-    commitWrite(header ->
-        callShard(
-            NamespaceServiceGrpc.getCompleteUploadMethod(),
-            CompleteUploadRequest.newBuilder()
-                .setUpload(createUploadRequest(header, file.getKey(), uploadId))
-                .addAllParts(parts)
-                .setInfo(file)
-                .setCondition(condition)
-                .build()));
+    return commitFile(
+        file,
+        header ->
+            callShard(
+                    NamespaceServiceGrpc.getCompleteUploadMethod(),
+                    CompleteUploadRequest.newBuilder()
+                        .setUpload(createUploadRequest(header, file.getKey(), uploadId))
+                        .addAllParts(parts)
+                        .setInfo(file)
+                        .setCondition(condition)
+                        .build())
+                .getModifiedAtMs());
   }
 
   /** Skips keyCheck, so that a PUT that a revocation ended can remove its hidden upload. */
@@ -268,6 +282,13 @@ public final class Bucket {
     return epoch.hasRequestCount()
         ? header.setObservedRequestCount(epoch.getRequestCount())
         : header;
+  }
+
+  /** Returns the modification time that sender returns, or that of file if the shard sent 0. */
+  private long commitFile(FileInfo file, ToLongFunction<RequestHeader> sender) {
+    var savedAtMs = new AtomicLong();
+    commitWrite(header -> savedAtMs.set(sender.applyAsLong(header)));
+    return Math.max(file.getModifiedAtMs(), savedAtMs.get());
   }
 
   private void commitWrite(Consumer<RequestHeader> sender) {

@@ -202,8 +202,8 @@ public final class ObjectStore {
               result.digest().etag(),
               result.digest().checksums(),
               System.currentTimeMillis());
-      target.commitPayload(result.finalChunks(), stored);
-      return stored;
+      long modifiedAtMs = target.commitPayload(result.finalChunks(), stored);
+      return new StoredPayload(length, stored.etag(), stored.checksums(), modifiedAtMs);
     } catch (IOException | RuntimeException e) {
       target.abortWrite();
       throw e;

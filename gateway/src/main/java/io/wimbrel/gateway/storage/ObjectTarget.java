@@ -41,20 +41,19 @@ public final class ObjectTarget implements WriteTarget {
   }
 
   @Override
-  public void commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
+  public long commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
     FileInfo file = payload.toFileInfo(key, attributes);
     if (hiddenPart == null) {
-      bucket.putFile(
+      return bucket.putFile(
           NewFile.newBuilder()
               .setInfo(file)
               .addAllChunks(finalChunks)
               .setCondition(condition)
               .build());
-    } else {
-      hiddenPart.finishHiddenPart(finalChunks, payload);
-      bucket.completeUpload(
-          hiddenPart.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
     }
+    hiddenPart.finishHiddenPart(finalChunks, payload);
+    return bucket.completeUpload(
+        hiddenPart.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
   }
 
   @Override

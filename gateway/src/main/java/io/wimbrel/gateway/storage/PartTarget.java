@@ -30,8 +30,9 @@ public final class PartTarget implements WriteTarget {
   }
 
   @Override
-  public void commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
+  public long commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
     bucket.commitPart(key, uploadId, createLastRequest(finalChunks, payload));
+    return payload.modifiedAtMs();
   }
 
   /** As {@link #commitPayload}, for the part of a single PUT, which has no other attempt. */

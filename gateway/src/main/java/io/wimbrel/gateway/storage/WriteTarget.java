@@ -8,8 +8,8 @@ public interface WriteTarget {
   /** Records the next chunks of a payload that is not verified yet. They stay invisible. */
   void appendChunks(List<NewChunk> chunks);
 
-  /** Records finalChunks and makes the verified payload visible. */
-  void commitPayload(List<NewChunk> finalChunks, StoredPayload payload);
+  /** Records finalChunks and makes the verified payload visible. Returns its saved time. */
+  long commitPayload(List<NewChunk> finalChunks, StoredPayload payload);
 
   /** Releases what was appended, after a failure. Never undoes a commit, and never throws. */
   void abortWrite();

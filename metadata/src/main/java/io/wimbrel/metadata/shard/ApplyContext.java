@@ -46,6 +46,9 @@ final class ApplyContext {
   /** The host statuses that cached health reflects. Any thread may read it. */
   volatile HostStatusTable publishedHosts;
 
+  /** The leader's time when it proposed the current command. */
+  long proposedAtMs;
+
   /** The min_upload_pieces of the current command. */
   int minUploadPieces;
 

@@ -35,11 +35,12 @@ final class CommandDispatcher {
     context.maxRemovedChunks =
         command.getMaxRemovedChunks() == 0 ? Integer.MAX_VALUE : command.getMaxRemovedChunks();
     long timeMs = command.getProposedAtMs();
+    context.proposedAtMs = timeMs;
     return switch (command.getOperationCase()) {
       case PUT_FILES ->
           requests.applyOnce(
               command.getPutFiles().getHeader(),
-              result -> result.addAllFileErrors(files.putFiles(command.getPutFiles())));
+              result -> files.putFiles(command.getPutFiles(), result));
       case DELETE_FILES ->
           requests.applyOnce(
               command.getDeleteFiles().getHeader(),
@@ -47,7 +48,7 @@ final class CommandDispatcher {
       case UPDATE_ATTRIBUTES ->
           requests.applyOnce(
               command.getUpdateAttributes().getHeader(),
-              _ -> files.updateAttributes(command.getUpdateAttributes()));
+              result -> files.updateAttributes(command.getUpdateAttributes(), result));
       case BEGIN_UPLOAD ->
           requests.applyOnce(
               command.getBeginUpload().getHeader(),

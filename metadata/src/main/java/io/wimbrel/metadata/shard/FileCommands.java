@@ -1,7 +1,9 @@
 package io.wimbrel.metadata.shard;
 
+import com.google.common.primitives.Longs;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
+import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -12,7 +14,6 @@ import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,21 +59,41 @@ final class FileCommands {
     usage = new UsageTable(context);
   }
 
-  /** Returns one error per file, empty where it was saved. */
-  List<String> putFiles(PutFilesRequest request) {
-    List<String> errors = new ArrayList<>();
+  /** Adds one error per file to result, empty where it was saved. */
+  void putFiles(PutFilesRequest request, WriteResult.Builder result) {
     for (NewFile file : request.getFilesList()) {
       try {
-        putFile(request.getHeader(), file);
-        errors.add("");
+        reportModificationTime(result, putFile(request.getHeader(), file));
+        result.addFileErrors("");
       } catch (RejectedRequestException e) {
-        errors.add(e.getMessage());
+        reportModificationTime(result, 0);
+        result.addFileErrors(e.getMessage());
       }
     }
-    return errors;
   }
 
-  private void putFile(RequestHeader header, NewFile file) {
+  private void reportModificationTime(WriteResult.Builder result, long modifiedAtMs) {
+    if (context.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
+      result.addModifiedAtMs(modifiedAtMs);
+    }
+  }
+
+  /**
+   * Makes info no older than its commit and the version that it replaces. A gateway sets the time
+   * before a commit that may be delayed, and its clock may be behind.
+   */
+  FileInfo advanceModificationTime(FileInfo info, @Nullable FileRow previous) {
+    if (context.getFeatureLevel() < FeatureLevels.LEVEL_3) {
+      return info;
+    }
+    long previousMs = previous == null ? 0 : previous.getInfo().getModifiedAtMs();
+    return info.toBuilder()
+        .setModifiedAtMs(Longs.max(info.getModifiedAtMs(), context.proposedAtMs, previousMs))
+        .build();
+  }
+
+  /** Returns the saved modification time, or 0 if the write was superseded. */
+  private long putFile(RequestHeader header, NewFile file) {
     int subscriberId = header.getSubscriberId();
     FileInfo info = file.getInfo();
     validateInfo(info);
@@ -81,21 +102,22 @@ final class FileCommands {
     List<ChunkRecord> records = chunks.createRecords(file.getChunksList());
     requireSize(info.getSize(), records.stream().mapToLong(ChunkRecord::getLength).sum());
     if (!admitWrite(header, info, isConditional(file.getCondition()))) {
-      return;
+      return 0;
     }
 
     int fileIndex = directories.addFileNode(subscriberId, info.getKey());
     // The new node keeps the directory in existence; the new chunks reuse the freed indexes.
     removeVersion(subscriberId, previous);
     var owner = new ChunkTable.Owner(subscriberId, info.getKey(), "", fileIndex);
-    saveFile(
-        owner,
-        info,
-        chunks.addChunks(owner, records),
-        records.stream().mapToLong(ChunkRecord::getChunkId).toArray());
+    return saveFile(
+            owner,
+            advanceModificationTime(info, previous),
+            chunks.addChunks(owner, records),
+            records.stream().mapToLong(ChunkRecord::getChunkId).toArray())
+        .getModifiedAtMs();
   }
 
-  void updateAttributes(UpdateAttributesRequest request) {
+  void updateAttributes(UpdateAttributesRequest request, WriteResult.Builder result) {
     int subscriberId = request.getHeader().getSubscriberId();
     FileInfo info = request.getInfo();
     validateInfo(info);
@@ -108,10 +130,12 @@ final class FileCommands {
       requireUnchanged(file, request.getIfUnchanged());
     }
     admitWrite(request.getHeader(), info, /* conditional= */ true);
+    long modifiedAtMs = advanceModificationTime(info, file).getModifiedAtMs();
+    reportModificationTime(result, modifiedAtMs);
     FileRow.Builder updated = file.toBuilder();
     updated
         .getInfoBuilder()
-        .setModifiedAtMs(info.getModifiedAtMs())
+        .setModifiedAtMs(modifiedAtMs)
         .clearAttributes()
         .putAllAttributes(info.getAttributesMap());
     context.putRow(

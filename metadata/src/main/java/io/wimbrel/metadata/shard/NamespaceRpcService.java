@@ -23,6 +23,7 @@ import io.wimbrel.protocol.v1.PutFilesResponse;
 import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesResponse;
 import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteEpoch;
@@ -95,7 +96,8 @@ final class NamespaceRpcService extends NamespaceServiceGrpc.NamespaceServiceImp
   }
 
   @Override
-  public void updateAttributes(UpdateAttributesRequest request, StreamObserver<Empty> observer) {
+  public void updateAttributes(
+      UpdateAttributesRequest request, StreamObserver<UpdateAttributesResponse> observer) {
     Rpcs.respond(observer, () -> getReplica(request.getHeader()).updateAttributes(request));
   }
 

@@ -40,6 +40,7 @@ import io.wimbrel.protocol.v1.RequestHeader;
 import io.wimbrel.protocol.v1.ShardCheck;
 import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.protocol.v1.UpdateAttributesRequest;
+import io.wimbrel.protocol.v1.UpdateAttributesResponse;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.raft.ReplicatedLog;
 import io.wimbrel.transfer.RepairResult;
@@ -261,7 +262,10 @@ public final class ShardReplica implements Shard {
             ShardCommand.newBuilder().setPutFiles(request),
             request.getFilesList().stream().flatMap(file -> file.getChunksList().stream()))
         .thenApply(result ->
-            PutFilesResponse.newBuilder().addAllErrors(result.getFileErrorsList()).build());
+            PutFilesResponse.newBuilder()
+                .addAllErrors(result.getFileErrorsList())
+                .addAllModifiedAtMs(result.getModifiedAtMsList())
+                .build());
   }
 
   public CompletableFuture<DeleteFilesResponse> deleteFiles(DeleteFilesRequest request) {
@@ -299,12 +303,15 @@ public final class ShardReplica implements Shard {
                 : deleteLastKeys(request, remainingCount));
   }
 
-  CompletableFuture<Empty> updateAttributes(UpdateAttributesRequest request) {
-    return discardResult(
-        proposeWrite(
+  CompletableFuture<UpdateAttributesResponse> updateAttributes(UpdateAttributesRequest request) {
+    return proposeWrite(
             request.getHeader(),
             ShardCommand.newBuilder().setUpdateAttributes(request),
-            Stream.empty()));
+            Stream.empty())
+        .thenApply(result ->
+            UpdateAttributesResponse.newBuilder()
+                .setModifiedAtMs(result.getModifiedAtMsCount() == 0 ? 0 : result.getModifiedAtMs(0))
+                .build());
   }
 
   CompletableFuture<Empty> closeSubscriber(RequestHeader header) {

@@ -189,7 +189,11 @@ final class UploadCommands {
 
     closeUpload(upload, new HashSet<>(extents));
     files.removeVersion(owner.subscriberId(), previous);
-    return files.saveFile(owner, info, extents, chunks.readTracedChunkIds(extents));
+    return files.saveFile(
+        owner,
+        files.advanceModificationTime(info, previous),
+        extents,
+        chunks.readTracedChunkIds(extents));
   }
 
   /** Returns the extents of the requested parts, in order. */
