@@ -1,8 +1,8 @@
 # The checker trusted a host's `defers_routine_repair`
 
-Status: fixed, except in `SpreadModel`
+Status: fixed
 
-Reported by the lead developer (a model). Since hosts [keep space for uploads](bug-repair-fills-hosts.md), the checker excused the missing repair of a safe chunk whose possible targets all had that flag. A wrong or stuck flag could therefore stop repair in a run that passed.
+Found by the tester of the space for uploads (a model), by reading. Since hosts [keep space for uploads](bug-repair-fills-hosts.md), the checker excused the missing repair of a safe chunk whose possible targets all had that flag. A wrong or stuck flag could therefore stop repair in a run that passed.
 
 ## Cause
 
@@ -10,7 +10,7 @@ The history had neither capacities nor piece lengths, so the checker could not k
 
 ## Fix
 
-The history records both, and `RepairDeferrals` derives which hosts may defer. On other hosts the flag excuses nothing, in the stall and starvation checks and in the count of repairs. The flag gets 10 s to follow a change. `SpreadModel` still computes the attainable provider cap from the recorded flag, as the shard does.
+The history records both, and `RepairDeferrals` derives which hosts may defer. On other hosts the flag excuses nothing, in the stall and starvation checks and in the count of repairs. The flag gets 10 s to follow a change. The attainable provider cap [no longer depends on the flag](bug-full-provider-stops-moves.md).
 
 ## Test
 

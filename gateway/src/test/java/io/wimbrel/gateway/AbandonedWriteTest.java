@@ -36,13 +36,7 @@ class AbandonedWriteTest {
 
   @Test
   void keepsNextWriteIfTheCommitWasSentAndNoDisconnectionIsSeen() throws IOException {
-    delayNextCall(DeleteFilesRequest.class);
-    try (var _ = sendDelayedRequest("DELETE")) {
-      gateway.putObject("key", new byte[2]);
-      finishRequests();
-    }
-
-    assertThat(gateway.listKeys()).containsExactly("key");
+    assertDelayedDeletionKeepsNextWrite(DeleteFilesRequest.class);
   }
 
   @Test
@@ -106,13 +100,7 @@ class AbandonedWriteTest {
       value = "the shard cannot tell the write from a new one of another client",
       withExceptions = AssertionError.class)
   void keepsNextWriteIfTheTicketIsLateAndNoDisconnectionIsSeen() throws IOException {
-    delayNextCall(ShardRequest.class);
-    try (var _ = sendDelayedRequest("DELETE")) {
-      gateway.putObject("key", new byte[2]);
-      finishRequests();
-    }
-
-    assertThat(gateway.listKeys()).containsExactly("key");
+    assertDelayedDeletionKeepsNextWrite(ShardRequest.class);
   }
 
   @ParameterizedTest
@@ -159,6 +147,16 @@ class AbandonedWriteTest {
 
     assertThat(deletion).succeedsWithin(TIMEOUT);
     assertThat(gateway.listKeys()).containsExactly("first");
+  }
+
+  private void assertDelayedDeletionKeepsNextWrite(Class<?> delayedMessageType) throws IOException {
+    delayNextCall(delayedMessageType);
+    try (var _ = sendDelayedRequest("DELETE")) {
+      gateway.putObject("key", new byte[2]);
+      finishRequests();
+    }
+
+    assertThat(gateway.listKeys()).containsExactly("key");
   }
 
   private void delayNextCall(Class<?> messageType) {
