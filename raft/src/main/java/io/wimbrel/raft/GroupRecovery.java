@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.GroupRebuild;
@@ -139,8 +138,9 @@ public final class GroupRecovery {
 
   private CompletableFuture<Empty> startVerification(VerifyStateRequest request) {
     Endpoint node = ReplicaStatuses.getAddress(request.getReplicaId());
-    return Rpcs.callUnary(
-            context.transport().getChannel(node, Role.METADATA),
+    return GroupSurvey.callNode(
+            context.transport(),
+            node,
             RaftServiceGrpc.getVerifyStateMethod(),
             request,
             REBUILD_TIMEOUT)

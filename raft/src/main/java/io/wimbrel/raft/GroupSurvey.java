@@ -70,7 +70,16 @@ record GroupSurvey(
 
   static <Q, R> CompletableFuture<R> callNode(
       RpcTransport transport, Endpoint node, MethodDescriptor<Q, R> method, Q request) {
-    return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, RPC_TIMEOUT);
+    return callNode(transport, node, method, request, RPC_TIMEOUT);
+  }
+
+  static <Q, R> CompletableFuture<R> callNode(
+      RpcTransport transport,
+      Endpoint node,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration timeout) {
+    return Rpcs.callUnary(transport.getChannel(node, Role.METADATA), method, request, timeout);
   }
 
   /** Ignores a leader that has lost its majority and has not stepped down yet. */
