@@ -6,7 +6,6 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,23 +103,15 @@ public final class MembershipFile {
     if (updated.placement().version() > 0) {
       writeEdits(edits.recordChanges(configuredNodes, content.placement(), updated.placement()));
     }
-    writeJson(file, updated);
+    Json.writeFile(file, updated);
     content = updated;
     return edits;
   }
 
   private void writeEdits(ConfigurationEdits updated) {
     if (!updated.equals(edits)) {
-      writeJson(editsFile, updated);
+      Json.writeFile(editsFile, updated);
       edits = updated;
-    }
-  }
-
-  private static void writeJson(Path path, Object value) {
-    try {
-      DurableFiles.writeFile(path, Json.MAPPER.writeValueAsBytes(value));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + path + ": " + e.getMessage(), e);
     }
   }
 }

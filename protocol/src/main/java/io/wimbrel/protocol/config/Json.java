@@ -1,6 +1,9 @@
 package io.wimbrel.protocol.config;
 
 import com.google.common.primitives.Primitives;
+import io.wimbrel.protocol.file.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -51,6 +54,15 @@ public final class Json {
       return value;
     } catch (JacksonException e) {
       throw new IllegalArgumentException(file + ": " + describeError(e), e);
+    }
+  }
+
+  /** Replaces file with value, atomically and durably. */
+  public static void writeFile(Path file, Object value) {
+    try {
+      DurableFiles.writeFile(file, MAPPER.writeValueAsBytes(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
     }
   }
 
