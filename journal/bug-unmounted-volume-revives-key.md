@@ -14,7 +14,7 @@ The first fix writes the keys again when the directory's inode changes. The test
 
 ## Cost
 
-After the volume is replaced, rotations fail until the first backup. A scheduled backup below the mount point counts as such a replacement, so only the first fix covers an outage that outlasts it.
+After the volume is replaced, rotations fail until a manual backup. At first a scheduled backup counted too, which was [another bug](bug-scheduled-backup-accepts-mount-point.md).
 
 ## Tests
 

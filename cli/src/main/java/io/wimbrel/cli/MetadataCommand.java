@@ -6,6 +6,7 @@ import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.metadata.backup.BackupDirectory;
+import io.wimbrel.metadata.backup.KeyBackup;
 import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
 import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
@@ -13,6 +14,7 @@ import io.wimbrel.metadata.placement.MembershipClient;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.raft.GroupRecovery;
 import io.wimbrel.raft.GroupRecovery.Outcome;
@@ -240,6 +242,11 @@ final class MetadataCommand {
               acceptDataLoss,
               MetadataRestore.readIssuedLogIndex(
                   context.config(), context.credentials().getMasterKey()));
+      // The rebuild repeats this check, but only after the group has been fenced.
+      if (recovery.recoverGroup(MetadataGroups.CLUSTER_GROUP_INDEX, true).outcome()
+          == Outcome.NEEDS_REBUILD) {
+        KeyBackup.requireReadableRecords(context);
+      }
       List<GroupRecovery.Result> results =
           IntStream.rangeClosed(0, context.config().shardCount())
               .mapToObj(groupIndex -> recovery.recoverGroup(groupIndex, dryRun))

@@ -1,6 +1,8 @@
 package io.wimbrel.admin.control;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -8,6 +10,7 @@ import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Creates and deletes subscribers, and rotates their keys. */
 public final class SubscriberControl {
@@ -46,8 +49,10 @@ public final class SubscriberControl {
         subscriber.getShardId(),
         NamespaceServiceGrpc.getCloseSubscriberMethod(),
         ClusterAccess.createHeader(subscriber));
-    access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber);
-    ActionLog.recordAction(access, "subscriber delete " + name);
+    commitAction(
+        access,
+        "subscriber delete " + name,
+        () -> access.callCluster(ClusterServiceGrpc.getDeleteSubscriberMethod(), subscriber));
   }
 
   private static KeyPair issueKeyPair(
@@ -56,13 +61,36 @@ public final class SubscriberControl {
       String action,
       String name) {
     Subscriber subscriber =
-        ConditionalChanges.commitChange(
+        commitAction(
             access,
-            knownVersion ->
-                access.callCluster(
-                    method,
-                    Secrets.generateSubscriber(name).toBuilder().setVersion(knownVersion).build()));
-    ActionLog.recordAction(access, "subscriber " + action + " " + name);
+            "subscriber " + action + " " + name,
+            () ->
+                ConditionalChanges.commitChange(
+                    access,
+                    knownVersion ->
+                        access.callCluster(
+                            method,
+                            Secrets.generateSubscriber(name).toBuilder()
+                                .setVersion(knownVersion)
+                                .build())));
     return new KeyPair(name, subscriber.getAccessKeyId(), subscriber.getSecretAccessKey());
+  }
+
+  /**
+   * Records command if change commits. FAILED_PRECONDITION reports a committed revocation that
+   * backup_directory lacks.
+   */
+  private static Subscriber commitAction(
+      ClusterAccess access, String command, Supplier<Subscriber> change) {
+    try {
+      Subscriber subscriber = change.get();
+      ActionLog.recordAction(access, command);
+      return subscriber;
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+        ActionLog.recordAction(access, command);
+      }
+      throw e;
+    }
   }
 }

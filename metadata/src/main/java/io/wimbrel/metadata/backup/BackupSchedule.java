@@ -24,6 +24,7 @@ public final class BackupSchedule {
   private final NodeContext context;
   private final ClusterView view;
   private final AlertRegistry alerts;
+  private final KnownBackups knownBackups;
   private final BackupDirectory directory;
   private final Duration interval;
 
@@ -31,7 +32,8 @@ public final class BackupSchedule {
     this.view = view;
     this.context = context;
     this.alerts = alerts;
-    directory = new BackupDirectory(Path.of(context.config().backupDirectory()));
+    knownBackups = new KnownBackups(context);
+    directory = knownBackups.directory();
     interval = Duration.ofSeconds(context.config().backupIntervalS());
   }
 
@@ -83,10 +85,10 @@ public final class BackupSchedule {
     try {
       if (view.awaitSnapshot().getHosts().isEmpty()) {
         directory.requireNoBackups();
-      } else if (isBackupDue(directory, interval, Instant.now())) {
+      } else if (isBackupDueOnMountedVolume()) {
         writeDueBackup();
       }
-      new KnownBackups(context).requireMountedVolume(Instant.now());
+      knownBackups.requireMountedVolume(Instant.now());
       alerts.clearAlert(FAILED_ALERT, context.name());
     } catch (IOException | RuntimeException e) {
       alerts.raiseAlert(
@@ -96,9 +98,18 @@ public final class BackupSchedule {
     }
   }
 
+  /**
+   * Throws while the volume is unmounted, because a backup would make the mount point its
+   * successor.
+   */
+  private boolean isBackupDueOnMountedVolume() throws IOException {
+    knownBackups.requireMountedVolume(Instant.now());
+    return isBackupDue(directory, interval, Instant.now());
+  }
+
   private void writeDueBackup() throws IOException {
     try (var _ = directory.acquireLock(MetadataBackup.LOCK_STALL_TIMEOUT)) {
-      if (isBackupDue(directory, interval, Instant.now())) {
+      if (isBackupDueOnMountedVolume()) {
         Path file = MetadataBackup.writeBackup(context, directory);
         LOGGER.info("Wrote {} ({} bytes)", file, Files.size(file));
         deleteOldBackups(directory, context.config().backupRetentionCount(), interval, file);

@@ -56,6 +56,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   private final NodeContext context;
   private final AlertRegistry alerts;
   private final KeyDirectory directory;
+  private final KnownBackups knownBackups;
   private List<Subscriber> writtenSubscribers = List.of();
   private Counters writtenCounters = Counters.ZERO;
   private @Nullable Object directoryFileKey;
@@ -63,6 +64,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   public KeyBackup(NodeContext context, AlertRegistry alerts) {
     this.context = context;
     this.alerts = alerts;
+    knownBackups = new KnownBackups(context);
     directory =
         new KeyDirectory(
             Path.of(context.config().backupDirectory()), context.credentials().getMasterKey());
@@ -96,7 +98,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
   public void readKeyRecords(KeyRecordsRequest request, StreamObserver<KeyRecords> observer) {
     Rpcs.respond(
         observer,
-        () -> CompletableFuture.completedFuture(directory.readRecords(request.getKnownVersion())));
+        () -> CompletableFuture.completedFuture(readLocalRecords(request.getKnownVersion())));
   }
 
   @Override
@@ -120,8 +122,8 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   /**
    * Adds to the records of a restored or recovered cluster group the later revocations and ids that
-   * any reachable member has stored. A restore, during which all members run, throws unless all
-   * answer.
+   * any reachable member has stored. Throws if one cannot read its volume. A restore, during which
+   * all members run, throws unless all answer.
    */
   public IssuedRecords addLostChanges(IssuedRecords issued) {
     long knownVersion = issued.counters().logIndex();
@@ -133,16 +135,9 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
                 context.dataDirectory(), MetadataGroups.CLUSTER_GROUP_INDEX));
     List<KeyRecords> sources = new ArrayList<>();
     sources.add(restored.readRecords(knownVersion));
-    sources.add(directory.readRecords(knownVersion));
+    sources.add(readLocalRecords(knownVersion));
     List<Endpoint> peers = listPeers();
-    Map<Endpoint, KeyRecords> responses =
-        NodeResponses.callNodes(
-                context.transport(),
-                peers,
-                KeyBackupServiceGrpc.getReadKeyRecordsMethod(),
-                KeyRecordsRequest.newBuilder().setKnownVersion(knownVersion).build(),
-                READ_TIMEOUT)
-            .responses();
+    Map<Endpoint, KeyRecords> responses = fetchRecords(context, peers, knownVersion);
     if (restoring && responses.size() < peers.size()) {
       throw new IllegalStateException(
           "a restore needs the key records of all of %s, but only %s sent them; check that the others run this build and can read backup_directory"
@@ -153,6 +148,41 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
     return KeyDirectory.mergeRecords(issued, sources);
   }
 
+  /** Throws if the backup_directory of a reachable member would fail {@link #addLostChanges}. */
+  public static void requireReadableRecords(NodeContext context) {
+    fetchRecords(context, context.metadata().getPlacement().nodes(), Long.MAX_VALUE);
+  }
+
+  /** Omits nodes that are unreachable or lack the RPC, and throws if one cannot read its volume. */
+  private static Map<Endpoint, KeyRecords> fetchRecords(
+      NodeContext context, List<Endpoint> nodes, long knownVersion) {
+    NodeResponses<KeyRecords> result =
+        NodeResponses.callNodes(
+            context.transport(),
+            nodes,
+            KeyBackupServiceGrpc.getReadKeyRecordsMethod(),
+            KeyRecordsRequest.newBuilder().setKnownVersion(knownVersion).build(),
+            READ_TIMEOUT);
+    for (Status failure : result.failedNodes().values()) {
+      if (failure.getCode() == Status.Code.FAILED_PRECONDITION) {
+        throw failure.asRuntimeException();
+      }
+    }
+    return result.responses();
+  }
+
+  private KeyRecords readLocalRecords(long knownVersion) {
+    try {
+      knownBackups.requireMountedVolume(Instant.now());
+      return directory.readRecords(knownVersion);
+    } catch (IOException | RuntimeException e) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("%s cannot read the key revocations: %s".formatted(context.name(), e))
+          .withCause(e)
+          .asRuntimeException();
+    }
+  }
+
   private List<Endpoint> listPeers() {
     return context.metadata().getPlacement().nodes().stream()
         .filter(node -> !node.equals(context.listenAddress()))
@@ -161,9 +191,9 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
 
   private void writeLocally(Subscriber subscriber) {
     try {
-      new KnownBackups(context).requireMountedVolume(Instant.now());
+      knownBackups.requireMountedVolume(Instant.now());
       directory.writeSubscriber(subscriber);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       throw createRevocationFailure(subscriber, describeFailure(e));
     }
   }
@@ -172,8 +202,11 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
       Subscriber subscriber, String cause) {
     return Status.FAILED_PRECONDITION
         .withDescription(
-            "the key of subscriber '%s' is revoked, but a restore would revert that, because %s; fix the cause, and repeat a rotation to obtain a key"
-                .formatted(subscriber.getName(), cause))
+            subscriber.getDeleted()
+                ? "subscriber '%s' is deleted, but a restore would revive its key, because %s; fix the cause, and the nodes store the deletion without another command"
+                    .formatted(subscriber.getName(), cause)
+                : "the key of subscriber '%s' is revoked, but a restore would revert that, because %s; fix the cause, and repeat a rotation to obtain a key"
+                    .formatted(subscriber.getName(), cause))
         .asRuntimeException();
   }
 
@@ -181,6 +214,10 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
     try {
       Path path = directory.getPath();
       Object fileKey = Files.exists(path) ? Files.getAttribute(path, "fileKey") : null;
+      if (fileKey == null) {
+        // A restore would accept a directory below the mount point as the record of revocations.
+        knownBackups.requireMountedVolume(Instant.now());
+      }
       // A volume that is mounted again lacks what was written below its mount point.
       if (fileKey == null || !fileKey.equals(directoryFileKey)) {
         directoryFileKey = fileKey;
@@ -193,7 +230,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
         writtenSubscribers = issued.subscribers();
       }
       alerts.clearAlert(FAILED_ALERT, ALERT_SUBJECT);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       alerts.raiseAlert(FAILED_ALERT, ALERT_SUBJECT, describeFailure(e));
     }
   }
@@ -214,7 +251,7 @@ public final class KeyBackup extends KeyBackupServiceGrpc.KeyBackupServiceImplBa
     }
   }
 
-  private String describeFailure(IOException failure) {
+  private String describeFailure(Exception failure) {
     return "%s cannot write subscriber keys to %s: %s"
         .formatted(context.name(), directory.getPath(), failure);
   }

@@ -21,6 +21,8 @@ import java.util.TreeMap;
 public record KnownBackups(BackupDirectory directory, Path file, Duration retention) {
   record Content(Map<String, List<Instant>> startTimesByVolume) {}
 
+  private record Listing(List<Instant> startTimes, boolean volumeMounted) {}
+
   public KnownBackups(NodeContext context) {
     this(
         new BackupDirectory(Path.of(context.config().backupDirectory())),
@@ -28,17 +30,24 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
         Duration.ofSeconds(context.config().trashRetentionS()));
   }
 
-  /** Refreshes the listing, and throws if all known backups are on other volumes. */
+  /**
+   * Refreshes the listing, and throws if the newest known backup is on another volume, or if the
+   * directory is unused although a volume is known. retention does not limit this check.
+   */
   void requireMountedVolume(Instant now) throws IOException {
-    if (!refreshStartTimes(now).isEmpty() && directory.listStartTimes().isEmpty()) {
+    if (!refreshListing(now).volumeMounted()) {
       throw new IOException(
-          "the backups in %s have disappeared; mount their volume, or run 'wimbrel metadata backup' to use this one"
-              .formatted(directory.path()));
+          "%s is not the backup volume that was last in use; mount that volume. If it is lost or replaced, run 'wimbrel metadata backup', or, while a group has no leader, delete %s, after which a recovery may revive revoked keys"
+              .formatted(directory.path(), file));
     }
   }
 
   /** Stores the directory's listing, and returns the start times of all known backups. */
   public List<Instant> refreshStartTimes(Instant now) throws IOException {
+    return refreshListing(now).startTimes();
+  }
+
+  private Listing refreshListing(Instant now) throws IOException {
     Optional<String> volumeId = directory.findVolumeId();
     List<Instant> listed = directory.listStartTimes();
     if (!volumeId.equals(directory.findVolumeId())) {
@@ -46,7 +55,7 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
     }
     if (volumeId.isEmpty() && !listed.isEmpty()) {
       directory.createLockFile();
-      return refreshStartTimes(now);
+      return refreshListing(now);
     }
     Map<String, List<Instant>> stored =
         DurableFiles.exists(file)
@@ -55,9 +64,25 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
     Map<String, List<Instant>> updated = new TreeMap<>(stored);
     updated.values().removeIf(times -> times.stream().allMatch(now.minus(retention)::isAfter));
     volumeId.ifPresent(id -> updated.put(id, listed));
-    if (!updated.equals(stored)) {
-      DurableFiles.writeFile(file, Json.MAPPER.writeValueAsBytes(new Content(updated)));
+    List<Instant> startTimes = updated.values().stream().flatMap(List::stream).toList();
+    boolean volumeMounted =
+        volumeId.map(id -> hasNewestBackup(id, listed, stored)).orElse(stored.isEmpty());
+    if (!volumeMounted) {
+      // The absent volume holds revocations, which do not expire with its backups.
+      stored.forEach(updated::putIfAbsent);
     }
-    return updated.values().stream().flatMap(List::stream).toList();
+    if (!updated.equals(stored)) {
+      Json.writeFile(file, new Content(updated));
+    }
+    return new Listing(startTimes, volumeMounted);
+  }
+
+  private static boolean hasNewestBackup(
+      String volumeId, List<Instant> listed, Map<String, List<Instant>> stored) {
+    Instant newestTime = listed.stream().max(Instant::compareTo).orElse(Instant.MIN);
+    return stored.entrySet().stream()
+        .filter(volume -> !volume.getKey().equals(volumeId))
+        .flatMap(volume -> volume.getValue().stream())
+        .noneMatch(newestTime::isBefore);
   }
 }

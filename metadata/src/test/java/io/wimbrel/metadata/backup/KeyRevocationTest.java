@@ -3,20 +3,17 @@ package io.wimbrel.metadata.backup;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getCreateSubscriberMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getDeleteSubscriberMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
-import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRegisterHostsMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.protobuf.ByteString;
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.security.Secrets;
-import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
@@ -93,7 +90,7 @@ class KeyRevocationTest {
   void secondRestoreOfBackupIssuesOtherIds() throws IOException {
     restoreBackup(true);
     int lostSubscriberId = createSubscriber("lost").getSubscriberId();
-    int lostHostId = registerHost();
+    int lostHostId = nodes.registerHost();
     await()
         .until(() ->
             DurableFiles.listDirectory(directory.resolve("backups/keys")).stream()
@@ -103,7 +100,7 @@ class KeyRevocationTest {
     restoreBackup(false);
 
     assertThat(createSubscriber("third").getSubscriberId()).isGreaterThan(lostSubscriberId);
-    assertThat(registerHost()).isGreaterThan(lostHostId);
+    assertThat(nodes.registerHost()).isGreaterThan(lostHostId);
   }
 
   @Test
@@ -117,20 +114,6 @@ class KeyRevocationTest {
 
   private Subscriber createSubscriber(String name) {
     return nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber(name));
-  }
-
-  private int registerHost() {
-    var hosts = HostList.newBuilder();
-    hosts
-        .addHostsBuilder()
-        .setAddress("127.0.0.1:1")
-        .setIdentity(ByteString.copyFrom(Secrets.generateBytes(16)))
-        .setSecretKey(ByteString.copyFrom(Secrets.generateBytes(32)));
-    return nodes
-        .callCluster(getRegisterHostsMethod(), hosts.build())
-        .getHosts(0)
-        .getStatus()
-        .getHostId();
   }
 
   private Subscriber rotateKey(String name) {

@@ -59,4 +59,42 @@ class KnownBackupsTest {
     Files.delete(directory.getBackupFile(START_TIME));
     assertThat(backups.refreshStartTimes(START_TIME)).isEmpty();
   }
+
+  @Test
+  void absentVolumeIsRequiredBeyondRetentionUntilNewBackup() throws IOException {
+    Files.move(directory.path(), root.resolve("unmounted"));
+    Instant now = START_TIME.plus(RETENTION.multipliedBy(2));
+    directory.createLockFile();
+    backups.refreshStartTimes(now);
+    assertVolumeRequired(now);
+
+    Files.createFile(directory.getBackupFile(now));
+    backups.requireMountedVolume(now);
+  }
+
+  @Test
+  void olderBackupBelowMountPointDoesNotReplaceVolume() throws IOException {
+    Files.move(directory.path(), root.resolve("unmounted"));
+    directory.createLockFile();
+    Files.createFile(directory.getBackupFile(START_TIME.minusSeconds(1)));
+    assertVolumeRequired(START_TIME);
+  }
+
+  @Test
+  void volumeWithoutBackupsIsRequired() throws IOException {
+    Files.delete(directory.getBackupFile(START_TIME));
+    backups.requireMountedVolume(START_TIME);
+    Files.move(directory.path(), root.resolve("unmounted"));
+    assertVolumeRequired(START_TIME);
+  }
+
+  @Test
+  void acceptsCopyOfVolume() throws IOException {
+    Files.setLastModifiedTime(directory.createLockFile(), FileTime.from(START_TIME.plusSeconds(1)));
+    backups.requireMountedVolume(START_TIME);
+  }
+
+  private void assertVolumeRequired(Instant now) {
+    assertThatThrownBy(() -> backups.requireMountedVolume(now)).hasMessageContaining("mount");
+  }
 }

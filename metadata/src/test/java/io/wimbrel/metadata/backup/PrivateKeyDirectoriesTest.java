@@ -5,13 +5,18 @@ import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
+import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataGroups;
+import io.wimbrel.protocol.rpc.NetworkInterceptors;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -19,6 +24,8 @@ import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -130,20 +137,93 @@ class PrivateKeyDirectoriesTest {
   void refusesRevocationWhileVolumeWithBackupsIsUnmounted() throws IOException {
     try (NodeContext context = nodes.openContext(0, nodes.getClient().config())) {
       var keys = new KeyBackup(context, new AlertRegistry());
-      var backups = new KnownBackups(context);
-      BackupDirectory volume = backups.directory();
-      Files.createDirectories(context.dataDirectory());
-      volume.createLockFile();
-      Files.createFile(volume.getBackupFile(Instant.now()));
-      backups.refreshStartTimes(Instant.now());
       Subscriber rotated = Secrets.generateSubscriber("acme");
 
-      Path unmounted = Files.move(volume.path(), directory.resolve("volume"));
+      registerUnmountedVolume(0);
       assertThatThrownBy(() -> keys.recordRevocation(rotated)).hasMessageContaining("mount");
 
-      Files.move(unmounted, volume.path());
+      Files.move(directory.resolve("volume"), Path.of(context.config().backupDirectory()));
       keys.recordRevocation(rotated);
     }
+  }
+
+  @Test
+  void recoveryNeedsVolumesOfSurvivorAndPeers() throws IOException {
+    registerUnmountedVolume(0);
+    assertRecoveryNeedsVolume(0);
+    nodes.startNode(0, getBackupPath(0));
+    assertRecoveryNeedsVolume(1);
+  }
+
+  @Test
+  void createsNoKeyDirectoryBelowMountPoint() throws IOException {
+    registerUnmountedVolume(0);
+    try (NodeContext context = nodes.openContext(0, nodes.getClient().config())) {
+      new KeyBackup(context, new AlertRegistry())
+          .updateFiles(
+              new IssuedRecords(
+                  List.of(Secrets.generateSubscriber("acme")), IssuedRecords.Counters.ZERO));
+
+      assertThat(Path.of(context.config().backupDirectory())).doesNotExist();
+    }
+  }
+
+  @Test
+  void schedulesNoBackupBelowMountPoint() throws IOException {
+    startNodes();
+    nodes.registerHost();
+    // Only the schedule under test uses this data directory and backup_directory.
+    Path dataDirectory = Files.createDirectory(directory.resolve("schedule"));
+    var config = nodes.getClient().config();
+    try (var context =
+            NodeContext.open(
+                Role.METADATA,
+                "schedule",
+                config,
+                config.metadataNodes().getFirst(),
+                dataDirectory,
+                EventSink.DISABLED,
+                NetworkInterceptors.NONE);
+        var view = ClusterView.start(context.metadata())) {
+      var known = new KnownBackups(context);
+      registerUnmountedVolume(known);
+      BackupDirectory mountPoint = known.directory();
+      Files.setLastModifiedTime(mountPoint.createLockFile(), FileTime.from(Instant.EPOCH));
+      var alerts = new AlertRegistry();
+
+      try (var _ = BackupSchedule.start(context, view, alerts)) {
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(() -> !alerts.listAlerts().isEmpty() || !mountPoint.listBackups().isEmpty());
+      }
+
+      assertThat(mountPoint.listBackups()).isEmpty();
+      assertThat(alerts.listAlerts().toString()).contains("mount that volume");
+    }
+  }
+
+  private void assertRecoveryNeedsVolume(int survivorIndex) {
+    try (NodeContext context = nodes.openContext(survivorIndex, nodes.getClient().config())) {
+      var keys = new KeyBackup(context, new AlertRegistry());
+      var issued = new IssuedRecords(List.of(), IssuedRecords.Counters.ZERO);
+      assertThatThrownBy(() -> keys.addLostChanges(issued))
+          .hasMessageContainingAll("node-0", "mount that volume");
+    }
+  }
+
+  private void registerUnmountedVolume(int nodeIndex) throws IOException {
+    try (NodeContext context = nodes.openContext(nodeIndex, nodes.getClient().config())) {
+      Files.createDirectories(context.dataDirectory());
+      registerUnmountedVolume(new KnownBackups(context));
+    }
+  }
+
+  private void registerUnmountedVolume(KnownBackups backups) throws IOException {
+    BackupDirectory volume = backups.directory();
+    volume.createLockFile();
+    Files.createFile(volume.getBackupFile(Instant.now()));
+    backups.refreshStartTimes(Instant.now());
+    Files.move(volume.path(), directory.resolve("volume"));
   }
 
   private Subscriber rotateKey() {

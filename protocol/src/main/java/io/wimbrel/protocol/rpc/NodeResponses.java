@@ -28,7 +28,7 @@ public record NodeResponses<R>(
     Map<Endpoint, R> responses,
     Set<Endpoint> timedOutNodes,
     Set<Endpoint> refusingNodes,
-    Set<Endpoint> failedNodes) {
+    Map<Endpoint, Status> failedNodes) {
   /** Calls the nodes in parallel, and blocks until every call has ended. */
   public static <Q, R> NodeResponses<R> callNodes(
       RpcTransport transport,
@@ -55,7 +55,7 @@ public record NodeResponses<R>(
     }
     var result =
         new NodeResponses<R>(
-            new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
+            new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new LinkedHashMap<>());
     calls.forEach((node, call) -> {
       try {
         result.responses.put(node, Rpcs.await(call));
@@ -66,7 +66,7 @@ public record NodeResponses<R>(
             && !(cause instanceof ConnectTimeoutException)) {
           result.refusingNodes.add(node);
         } else if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
-          result.failedNodes.add(node);
+          result.failedNodes.put(node, e.getStatus());
         }
       }
     });
