@@ -25,9 +25,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The gateway role: serves S3, over TLS unless it is on loopback without s3_certificate_file. */
 public final class GatewayNode implements Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayNode.class);
+
   private final ResourceStack resources = new ResourceStack();
 
   private record RemoteShards(MetadataClient metadata) implements ShardCaller {
@@ -77,23 +81,25 @@ public final class GatewayNode implements Node {
                         lease));
     resources.addResource(
         PeriodicTask.start("epoch-leases", EpochHolds.RENEWAL_INTERVAL, epochHolds::renewLeases));
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    GatewayLimits limits = computeLimits(config.gatewayMemoryMib(), heapBytes);
+    LOGGER.info(
+        "The heap admits {} concurrent requests, and {} per bucket",
+        limits.maxRequests(),
+        limits.maxRequestsPerBucket());
     var store =
         new ObjectStore(
             transfers.getReader(),
             transfers.getWriter(),
             epochHolds,
             config.dataPieces() * config.pieceBytes(),
-            computeMemoryBytes(config.gatewayMemoryMib(), Runtime.getRuntime().maxMemory()),
-            GatewayLimits.DEFAULT.admissionTimeout(),
+            computeMemoryBytes(config.gatewayMemoryMib(), heapBytes),
+            limits.admissionTimeout(),
             ReadRetryPolicy.createDefault(config.dataPieces()));
     var subscribers = new ClusterSubscriberDirectory(view);
     var handler =
         new S3Handler(
-            subscribers,
-            new RemoteShards(context.metadata()),
-            store,
-            GatewayLimits.DEFAULT,
-            context.metrics());
+            subscribers, new RemoteShards(context.metadata()), store, limits, context.metrics());
     Endpoint address = context.listenAddress();
     if (config.s3CertificateFile().isEmpty()) {
       startServer(
@@ -132,9 +138,15 @@ public final class GatewayNode implements Node {
             Duration.ofSeconds(context.config().gatewayDrainS())));
   }
 
-  /** By default half of the heap remains for listings, chunk records and garbage collection. */
+  /** By default half of the heap remains for requests, listings, chunk records and garbage. */
   private static long computeMemoryBytes(int configuredMib, long heapBytes) {
     return configuredMib == 0 ? heapBytes / 2 : (long) configuredMib << 20;
+  }
+
+  /** Listings, chunk records and the cache of ObjectStore add a sixth to its budget. */
+  static GatewayLimits computeLimits(int configuredMib, long heapBytes) {
+    return GatewayLimits.DEFAULT.fitToHeap(
+        heapBytes - computeMemoryBytes(configuredMib, heapBytes) * 7 / 6);
   }
 
   @Override

@@ -14,4 +14,29 @@ public record GatewayLimits(
     int maxRequests, int maxRequestsPerBucket, Duration admissionTimeout, Duration stallTimeout) {
   public static final GatewayLimits DEFAULT =
       new GatewayLimits(4096, 1024, Duration.ofMinutes(10), Duration.ofSeconds(10));
+
+  /** The heap that a gateway needs without requests. */
+  private static final long BASE_HEAP_BYTES = 48 << 20;
+
+  /**
+   * Covers one running, one waiting and one failed request, whose HTTP buffers, TLS buffers and
+   * stacks are outside every budget.
+   */
+  private static final long HEAP_BYTES_PER_SLOT = 256 << 10;
+
+  private static final int MIN_REQUEST_LIMIT = 32;
+
+  /** Lowers the request limits to what fits in unbudgetedHeapBytes, which may be negative. */
+  public GatewayLimits fitToHeap(long unbudgetedHeapBytes) {
+    int requestLimit =
+        Math.clamp(
+            (unbudgetedHeapBytes - BASE_HEAP_BYTES) / HEAP_BYTES_PER_SLOT,
+            MIN_REQUEST_LIMIT,
+            maxRequests);
+    return new GatewayLimits(
+        requestLimit,
+        requestLimit * maxRequestsPerBucket / maxRequests,
+        admissionTimeout,
+        stallTimeout);
+  }
 }

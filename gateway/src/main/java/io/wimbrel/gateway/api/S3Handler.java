@@ -18,6 +18,7 @@ import io.wimbrel.gateway.storage.WriteEpochCache;
 import io.wimbrel.transfer.TransferException;
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpException;
@@ -44,6 +45,9 @@ public final class S3Handler extends Handler.Abstract {
   private final WriteOperations writes;
   private final RequestSlots slots;
 
+  /** Bounds the failed requests that wait for their bodies, which hold buffers but no slot. */
+  private final Semaphore discardPermits;
+
   public S3Handler(
       SubscriberDirectory subscribers,
       ShardCaller shards,
@@ -56,6 +60,7 @@ public final class S3Handler extends Handler.Abstract {
     authenticator = new Authenticator(subscribers);
     authorizer = new BucketAuthorizer(subscribers);
     slots = new RequestSlots(limits);
+    discardPermits = new Semaphore(limits.maxRequests());
     metrics = new GatewayMetrics(registry, slots::getActiveCount, store);
     reads = new ReadOperations(metrics);
     writes = new WriteOperations(authorizer, metrics);
@@ -181,17 +186,22 @@ public final class S3Handler extends Handler.Abstract {
   }
 
   /** Once object bytes are sent, only an aborted connection tells the client of a failure. */
-  private static void reportFailure(
+  private void reportFailure(
       GatewayException failure, String requestId, S3Response response, Callback callback) {
     if (!response.canSendError()) {
       callback.failed(new EofException(failure));
       return;
     }
+    boolean mayDiscardBody = discardPermits.tryAcquire();
     try {
-      response.sendError(failure, requestId);
+      response.sendError(failure, requestId, mayDiscardBody);
       callback.succeeded();
     } catch (IOException e) {
       callback.failed(e);
+    } finally {
+      if (mayDiscardBody) {
+        discardPermits.release();
+      }
     }
   }
 }

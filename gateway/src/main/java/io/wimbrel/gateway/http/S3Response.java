@@ -63,8 +63,13 @@ public final class S3Response {
     return documentStarted || !response.isCommitted();
   }
 
-  /** After a keep-alive the status stays 200, as in S3, whose clients check the body of a copy. */
-  public void sendError(GatewayException failure, String requestId) throws IOException {
+  /**
+   * After a keep-alive the status stays 200, as in S3, whose clients check the body of a copy.
+   *
+   * @param mayDiscardBody whether to wait for the unread part of the request body afterwards
+   */
+  public void sendError(GatewayException failure, String requestId, boolean mayDiscardBody)
+      throws IOException {
     Request request = response.getRequest();
     boolean bodyUnread =
         Request.getContentBytesRead(request) < request.getLength()
@@ -83,7 +88,7 @@ public final class S3Response {
             .addElement("Code", failure.getError().getCode())
             .addElement("Message", failure.getMessage())
             .addElement("RequestId", requestId));
-    if (bodyUnread) {
+    if (bodyUnread && mayDiscardBody) {
       discardBody(Content.Source.asInputStream(request));
     }
   }

@@ -1,0 +1,70 @@
+package io.wimbrel.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wimbrel.gateway.api.GatewayLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The request limits that a gateway derives from its heap. */
+class GatewayHeapTest {
+  /** Measured for a stalled TLS download; see journal/bug-stalled-requests-exhaust-heap.md. */
+  private static final long REQUEST_HEAP_BYTES = 106 << 10;
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 256, 128",
+    "0, 512, 256",
+    "0, 1024, 512",
+    "0, 2048, 1024",
+    "64, 352, 64",
+    "1024, 1792, 1024"
+  })
+  void fitsBudgetsAndAllRunningAndWaitingRequestsInHeap(
+      int configuredMib, long heapMib, long budgetMib) {
+    GatewayLimits limits = GatewayNode.computeLimits(configuredMib, heapMib << 20);
+
+    long requestBytes = 2L * limits.maxRequests() * REQUEST_HEAP_BYTES;
+    long idleBytes = 24 << 20;
+    assertThat(idleBytes + (budgetMib << 20) * 7 / 6 + requestBytes).isLessThan(heapMib << 20);
+    assertThat(limits.maxRequestsPerBucket()).isEqualTo(limits.maxRequests() / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 4096})
+  void keepsDefaultLimitsInLargeHeap(long heapGib) {
+    assertThat(GatewayNode.computeLimits(0, heapGib << 30)).isEqualTo(GatewayLimits.DEFAULT);
+  }
+
+  @Test
+  void admitsRequestsWithoutSpareHeap() {
+    assertThat(GatewayNode.computeLimits(0, 64 << 20).maxRequestsPerBucket()).isEqualTo(8);
+  }
+
+  /** A shutdown waits 45 s for every request that still waits for its body. */
+  @Test
+  void endsFailedUploadsBeyondRequestLimitWithoutTheirBodies() throws IOException {
+    var limits = new GatewayLimits(1, 1, Duration.ofHours(1), Duration.ofHours(1));
+    try (var gateway = new GatewayFixture(640, 64 << 20, null, limits);
+        var firstUpload = sendRejectedUpload(gateway);
+        var _ = sendRejectedUpload(gateway)) {
+      firstUpload.closeOutput();
+
+      assertThat(CompletableFuture.runAsync(gateway.server::close, Thread::startVirtualThread))
+          .succeedsWithin(Duration.ofSeconds(40));
+    }
+  }
+
+  private static RawRequest sendRejectedUpload(GatewayFixture gateway) throws IOException {
+    Map<String, String> headers = Map.of("Content-Length", Long.toString(6L << 30));
+    var upload = new RawRequest(gateway.endpoint, "PUT", GatewayFixture.BUCKET, "key", headers);
+    assertThat(upload.readResponse()).contains("EntityTooLarge");
+    return upload;
+  }
+}
