@@ -32,6 +32,20 @@ Rejected: answering 503 to every overtaken write, which fails ordinary concurren
 
 A request can be delayed before its shard hears of it, for example in a proxy, while its connection stays open. The cluster then receives exactly the messages that it would from a second client that has just sent the request and still waits. Linearizability requires that write to prevail. The signature's time cannot separate the two, because clients' clocks may differ by 15 minutes. The same holds for a write that needs a new ticket, unless live writers are to fail whenever a conditional write overtakes them.
 
+## Attempt to detect disconnections behind proxies
+
+The tester of the clients (a model) found two more triggers of the open case on df94df09, with a paused gateway. Behind nginx 1.22.1 with `proxy_request_buffering off` and a TLS gateway, 14 of 24 abandoned boto3 PUTs reverted the next one. Behind HAProxy 2.6 with `option abortonclose`, 5 of 5 did if a PUT of 100 kB was pipelined behind them.
+
+One run then put a scripted server in the gateway's position. It accepted each connection 2 s after the client had closed, read the body, and tried what a gateway can do before it commits:
+
+| Attempt | nginx, unbuffered, TLS, 250 kB | HAProxy, pipelined |
+| --- | --- | --- |
+| Wait 3 s for the end of the input | Still open | Still open |
+| Send the gateway's three probes, 1 s apart | Still open | Still open |
+| Send `100 Continue`, 1 s apart | Closed after the first | Reset after the second |
+
+Only the last reveals the disconnection, and it is unsafe. nginx takes it for the final response: a client that was still connected got the real response as the body of the 100. For HAProxy, nothing marks the affected requests, so every write would have to wait for round trips to its client. The gateway is therefore unchanged, and the manual names the proxy settings that avoid both cases.
+
 ## Cost
 
 - One more linearizable read per write. It runs beside an upload's transfer, but precedes a deletion's commit.
