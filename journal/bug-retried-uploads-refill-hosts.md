@@ -17,6 +17,8 @@ A wrong guess was that hosts with over 10% free keep their trash and stop the up
 
 An upload fails before it writes if the hosts' records show too few live hosts with space. The same holds if they cannot meet the spread over providers, where each attempt left 20 pieces at the last provider.
 
+That check first broke the warm-up of new processes, whose in-memory hosts reported no free space. `TransferWarmupTest` showed it.
+
 A shard starts a further epoch while others are pending, at most every 20 s. Each keeps its whole grace. Fencing garbage after 10 s was rejected, because a test requires that a write without a lease keeps its 60 s.
 
 ## Cost

@@ -88,6 +88,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
 
   private static HostRecord createHost(int hostId) {
     return HostRecord.newBuilder()
+        .setFreeBytes(Integer.MAX_VALUE)
         .setProvider(Integer.toString(hostId))
         .setStatus(HostStatus.newBuilder().setHostId(hostId).setOnline(true).setBootId(1))
         .build();

@@ -288,7 +288,7 @@ public final class Bucket {
   private long commitFile(FileInfo file, ToLongFunction<RequestHeader> sender) {
     var savedAtMs = new AtomicLong();
     commitWrite(header -> savedAtMs.set(sender.applyAsLong(header)));
-    return Math.max(file.getModifiedAtMs(), savedAtMs.get());
+    return savedAtMs.get() == 0 ? file.getModifiedAtMs() : savedAtMs.get();
   }
 
   private void commitWrite(Consumer<RequestHeader> sender) {

@@ -1,6 +1,5 @@
 package io.wimbrel.metadata.shard;
 
-import com.google.common.primitives.Longs;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.WriteResult;
@@ -79,17 +78,15 @@ final class FileCommands {
   }
 
   /**
-   * Makes info no older than its commit and the version that it replaces. A gateway sets the time
-   * before a commit that may be delayed, and its clock may be behind.
+   * Gives info the time of its commit, but none before the replaced version's. A gateway sets the
+   * time before a commit that may be delayed, and its clock may differ.
    */
   FileInfo advanceModificationTime(FileInfo info, @Nullable FileRow previous) {
     if (context.getFeatureLevel() < FeatureLevels.LEVEL_3) {
       return info;
     }
     long previousMs = previous == null ? 0 : previous.getInfo().getModifiedAtMs();
-    return info.toBuilder()
-        .setModifiedAtMs(Longs.max(info.getModifiedAtMs(), context.proposedAtMs, previousMs))
-        .build();
+    return info.toBuilder().setModifiedAtMs(Math.max(context.proposedAtMs, previousMs)).build();
   }
 
   /** Returns the saved modification time, or 0 if the write was superseded. */

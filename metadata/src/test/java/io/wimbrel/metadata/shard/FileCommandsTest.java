@@ -29,6 +29,7 @@ import io.wimbrel.protocol.v1.UpdateAttributesRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -95,6 +96,7 @@ class FileCommandsTest extends ShardFixture {
   void updatesAttributesOfCurrentVersionOnly() {
     shard.putChunk("a", 1, 2, 3, 4);
     GetFileResponse.Builder expected = shard.getFile("a").toBuilder();
+    shard.time = Instant.ofEpochMilli(7);
     expected.getInfoBuilder().setModifiedAtMs(7).putAttributes("name", "value");
     Runnable update =
         () ->

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Every write carries the modification time 0, as if its commit had been delayed. */
+/** By default a write carries the modification time 0, as if its commit had been delayed. */
 class ModificationTimeTest extends ShardFixture {
   enum Operation {
     PUT,
@@ -31,6 +31,16 @@ class ModificationTimeTest extends ShardFixture {
       assertThat(overwriteFile(operation)).isEqualTo(5000);
       assertThat(shard.getFile("a").getInfo().getModifiedAtMs()).isEqualTo(5000);
     }
+  }
+
+  @Test
+  void ignoresAGatewayClockThatIsAhead() {
+    shard.time = Instant.ofEpochMilli(5000);
+    var file = TestShard.createFile("a");
+    file.getInfoBuilder().setModifiedAtMs(120_000);
+
+    assertThat(shard.tryPutFile(file)).isEmpty();
+    assertThat(shard.getFile("a").getInfo().getModifiedAtMs()).isEqualTo(5000);
   }
 
   @Test
