@@ -6,7 +6,7 @@ Found by the tester of the operator's tools (a model). One `backup_interval_s` a
 
 ## Cause
 
-The schedule wrote its backup before it checked the volume, and any backup satisfied that check. By reading, the check also passed after `trash_retention_s`, with an old backup below the mount point, and before a volume's first backup. The nodes also created `keys` below the mount point, which a restore accepts as the record of revocations.
+The schedule wrote its backup before it checked the volume, and any backup satisfied that check. By reading, the check also passed after `trash_retention_s`, with an old backup below the mount point, and before a volume's first backup. The nodes also created `keys` below the mount point, which a restore accepts as the record of revocations. The tester then showed that on real processes, after an unmount of 3 s.
 
 ## Fix
 
