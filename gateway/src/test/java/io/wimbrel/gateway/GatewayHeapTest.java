@@ -2,8 +2,13 @@ package io.wimbrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import io.wimbrel.gateway.api.GatewayLimits;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The request limits that a gateway derives from its heap. */
 class GatewayHeapTest {
@@ -58,6 +64,29 @@ class GatewayHeapTest {
 
       assertThat(CompletableFuture.runAsync(gateway.server::close, Thread::startVirtualThread))
           .succeedsWithin(Duration.ofSeconds(40));
+    }
+  }
+
+  /** The heap of one slot, 256 KiB, holds about 25 idle TLS connections. */
+  @Test
+  @ExpectedToFail(
+      value = "Connections without a request are not limited",
+      withExceptions = AssertionError.class)
+  void boundsIdleConnectionsByTheHeap() throws IOException {
+    var limits = new GatewayLimits(1, 1, Duration.ofHours(1), Duration.ofHours(1));
+    try (var gateway = new GatewayFixture(640, 64 << 20, null, limits);
+        var selector = Selector.open();
+        var closer = Closer.create()) {
+      var address = new InetSocketAddress(gateway.endpoint.getHost(), gateway.endpoint.getPort());
+      for (int index = 0; index < 200; index++) {
+        closer
+            .register(SocketChannel.open(address))
+            .configureBlocking(false)
+            .register(selector, SelectionKey.OP_READ);
+      }
+      gateway.putObject("key", new byte[1]);
+
+      assertThat(selector.select(2000)).as("closed connections").isPositive();
     }
   }
 
