@@ -18,11 +18,13 @@ Only counting those hosts was rejected, because moves towards them would fail wi
 
 ## Cost
 
-Moves can use a provider's space for uploads, as at 905709d.
+Moves can use a provider's space for uploads and its reserve, as at 905709d.
+
+The original case was rerun once, with 40 uploads after the import. Moves of the new chunks took the old provider to 0% free, which stopped all moves for about 40 s, until collection had freed it. All then finished, and 235 of 235 files survived its death. One upload got a 503 as that provider passed 5%.
 
 ## Why the rest is open
 
-A provider with no free byte still raises the cap. Uploads stop at 5%, so that takes repair which has used the whole reserve of all but nine of its hosts, and at most one other provider with space. Three fixes were compared by reading, and none was built.
+A provider with no free byte still raises the cap. Uploads stop at 5%, so that takes repairs or moves which have used the whole reserve of all but nine of its hosts, and at most one other provider with space. Three fixes were compared by reading, and none was built.
 
 | Option | Assessment |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A recovery without the backup volume revived a revoked key
 
-Status: fixed
+Status: fixed, except for a volume that hangs
 
 Found by the tester of the operator's tools (a model). One node missed a rotation, the other two lost their disks, and all three started before the volume was mounted. `metadata recover` succeeded, and the revoked key read a file. After the remount, the old key replaced the revocation on the volume, because a recovery raises every subscriber's version.
 
@@ -20,4 +20,4 @@ One running node without its volume blocks the recovery of the cluster group, wh
 
 ## Tests
 
-`BackupVolumeIT.recoveryNeedsVolumeThatHoldsRevocation` and `PrivateKeyDirectoriesTest.recoveryNeedsVolumesOfSurvivorAndPeers` failed without the fix. `BackupVolumeIT.continuesAfterVolumeAndMajorityAreLost` follows the documented procedure.
+`BackupVolumeIT.recoveryNeedsVolumeThatHoldsRevocation` and `PrivateKeyDirectoriesTest.recoveryNeedsVolumesOfSurvivorAndPeers` failed without the fix. `BackupVolumeIT.continuesAfterVolumeAndMajorityAreLost` follows the documented procedure. `PrivateKeyDirectoriesTest.recoveryNeedsVolumeThatHangs` is expected to fail; no fix was tried, because a recovery must be able to pass a paused node, which looks the same.

@@ -8,6 +8,7 @@ import io.grpc.util.MutableHandlerRegistry;
 import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.backup.KeyBackup;
+import io.wimbrel.metadata.backup.KnownBackups;
 import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
@@ -136,6 +137,7 @@ public final class MetadataNode implements Node {
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, probeClient), detector, alerts));
     var server =
         context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
+    resources.addResource(new KnownBackups(context).startRefreshes());
     resources.addResource(
         PeriodicTask.start(
             "local-groups",

@@ -166,6 +166,13 @@ public record BackupDirectory(Path path) {
         : Optional.empty();
   }
 
+  /** Throws unless {@link #findVolumeId} still returns volumeId. */
+  void requireVolume(Optional<String> volumeId) throws IOException {
+    if (!volumeId.equals(findVolumeId())) {
+      throw new IOException("the volume of " + path + " changed during its use");
+    }
+  }
+
   private Path getLockFile() {
     return path.resolve("backup.lock");
   }

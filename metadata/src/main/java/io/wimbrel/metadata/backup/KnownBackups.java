@@ -3,7 +3,9 @@ package io.wimbrel.metadata.backup;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.node.PeriodicTask;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The backups in a node's backup_directory, and those on volumes that were mounted there earlier.
@@ -19,6 +22,8 @@ import java.util.TreeMap;
  * @param retention how long after its newest backup an absent volume still counts
  */
 public record KnownBackups(BackupDirectory directory, Path file, Duration retention) {
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(10);
+
   record Content(Map<String, List<Instant>> startTimesByVolume) {}
 
   private record Listing(List<Instant> startTimes, boolean volumeMounted) {}
@@ -28,6 +33,20 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
         new BackupDirectory(Path.of(context.config().backupDirectory())),
         context.dataDirectory().resolve("known-backups.json"),
         Duration.ofSeconds(context.config().trashRetentionS()));
+  }
+
+  /** Every node needs this, because one that has never seen its volume cannot miss it. */
+  public PeriodicTask startRefreshes() {
+    return PeriodicTask.start(
+        "known-backups",
+        REFRESH_INTERVAL,
+        () -> {
+          try {
+            refreshListing(Instant.now());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /**
@@ -50,21 +69,24 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
   private Listing refreshListing(Instant now) throws IOException {
     Optional<String> volumeId = directory.findVolumeId();
     List<Instant> listed = directory.listStartTimes();
-    if (!volumeId.equals(directory.findVolumeId())) {
-      throw new IOException("the volume of " + directory.path() + " changed during its listing");
-    }
-    if (volumeId.isEmpty() && !listed.isEmpty()) {
-      directory.createLockFile();
-      return refreshListing(now);
-    }
+    directory.requireVolume(volumeId);
     Map<String, List<Instant>> stored =
         DurableFiles.exists(file)
             ? Json.readFile(file, Content.class).startTimesByVolume()
             : Map.of();
+    // A copied backup must not replace a known volume, whose revocations it lacks.
+    if (volumeId.isEmpty() && !listed.isEmpty() && stored.isEmpty()) {
+      directory.createLockFile();
+      return refreshListing(now);
+    }
     Map<String, List<Instant>> updated = new TreeMap<>(stored);
     updated.values().removeIf(times -> times.stream().allMatch(now.minus(retention)::isAfter));
     volumeId.ifPresent(id -> updated.put(id, listed));
-    List<Instant> startTimes = updated.values().stream().flatMap(List::stream).toList();
+    List<Instant> startTimes =
+        Stream.concat(
+                updated.values().stream().flatMap(List::stream),
+                volumeId.isEmpty() ? listed.stream() : Stream.empty())
+            .toList();
     boolean volumeMounted =
         volumeId.map(id -> hasNewestBackup(id, listed, stored)).orElse(stored.isEmpty());
     if (!volumeMounted) {

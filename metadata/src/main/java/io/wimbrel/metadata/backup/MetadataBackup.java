@@ -69,9 +69,12 @@ public final class MetadataBackup {
 
   /** The caller has called acquireLock on directory. */
   static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
+    Optional<String> volumeId = directory.findVolumeId();
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
     ClusterVersion version = pollSubscribers(context, Long.MAX_VALUE).getVersion();
+    // The wait for a leader can outlast the mount.
+    directory.requireVolume(volumeId);
     Path partialFile = directory.allocatePartialFile(startTime);
     try (var channel =
         FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {

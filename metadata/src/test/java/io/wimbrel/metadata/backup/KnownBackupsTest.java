@@ -94,6 +94,17 @@ class KnownBackupsTest {
     backups.requireMountedVolume(START_TIME);
   }
 
+  @Test
+  void copiedBackupDoesNotReplaceVolume() throws IOException {
+    Files.move(directory.path(), root.resolve("unmounted"));
+    Instant copyTime = START_TIME.plusSeconds(1);
+    Files.createDirectory(directory.path());
+    Files.createFile(directory.getBackupFile(copyTime));
+
+    assertThat(backups.refreshStartTimes(copyTime)).containsExactlyInAnyOrder(START_TIME, copyTime);
+    assertVolumeRequired(copyTime);
+  }
+
   private void assertVolumeRequired(Instant now) {
     assertThatThrownBy(() -> backups.requireMountedVolume(now)).hasMessageContaining("mount");
   }

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataBackupTest {
   private final List<Integer> exportedGroups = new CopyOnWriteArrayList<>();
   private volatile long deletedVersion = Long.MAX_VALUE;
+  private volatile Runnable pollListener = () -> {};
 
   /** Leads every group, and fails in the middle of its second export. */
   private final class FailingLeader extends RaftServiceGrpc.RaftServiceImplBase {
@@ -69,6 +71,7 @@ class MetadataBackupTest {
   private final class ClusterService extends ClusterServiceGrpc.ClusterServiceImplBase {
     @Override
     public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+      pollListener.run();
       var update = ClusterUpdate.newBuilder();
       update
           .getVersionBuilder()
@@ -102,6 +105,16 @@ class MetadataBackupTest {
     assertThat(listSeedFiles(directory, 0)).containsExactly("export-5");
   }
 
+  @Test
+  void writesNothingIfVolumeIsUnmountedDuringWaitForLeader(@TempDir Path directory) {
+    Path mountPoint = directory.resolve("mount");
+    pollListener = () -> mountPoint.resolve("backup.lock").toFile().delete();
+
+    assertThatThrownBy(() -> restoreNewBackup(directory)).hasMessageContaining("volume");
+
+    assertThat(mountPoint).isEmptyDirectory();
+  }
+
   private static String[] listSeedFiles(Path directory, int groupIndex) {
     return RaftRuntime.getSeedDirectory(directory, groupIndex).toFile().list();
   }
@@ -114,7 +127,8 @@ class MetadataBackupTest {
           .transport()
           .startServer(address, List.of(new FailingLeader(address), new ClusterService()));
 
-      Path backupFile = MetadataBackup.createBackup(client, new BackupDirectory(directory));
+      Path backupFile =
+          MetadataBackup.createBackup(client, new BackupDirectory(directory.resolve("mount")));
       MetadataRestore.restoreBackup(
           backupFile, directory, client.config(), client.credentials().getMasterKey(), true);
     }

@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.backup.v1.KeyBackupServiceGrpc;
+import io.wimbrel.metadata.backup.v1.KeyRecords;
+import io.wimbrel.metadata.backup.v1.KeyRecordsRequest;
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterView;
@@ -34,6 +39,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes that each have their own backup_directory, as with the default configuration. */
 class PrivateKeyDirectoriesTest {
@@ -200,6 +206,40 @@ class PrivateKeyDirectoriesTest {
       assertThat(mountPoint.listBackups()).isEmpty();
       assertThat(alerts.listAlerts().toString()).contains("mount that volume");
     }
+  }
+
+  @Test
+  void nodeWithoutClusterReplicaRecordsItsVolume() throws IOException {
+    new BackupDirectory(getBackupPath(3)).createLockFile();
+    try (var fourNodes =
+        new LocalNodes(
+            Files.createDirectory(directory.resolve("four")), 4, Map.of("metadata_replicas", 3))) {
+      fourNodes.startNode(3, getBackupPath(3));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.exists(fourNodes.getDataDirectory(3).resolve("known-backups.json")));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node whose volume hangs counts as unreachable",
+      withExceptions = AssertionError.class)
+  void recoveryNeedsVolumeThatHangs() {
+    NodeContext client = nodes.getClient();
+    var hangingService =
+        new KeyBackupServiceGrpc.KeyBackupServiceImplBase() {
+          @Override
+          public void readKeyRecords(
+              KeyRecordsRequest request, StreamObserver<KeyRecords> observer) {}
+        };
+    client
+        .transport()
+        .startServer(client.config().metadataNodes().getFirst(), List.of(hangingService));
+
+    assertThatThrownBy(() -> KeyBackup.requireReadableRecords(client))
+        .isInstanceOf(StatusRuntimeException.class);
   }
 
   private void assertRecoveryNeedsVolume(int survivorIndex) {
