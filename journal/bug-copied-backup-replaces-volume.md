@@ -10,7 +10,9 @@ A node created a lock file beside any backup, and the newest backup selects the 
 
 ## Fix
 
-Only a node that knows no volume does so. The copied backup still counts for trash expiry.
+Only a node that knows no volume does so, and only beside `keys`. The copied backup still counts for trash expiry.
+
+The first fix lacked the second condition. Its tester (a model) reran the case, which still failed: the two empty nodes created the lock file on the shared volume. The unit test had had only one node.
 
 ## Cost
 
@@ -18,4 +20,4 @@ Backups that are moved without `backup.lock` need a manual backup before schedul
 
 ## Test
 
-`KnownBackupsTest.copiedBackupDoesNotReplaceVolume` failed without the fix.
+`KnownBackupsTest.copiedBackupDoesNotReplaceVolume` failed without the fix, and its second version with the first fix.

@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * immutable file, and each node has its own counters, so nodes share the directory without a lock.
  */
 final class KeyDirectory {
+  static final String NAME = "keys";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectory.class);
   private static final Pattern FILE_NAME =
       Pattern.compile("((\\d{1,9})-(\\d{1,18}))-(\\d{1,18})\\.key");
@@ -53,7 +55,7 @@ final class KeyDirectory {
 
   /** Refers to the subdirectory keys of parentDirectory, which need not exist. */
   KeyDirectory(Path parentDirectory, byte[] masterKey) {
-    path = parentDirectory.resolve("keys");
+    path = parentDirectory.resolve(NAME);
     this.masterKey = masterKey;
   }
 

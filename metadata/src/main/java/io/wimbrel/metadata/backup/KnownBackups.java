@@ -75,7 +75,10 @@ public record KnownBackups(BackupDirectory directory, Path file, Duration retent
             ? Json.readFile(file, Content.class).startTimesByVolume()
             : Map.of();
     // A copied backup must not replace a known volume, whose revocations it lacks.
-    if (volumeId.isEmpty() && !listed.isEmpty() && stored.isEmpty()) {
+    if (volumeId.isEmpty()
+        && !listed.isEmpty()
+        && stored.isEmpty()
+        && DurableFiles.exists(directory.path().resolve(KeyDirectory.NAME))) {
       directory.createLockFile();
       return refreshListing(now);
     }

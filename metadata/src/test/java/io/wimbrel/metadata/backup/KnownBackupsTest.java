@@ -101,6 +101,8 @@ class KnownBackupsTest {
     Files.createDirectory(directory.path());
     Files.createFile(directory.getBackupFile(copyTime));
 
+    var emptyNode = new KnownBackups(directory, root.resolve("other.json"), RETENTION);
+    assertThat(emptyNode.refreshStartTimes(copyTime)).containsExactly(copyTime);
     assertThat(backups.refreshStartTimes(copyTime)).containsExactlyInAnyOrder(START_TIME, copyTime);
     assertVolumeRequired(copyTime);
   }
