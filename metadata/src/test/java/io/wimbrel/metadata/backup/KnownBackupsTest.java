@@ -13,6 +13,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownBackupsTest {
   private static final Instant START_TIME = Instant.parse("2026-01-01T00:00:00Z");
@@ -105,6 +106,21 @@ class KnownBackupsTest {
     assertThat(emptyNode.refreshStartTimes(copyTime)).containsExactly(copyTime);
     assertThat(backups.refreshStartTimes(copyTime)).containsExactlyInAnyOrder(START_TIME, copyTime);
     assertVolumeRequired(copyTime);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that preserves file times has the volume's id",
+      withExceptions = AssertionError.class)
+  void earlierCopyBelowMountPointDoesNotReplaceVolume() throws IOException {
+    Instant now = START_TIME.plusSeconds(1);
+    Files.createFile(directory.getBackupFile(now));
+    backups.requireMountedVolume(now);
+    Files.move(directory.path(), root.resolve("unmounted"));
+    Files.setLastModifiedTime(directory.createLockFile(), FileTime.from(START_TIME));
+    Files.createFile(directory.getBackupFile(START_TIME));
+
+    assertVolumeRequired(now);
   }
 
   private void assertVolumeRequired(Instant now) {
