@@ -12,7 +12,7 @@ A node created a lock file beside any backup, and the newest backup selects the 
 
 Only a node that knows no volume does so, and only beside `keys`. The copied backup still counts for trash expiry.
 
-The first fix lacked the second condition. Its tester (a model) reran the case, which still failed: the two empty nodes created the lock file on the shared volume. The unit test had had only one node.
+The first fix lacked the second condition. Its tester (a model) reran the case, which still failed: the two empty nodes created the lock file on the shared volume. The unit test had had only one node. With both conditions, its script passed once.
 
 ## Cost
 

@@ -4,10 +4,12 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 
 | Promise | Latest check | Build | Result |
 | --- | --- | --- | --- |
-| Durable uploads, exact and linearizable reads | Client records: 19,000 requests under kills, pauses and partitions; 27,435 contended ones | ba5ce77e; d7cff183 | Held |
+| Durable uploads, exact and linearizable reads | Client records: 131,000 requests under kills, pauses, partitions and upgrades; one more upgrade with faults | df94df09; 8c1553fc | Held |
 | The same | [`scripts/audit`](bug-audit-excuses.md), whole | 23dfd102 | Held |
-| An abandoned write reverts no later one | Tester: 106 direct writes, and proxies | d7cff183 | [Broken behind proxies and pipelined requests](bug-abandoned-write-reverts-later-one.md); partly fixed, with regression tests |
-| Data and backups of 905709d and 0529017 open; rolling upgrade | Tester: three upgrades under load, with kills and snapshots between builds | ba5ce77e | Held |
+| An abandoned write reverts no later one | Tester: about 700 writes over 14 routes | df94df09 | Held directly; [broken behind some proxy settings](bug-abandoned-write-reverts-later-one.md) |
+| Date conditions | Three testers | 8c1553fc | Held; [broken before](bug-last-modified-decreases.md) |
+| The gateway's memory is bounded | Two testers | 8c1553fc | [Held for stalled requests](bug-stalled-requests-exhaust-heap.md); open for idle connections |
+| Data and backups of 905709d and 0529017 open; rolling upgrade | Two testers; their scripts | df94df09; 8c1553fc | Held |
 | No running host is marked offline | `scenarios/collapsed-links.json` | 1571e581 | Held |
 | Self-copies, listings' memory, repeated completions, XML errors | Tester's scripts | 9de10286 | Held |
 | Saved files stay readable | [One-hour soak](bug-soak-reads-fail.md) | ba5ce77e | Held; open [under overload](bug-downloads-wait-under-overload.md) |
@@ -17,14 +19,18 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | ba5ce77e | Held |
 | The worst chunks are repaired despite failing or slow workers | Two testers | ba5ce77e; 348057f4 | Held, except for [slow workers](bug-slow-worker-holds-worst-chunks.md), which are partly fixed |
 | Pieces survive host kills, collection and full disks | Tester | ba5ce77e | Held, except [after read errors](bug-index-rewrite-drops-pieces.md); that script passes since |
-| Repair and moves on nearly full hosts | Two testers | d7cff183; 21568196 | Broken by a fix; [one case is open](bug-full-provider-stops-moves.md) |
+| Repair and moves on nearly full hosts | Tester, and its script | ef032957; c66150b7 | Held; [open for a full provider](bug-full-provider-stops-moves.md) |
+| The checker's guarantees | `nearly-full-hosts`, `trash-pressure`, `provider-outages`, `host-scarcity`, `restart-faults`, `five-replicas` | ef032957 | Held |
+| | `disk-faults`, at load averages of 55 to 100 | ef032957; 8c1553fc | Failed twice: the first emptied node needed over 20 s to rejoin, so the second disk was erased before it voted, and the groups waited for `metadata recover`. No wrong byte. |
 | Progress on slow links | `slow-hosts-4002` and `4005` | Up to 21568196 | [Some runs failed](bug-slow-link-stalls.md) |
-| AWS CLI, rclone, restic; TLS; a full spool disk; a revoked key on a cut-off gateway | Tester | fefca08a | Held |
+| AWS CLI, rclone, restic, on five routes | Tester | df94df09 | Held |
+| TLS; a full spool disk; a revoked key on a cut-off gateway | Tester | fefca08a | Held |
 | `aws-chunked` framing, trailers; stalled clients; readiness | Tester | 8fb6776b | Held |
 | Slow clients, leases during collection, deletion and rotation during a PUT | Tester | 9de10286 | Held |
 | Long keys | Tester | 8fb6776b | Deletion held; [`health` was wrong below depth 32](bug-deep-keys-stop-shard.md); regression test |
 | Audits and quarantine | Tester | fefca08a | Broken for small shards and [by a partitioned node](bug-partitioned-node-quarantines-hosts.md); regression tests |
-| Early expiry keeps what a backup needs | Two testers | ba5ce77e; d7cff183 | [Broken by an outage of the volume](bug-backup-outage-expires-trash.md); that script passes since |
+| Early expiry keeps what a backup needs | Tester: four restores on full hosts | df94df09 | Held |
+| No revoked key returns after an unmount of the backup volume | Three testers | df94df09 to 8c1553fc | Broken in seven ways; [one of them is open](bug-copy-below-mount-point.md) |
 | Provider spread of uploads; `host import` | Tester: 128 PUTs with failing providers | eaddef60 | Held |
 | `metadata recover`, interrupted or with a stale survivor; damaged logs | Tester | fefca08a | Held |
 | Restore on five nodes with pauses and kills; replacement; retirement | Tester | 8fb6776b | Held; [broken before](bug-restore-yields-empty-shard.md) |
@@ -36,4 +42,4 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | `explain`, backups beside a paused node, `gc` without a shard | Tester | 905709d | Broken; regression tests |
 | `safe` with unchecked hosts; import of removed hosts | Tester | f3a5cd16 | Held |
 
-No tester has checked: the change from feature level 2 to 3 with ordered writes; the refusal of a revocation on an unmounted volume; stale trash; hedging, link windows and the shares of slow links; memory bounds; 1,000 machines.
+No tester has checked: hedging, link windows and the shares of slow links; the memory bounds of workers and hosts; clock skew between metadata nodes; a backup volume that hangs; 1,000 machines.

@@ -1,6 +1,8 @@
 package io.wimbrel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import io.wimbrel.gateway.api.GatewayLimits;
@@ -87,6 +89,31 @@ class GatewayHeapTest {
       gateway.putObject("key", new byte[1]);
 
       assertThat(selector.select(2000)).as("closed connections").isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Blocked downloads can hold all of a bucket's slots",
+      withExceptions = AssertionError.class)
+  void admitsUploadBesideBlockedDownloadsOfItsBucket() throws IOException {
+    var limits = new GatewayLimits(32, 2, Duration.ofSeconds(1), Duration.ofHours(1));
+    var readsReleased = new CompletableFuture<Void>();
+    try (var gateway = new GatewayFixture(640, 64 << 20, null, limits)) {
+      gateway.putObject("source", new byte[1]);
+      gateway.chunks.readInterceptor = readsReleased::join;
+      var activeRequests = gateway.metrics.get("wimbrel.gateway.active.requests").gauge();
+      await().atMost(Duration.ofMinutes(1)).until(() -> activeRequests.value() == 0);
+      try (var _ =
+              new RawRequest(gateway.endpoint, "GET", GatewayFixture.BUCKET, "source", Map.of());
+          var _ =
+              new RawRequest(gateway.endpoint, "GET", GatewayFixture.BUCKET, "source", Map.of())) {
+        await().atMost(Duration.ofMinutes(1)).until(() -> activeRequests.value() == 2);
+
+        assertThatNoException().isThrownBy(() -> gateway.putObject("copy", new byte[1]));
+      } finally {
+        readsReleased.complete(null);
+      }
     }
   }
 
