@@ -5,23 +5,23 @@ Testers are models that wrote none of the code. Unless noted, each check ran onc
 | Promise | Latest check | Build | Result |
 | --- | --- | --- | --- |
 | Durable uploads, exact and linearizable reads | Client records: 131,000 requests under kills, pauses, partitions and upgrades; one more upgrade with faults | df94df09; 8c1553fc | Held |
-| The same | [`scripts/audit`](bug-audit-excuses.md), whole | 23dfd102 | Held |
+| The same | [`scripts/audit`](bug-audit-excuses.md), whole | 8c1553fc | Held |
 | An abandoned write reverts no later one | Tester: about 700 writes over 14 routes | df94df09 | Held directly; [broken behind some proxy settings](bug-abandoned-write-reverts-later-one.md) |
 | Date conditions | Three testers | 8c1553fc | Held; [broken before](bug-last-modified-decreases.md) |
 | The gateway's memory is bounded | Two testers | 8c1553fc | [Held for stalled requests](bug-stalled-requests-exhaust-heap.md); open for idle connections |
 | Data and backups of 905709d and 0529017 open; rolling upgrade | Two testers; their scripts | df94df09; 8c1553fc | Held |
 | No running host is marked offline | `scenarios/collapsed-links.json` | 1571e581 | Held |
 | Self-copies, listings' memory, repeated completions, XML errors | Tester's scripts | 9de10286 | Held |
-| Saved files stay readable | [One-hour soak](bug-soak-reads-fail.md) | ba5ce77e | Held; open [under overload](bug-downloads-wait-under-overload.md) |
+| Saved files stay readable | [One-hour soak](bug-soak-reads-fail.md) | c66150b7 | Held; open [under overload](bug-downloads-wait-under-overload.md) |
 | The same, and uploads succeed | `process-faults.json`, at load averages of 60 to 138 | d7cff183 | Broken: 453 unexcused errors; its nodes got 403 CPU seconds, and leaders stepped down 28 times. No wrong byte or lost chunk. |
-| | The same, at about 20 and a higher CPU priority | 21568196 | Held |
+| | The same, at about 20 and 40, and a higher CPU priority | 21568196; 8c1553fc | Held |
 | Reads and repair from exactly 10 pieces | Tester | fefca08a | Held |
-| Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | ba5ce77e | Held |
+| Safe replacement, priority order, queue and read bounds, progress, `safe` | One-hour soak | c66150b7 | Held |
 | The worst chunks are repaired despite failing or slow workers | Two testers | ba5ce77e; 348057f4 | Held, except for [slow workers](bug-slow-worker-holds-worst-chunks.md), which are partly fixed |
 | Pieces survive host kills, collection and full disks | Tester | ba5ce77e | Held, except [after read errors](bug-index-rewrite-drops-pieces.md); that script passes since |
 | Repair and moves on nearly full hosts | Tester, and its script | ef032957; c66150b7 | Held; [open for a full provider](bug-full-provider-stops-moves.md) |
 | The checker's guarantees | `nearly-full-hosts`, `trash-pressure`, `provider-outages`, `host-scarcity`, `restart-faults`, `five-replicas` | ef032957 | Held |
-| | `disk-faults`, at load averages of 55 to 100 | ef032957; 8c1553fc | Failed twice: the first emptied node needed over 20 s to rejoin, so the second disk was erased before it voted, and the groups waited for `metadata recover`. No wrong byte. |
+| | `disk-faults`, at load averages of 40 to 100 | ef032957; 8c1553fc | Failed twice: the first emptied node needed over 20 s to rejoin, so the second disk was erased before it voted, and the groups waited for `metadata recover`. No wrong byte. |
 | Progress on slow links | `slow-hosts-4002` and `4005` | Up to 21568196 | [Some runs failed](bug-slow-link-stalls.md) |
 | AWS CLI, rclone, restic, on five routes | Tester | df94df09 | Held |
 | TLS; a full spool disk; a revoked key on a cut-off gateway | Tester | fefca08a | Held |
