@@ -8,7 +8,7 @@ import java.nio.file.Path;
 /** Runs a node as a build of the previous feature level, until its marker file exists. */
 public final class UpgradableNodeMain {
   /** A constant, because a call would load the class before it is patched. */
-  public static final int NEW_LEVEL = FeatureLevels.LEVEL_3;
+  public static final int NEW_LEVEL = FeatureLevels.LEVEL_4;
 
   private UpgradableNodeMain() {}
 

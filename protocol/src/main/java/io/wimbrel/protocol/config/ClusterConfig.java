@@ -19,6 +19,7 @@ public record ClusterConfig(
     int shardCount,
     int dataPieces,
     int totalPieces,
+    ErasureCodeName erasureCode,
     int minUploadPieces,
     int pieceBytes,
     int repairThreshold,

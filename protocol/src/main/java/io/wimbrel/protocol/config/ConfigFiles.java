@@ -21,6 +21,7 @@ public final class ConfigFiles {
         "shard_count": 3,
         "data_pieces": 10,
         "total_pieces": 30,
+        "erasure_code": "product_matrix",
         "min_upload_pieces": 20,
         "piece_bytes": 786432,
         "repair_threshold": 27,

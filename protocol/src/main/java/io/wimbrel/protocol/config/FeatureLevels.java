@@ -12,11 +12,13 @@ public final class FeatureLevels {
 
   public static final int LEVEL_3 = 3;
 
+  public static final int LEVEL_4 = 4;
+
   private FeatureLevels() {}
 
   /** Returns the highest level of this build, which also supports every lower one. */
   public static int getSupportedLevel() {
-    return LEVEL_3;
+    return LEVEL_4;
   }
 
   /** Throws IllegalArgumentException if this build cannot use subject, which has featureLevel. */

@@ -26,13 +26,16 @@ class ConfigFilesTest {
     ClusterConfig config = readConfig("\uFEFF{\r\n\"metadata_nodes\": [\"a:1\"]\r\n}\r\n");
     assertThat(config.metadataNodes()).containsExactly(new Endpoint("a", 1));
     assertThat(config.repairThreshold()).isEqualTo(27);
+    assertThat(config.erasureCode()).isEqualTo(ErasureCodeName.PRODUCT_MATRIX);
     assertThat(config.credentialsDirectory())
         .isEqualTo(directory.resolve("credentials").toString());
   }
 
   @Test
   void readsWrittenConfig() throws IOException {
-    ClusterConfig expected = readConfig("{\"metadata_nodes\": [\"a:1\"], \"piece_bytes\": 64}");
+    ClusterConfig expected =
+        readConfig("{\"metadata_nodes\": [\"a:1\"], \"erasure_code\": \"reed_solomon\"}");
+    assertThat(expected.erasureCode()).isEqualTo(ErasureCodeName.REED_SOLOMON);
     ConfigFiles.writeConfig(directory.resolve("copy.json"), expected);
     assertThat(ConfigFiles.readConfig(directory.resolve("copy.json"))).isEqualTo(expected);
   }
@@ -45,6 +48,7 @@ class ConfigFilesTest {
         "\"piece_bytes\": \"big\" | piece_bytes must be a 32-bit integer, but was 'big'",
         "\"piece_bytes\": 64.5 | piece_bytes must be a 32-bit integer, but was '64.5'",
         "\"piece_bytes\": null | piece_bytes must not be null",
+        "\"erasure_code\": \"clay\" | erasure_code: expected one of [product_matrix, reed_solomon]",
         "\"piece_size\": 64 | unknown key 'piece_size'",
         "\"backup_directory\": \" /mnt\" | backup_directory must not start or end with white space",
         "\"metadata_nodes\": [] | metadata_nodes"
