@@ -1,9 +1,12 @@
 package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.piece.InventoryEntry;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
 import java.nio.file.Path;
@@ -37,6 +40,13 @@ record MaintenanceContext(
   /** Returns how many whole pieces a job may read from one host at once: about 1 MiB. */
   int getReadBatchSize() {
     return Math.clamp((1 << 20) / config.pieceBytes(), 1, 64);
+  }
+
+  /** Returns whether a host's entry names the chunk of record, and an index of its code. */
+  boolean isPieceOf(ChunkRecord record, InventoryEntry entry) {
+    return record.getChunkId() == entry.chunkId()
+        && SpareIndexes.isValidIndex(
+            record, config.toErasureScheme().getMaxPieces(), entry.pieceIndex());
   }
 
   List<Integer> listOtherShardIds(List<Shard> shards) {

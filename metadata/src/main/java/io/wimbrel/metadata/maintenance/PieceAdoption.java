@@ -113,14 +113,13 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
     ClusterConfig config = pass.context.config();
     HostStatus status = host.getStatus();
     if (chunkIndex < 0
-        || entry.pieceIndex() >= config.toErasureScheme().getMaxPieces()
         || (status.getDraining() && !unavailable)
         || (status.getQuarantined() && !(unavailable && hasAdoptionRule()))) {
       return null;
     }
     ChunkRecord record =
         pass.shard.readChunks(ReadPurpose.RECONCILIATION, new int[] {chunkIndex}).getFirst();
-    if (record == null || record.getChunkId() != entry.chunkId()) {
+    if (record == null || !pass.context.isPieceOf(record, entry)) {
       return null;
     }
     long liveMask = pass.shard.getHostTable().computeLiveMask(record);

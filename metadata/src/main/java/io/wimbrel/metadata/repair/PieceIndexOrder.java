@@ -2,20 +2,24 @@ package io.wimbrel.metadata.repair;
 
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
+import com.google.common.primitives.Ints;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.BegunRepairOrBuilder;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 
 /**
  * Orders the piece indexes that a repair may build. Building an index erases its location, so the
  * indexes whose pieces are most likely to become live again come last.
  *
- * @param maxPieces the exclusive upper bound of indexes
+ * @param maxPieces the exclusive upper bound of the ordinary indexes
  * @param lostSequence a host that has not been live since this event is not expected to return
  */
 public record PieceIndexOrder(
@@ -37,16 +41,35 @@ public record PieceIndexOrder(
   /** Adds preferred_indexes to repair, which has its record and masks. */
   public BegunRepair.Builder addPreferredIndexes(BegunRepair.Builder repair) {
     long keptMask = repair.getLiveMask() & ~repair.getDrainingMask();
-    int[] indexes = PieceMasks.toIndexes(((1L << maxPieces) - 1) & ~keptMask);
-    long[] ranks = new long[maxPieces];
-    for (int pieceIndex : indexes) {
-      ranks[pieceIndex] = computeRank(repair, pieceIndex);
-    }
-    IntArrays.stableSort(indexes, (left, right) -> Long.compare(ranks[left], ranks[right]));
-    for (int pieceIndex : indexes) {
-      repair.addPreferredIndexes(pieceIndex);
+    long spareMask = SpareIndexes.getMask(repair.getRecord());
+    IntToLongFunction ranks = pieceIndex -> computeRank(repair, pieceIndex);
+    for (int pieceIndex : sortIndexes((((1L << maxPieces) - 1) | spareMask) & ~keptMask, ranks)) {
+      // Routine repair builds a spare piece only to overwrite or move one.
+      if (!containsIndex(spareMask, pieceIndex) || ranks.applyAsLong(pieceIndex) <= DRAINING_RANK) {
+        repair.addPreferredIndexes(pieceIndex);
+      }
     }
     return repair;
+  }
+
+  /** Returns the spare indexes that are not live, best first. The vacant ones lead. */
+  public List<Integer> listSpareIndexes(BegunRepairOrBuilder repair) {
+    long usableMask = SpareIndexes.getMask(repair.getRecord()) & ~repair.getLiveMask();
+    long recordedMask = new ChunkLocations(repair.getRecord()).selectPieces(_ -> true);
+    return Ints.asList(
+        Ints.concat(
+            PieceMasks.toIndexes(usableMask & ~recordedMask),
+            sortIndexes(usableMask & recordedMask, pieceIndex -> computeRank(repair, pieceIndex))));
+  }
+
+  private static int[] sortIndexes(long pieceMask, IntToLongFunction rankFunction) {
+    int[] indexes = PieceMasks.toIndexes(pieceMask);
+    long[] ranks = new long[Long.SIZE];
+    for (int pieceIndex : indexes) {
+      ranks[pieceIndex] = rankFunction.applyAsLong(pieceIndex);
+    }
+    IntArrays.stableSort(indexes, (left, right) -> Long.compare(ranks[left], ranks[right]));
+    return indexes;
   }
 
   private long computeRank(BegunRepairOrBuilder repair, int pieceIndex) {

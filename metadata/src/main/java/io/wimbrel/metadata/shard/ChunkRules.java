@@ -3,6 +3,7 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -29,7 +30,7 @@ public final class ChunkRules {
 
   private ChunkRules() {}
 
-  /** Returns the exclusive upper bound of the piece indexes that featureLevel allows. */
+  /** Returns the exclusive upper bound of the ordinary piece indexes that featureLevel allows. */
   public static int computeMaxPieces(int totalPieces, int featureLevel) {
     return featureLevel >= FeatureLevels.LEVEL_2
         ? ErasureScheme.computeMaxPieces(totalPieces)
@@ -71,8 +72,7 @@ public final class ChunkRules {
     for (PieceReplacement replacement : commit.getReplacementsList()) {
       int pieceIndex = replacement.getPiece().getPieceIndex();
       int hostId = replacement.getPiece().getHostId();
-      if (pieceIndex < 0
-          || pieceIndex >= maxPieces
+      if (!SpareIndexes.isValidIndex(record, maxPieces, pieceIndex)
           || new ChunkLocations(record).getHostId(pieceIndex) != replacement.getReplacedHostId()) {
         continue;
       }

@@ -220,10 +220,11 @@ public final class ShardReplica implements Shard {
       repairs.setCompletedHealth(PieceCommands.computeCompletedHealth(stateMachine.getConfig()));
     }
     var command = ShardCommand.newBuilder().setCommitRepairs(repairs);
-    return synchronizeHostsOf(
+    return synchronizeWithWriter(
             commits.stream()
                 .flatMap(commit -> commit.getReplacementsList().stream())
-                .map(PieceReplacement::getPiece))
+                .map(PieceReplacement::getPiece),
+            FeatureLevels.LEVEL_1)
         .thenCompose(_ -> batcher.proposeCommand(command))
         .thenApply(result -> ((CommandResult.Repairs) result).results());
   }
@@ -440,7 +441,13 @@ public final class ShardReplica implements Shard {
 
   private CompletableFuture<WriteResult> replicateWrite(
       ShardCommand.Builder command, Stream<NewChunk> chunks) {
-    return synchronizeHostsOf(chunks.flatMap(chunk -> chunk.getPiecesList().stream()))
+    List<NewChunk> newChunks = chunks.toList();
+    return synchronizeWithWriter(
+            newChunks.stream().flatMap(chunk -> chunk.getPiecesList().stream()),
+            newChunks.stream()
+                .mapToInt(ChunkCodeRules::getRequiredLevel)
+                .max()
+                .orElse(FeatureLevels.LEVEL_1))
         .thenCompose(_ ->
             batcher.proposeCommand(
                 command
@@ -460,11 +467,12 @@ public final class ShardReplica implements Shard {
     return write.thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** The writer's view of the hosts may be ahead of this shard's, so catch up before judging it. */
-  private CompletableFuture<Void> synchronizeHostsOf(Stream<StoredPiece> pieces) {
+  /** The writer's view of the hosts and the feature level may be ahead of this shard's. */
+  private CompletableFuture<Void> synchronizeWithWriter(
+      Stream<StoredPiece> pieces, int requiredLevel) {
     HostStatusTable hosts = getHostTable();
     List<StoredPiece> unmatched = pieces.filter(piece -> !hosts.isConfirmedLive(piece)).toList();
-    if (unmatched.isEmpty()) {
+    if (unmatched.isEmpty() && requiredLevel <= getFeatureLevel()) {
       return CompletableFuture.completedFuture(null);
     }
     if (!log.isLeader()) {

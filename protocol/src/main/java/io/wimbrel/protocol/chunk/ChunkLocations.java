@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
 /**
  * A view of the hosts of a chunk's pieces. Each piece index has at most one host, and each host at
  * most one index. An upload records total_pieces indexes; repairs add more, up to {@link
- * io.wimbrel.codec.ErasureScheme#getMaxPieces}.
+ * io.wimbrel.codec.ErasureScheme#getMaxPieces}, and the {@link SpareIndexes}.
  */
 public record ChunkLocations(ChunkRecordOrBuilder record) {
   /** The host id of an index at which no piece is stored. */

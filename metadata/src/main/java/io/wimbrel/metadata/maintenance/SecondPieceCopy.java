@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Gives an unavailable chunk a piece that it cannot adopt in place, because its record names the
  * host for another live piece. The piece is copied to a host that the record does not name.
  */
-record SparePieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline) {
-  private static final Logger LOG = LoggerFactory.getLogger(SparePieceCopy.class);
+record SecondPieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline) {
+  private static final Logger LOG = LoggerFactory.getLogger(SecondPieceCopy.class);
 
   /** Bounds how long a stalling target uses the time of the source. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
@@ -33,7 +33,7 @@ record SparePieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline
    * Returns whether a copy was committed. After a failure, the next search draws another target.
    */
   boolean copyPiece(InventoryEntry entry) {
-    PieceLocation source = findSparePiece(entry);
+    PieceLocation source = findSecondPiece(entry);
     HostRecord target = source == null ? null : drawTarget(source.record());
     if (source == null || target == null) {
       return false;
@@ -63,7 +63,7 @@ record SparePieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline
                       HostClient.WriteMode.CACHED,
                       WRITE_TIMEOUT));
     } catch (HostException e) {
-      LOG.debug("Host {} took no spare piece: {}", target.getStatus().getHostId(), e.getMessage());
+      LOG.debug("Host {} took no copied piece: {}", target.getStatus().getHostId(), e.getMessage());
       return false;
     }
     RepairCommit commit =
@@ -72,20 +72,19 @@ record SparePieceCopy(InventoryPass pass, HostRecord host, HostDeadline deadline
         > 0;
   }
 
-  private @Nullable PieceLocation findSparePiece(InventoryEntry entry) {
+  private @Nullable PieceLocation findSecondPiece(InventoryEntry entry) {
     int[] chunkIndexes = {pass.adoptableChunks.findChunkIndex(entry.chunkId())};
     ClusterConfig config = pass.context.config();
     for (PieceLocation held :
         PieceLocation.readHostPieces(pass.shard, ReadPurpose.RECONCILIATION, host, chunkIndexes)) {
       ChunkRecord record = held.record();
-      var spare =
+      var second =
           new PieceLocation(pass.shard, held.chunkIndex(), record, entry.pieceIndex(), host);
-      if (record.getChunkId() == entry.chunkId()
-          && entry.pieceIndex() < config.toErasureScheme().getMaxPieces()
+      if (pass.context.isPieceOf(record, entry)
           && held.isLive()
-          && !spare.isLive()
+          && !second.isLive()
           && pass.shard.getHostTable().computeHealth(record) < config.dataPieces()) {
-        return spare;
+        return second;
       }
     }
     return null;

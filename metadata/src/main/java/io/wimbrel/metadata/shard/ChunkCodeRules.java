@@ -1,0 +1,68 @@
+package io.wimbrel.metadata.shard;
+
+import static io.wimbrel.metadata.shard.RejectedRequestException.requireRange;
+
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.v1.ChunkCode;
+import io.wimbrel.protocol.v1.NewChunk;
+
+/** Validates the code and the key material of a new chunk. */
+final class ChunkCodeRules {
+  private static final int MAX_SALT_BYTES = 64;
+  private static final int WRAPPED_KEY_BYTES = 40;
+  private static final int PRODUCT_MATRIX_DATA_PIECES = 10;
+  private static final int PRODUCT_MATRIX_TOTAL_PIECES = 30;
+
+  private ChunkCodeRules() {}
+
+  /** Returns the feature level from which a shard stores chunk. */
+  static int getRequiredLevel(NewChunk chunk) {
+    return chunk.getCode() == ChunkCode.CHUNK_CODE_REED_SOLOMON
+        ? FeatureLevels.LEVEL_1
+        : FeatureLevels.LEVEL_4;
+  }
+
+  /** Rejects the request unless the shard can store chunk, and workers can then repair it. */
+  static void requireValidCode(NewChunk chunk, ApplyContext context) {
+    switch (chunk.getCode()) {
+      case CHUNK_CODE_REED_SOLOMON -> {
+        requireRange("salt length", chunk.getSalt().size(), 0, MAX_SALT_BYTES);
+        requireRange("wrapped_key length", chunk.getWrappedKey().size(), 0, 0);
+        requireRange("key_version", chunk.getKeyVersion(), 0, 0);
+      }
+      case CHUNK_CODE_PRODUCT_MATRIX -> {
+        requireRange("salt length", chunk.getSalt().size(), 0, 0);
+        requireRange(
+            "wrapped_key length",
+            chunk.getWrappedKey().size(),
+            WRAPPED_KEY_BYTES,
+            WRAPPED_KEY_BYTES);
+        requireProductMatrixScheme(
+            context.counters.getDataPieces(), context.counters.getTotalPieces());
+      }
+      case UNRECOGNIZED ->
+          throw new RejectedRequestException(
+              "InvalidArgument", "chunk code %d is unknown", chunk.getCodeValue());
+    }
+    if (context.getFeatureLevel() < getRequiredLevel(chunk)) {
+      throw new RejectedRequestException(
+          "ServiceUnavailable",
+          "%s needs feature level %d, but the shard has level %d",
+          chunk.getCode(),
+          getRequiredLevel(chunk),
+          context.getFeatureLevel());
+    }
+  }
+
+  private static void requireProductMatrixScheme(int dataPieces, int totalPieces) {
+    if (dataPieces != PRODUCT_MATRIX_DATA_PIECES || totalPieces != PRODUCT_MATRIX_TOTAL_PIECES) {
+      throw new RejectedRequestException(
+          "InvalidArgument",
+          "the product-matrix code needs %d of %d pieces, but the shard has %d of %d",
+          PRODUCT_MATRIX_DATA_PIECES,
+          PRODUCT_MATRIX_TOTAL_PIECES,
+          dataPieces,
+          totalPieces);
+    }
+  }
+}
