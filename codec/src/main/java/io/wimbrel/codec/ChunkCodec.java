@@ -1,139 +1,49 @@
 package io.wimbrel.codec;
 
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.zip.CRC32C;
-import javax.crypto.SecretKey;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes and rebuilds the pieces of one chunk. Piece arrays are indexed by piece index, and hold
- * open pieces as {@link PieceFormat} defines them unless stated otherwise.
+ * Encodes, authenticates and decodes the pieces of one chunk. Arrays of pieces are indexed by piece
+ * index, and their buffers come from {@link PieceBuffers}. Thread-safe.
  */
-public final class ChunkCodec {
-  private final ErasureScheme scheme;
-  private final ReedSolomon code;
-  private final long chunkId;
-  private final int chunkLength;
-  private final PieceFormat format;
-  private final PieceCipher cipher;
+public interface ChunkCodec {
+  ErasureCode getCode();
 
-  ChunkCodec(ErasureScheme scheme, ReedSolomon code, SecretKey key, long chunkId, int chunkLength) {
-    this.scheme = scheme;
-    this.code = code;
-    this.chunkId = chunkId;
-    this.chunkLength = chunkLength;
-    format = PieceFormat.forChunk(scheme, chunkLength);
-    cipher = new PieceCipher(key, chunkId, chunkLength, format);
+  PieceLayout getLayout();
+
+  /** Returns at least the sealed pieces in pieceMask. The chunk is a prefix of plaintext. */
+  byte[][] encodePieces(byte[] plaintext, long pieceMask);
+
+  /**
+   * Returns the buffer for {@link ReceivedFrames#addRun}, or null unless sealedBytes are exactly
+   * the authentic frames of run. It takes ownership of sealedBytes.
+   */
+  byte @Nullable [] openFrames(FrameRun run, byte[] sealedBytes);
+
+  /**
+   * Returns whether sealedPiece is exactly the authentic piece. It takes ownership of sealedPiece.
+   */
+  default boolean isAuthenticPiece(int pieceIndex, byte[] sealedPiece) {
+    return openFrames(getLayout().getWholeRun(pieceIndex), sealedPiece) != null;
   }
 
-  public PieceFormat getFormat() {
-    return format;
-  }
-
-  public PieceCipher getCipher() {
-    return cipher;
-  }
-
-  /** Returns all pieces of the chunk, which is the first chunkLength bytes of plaintext. */
-  public byte[][] encodePieces(byte[] plaintext) {
-    int payloadBytes = format.payloadBytes();
-    int payloadOffset = format.getPayloadOffset();
-    byte[][] pieces = new byte[scheme.totalPieces()][];
-    allocatePieces(pieces, scheme.getAllPiecesMask());
-    for (int index = 0; index < scheme.dataPieces(); index++) {
-      int start = Math.min(index * payloadBytes, chunkLength);
-      int byteCount = Math.min(payloadBytes, chunkLength - start);
-      System.arraycopy(plaintext, start, pieces[index], payloadOffset, byteCount);
-      Arrays.fill(pieces[index], payloadOffset + byteCount, payloadOffset + payloadBytes, (byte) 0);
-    }
-    long dataMask = scheme.getDataPiecesMask();
-    code.computePieces(
-        pieces, dataMask, scheme.getAllPiecesMask() & ~dataMask, payloadOffset, payloadBytes);
-    ByteBuffer checksums = ByteBuffer.allocate(format.checksumTableBytes());
-    for (byte[] piece : pieces) {
-      checksums.putInt(computeChecksum(piece));
-    }
-    for (byte[] piece : pieces) {
-      checksums.get(0, piece, format.getContentOffset(), format.checksumTableBytes());
-    }
-    return pieces;
+  /** Returns an opener for a whole piece, if opening it while it arrives saves a copy, or null. */
+  default @Nullable PieceOpener createOpener(int pieceIndex) {
+    return null;
   }
 
   /**
-   * Computes the pieces in targetMask from the data_pieces pieces in sourceMask, and verifies them
-   * against the upload-time checksums. A target that is also a source is only verified.
+   * Writes the plaintext from start to before end to the beginning of output.
+   *
+   * @param plan from {@link ErasureCode#planRead} for that range; frames has all its runs
    */
-  public void rebuildPieces(byte[][] pieces, long sourceMask, long targetMask)
-      throws ChecksumMismatchException {
-    computePieces(pieces, sourceMask, targetMask & ~sourceMask);
-    verifyChecksums(pieces, targetMask & scheme.getAllPiecesMask());
-    long unverifiedMask = targetMask & ~scheme.getAllPiecesMask();
-    while (unverifiedMask != 0) {
-      long basisMask = PieceMasks.addLowestIndexes(0, unverifiedMask, scheme.dataPieces());
-      verifyBasis(pieces, PieceMasks.addLowestIndexes(basisMask, sourceMask, scheme.dataPieces()));
-      unverifiedMask &= ~basisMask;
-    }
-  }
-
-  /** Compares the pieces in pieceMask, all below total_pieces, with their upload-time checksums. */
-  public void verifyChecksums(byte[][] pieces, long pieceMask) throws ChecksumMismatchException {
-    for (int index : PieceMasks.toIndexes(pieceMask)) {
-      int entryOffset = Objects.checkIndex(index, scheme.totalPieces()) * Integer.BYTES;
-      int expected = ByteBuffer.wrap(pieces[index]).getInt(format.getContentOffset() + entryOffset);
-      int actual = computeChecksum(pieces[index]);
-      if (actual != expected) {
-        throw new ChecksumMismatchException(chunkId, index, expected, actual);
-      }
-    }
-  }
+  void decodeRange(ReceivedFrames frames, DownloadPlan plan, int start, int end, byte[] output)
+      throws ChecksumMismatchException;
 
   /**
-   * Verifies the data_pieces pieces in basisMask, of which some have no upload-time checksum. It
-   * converts them to data_pieces pieces that have one. The conversion is a bijection, so any error
-   * in the basis, in any number of its pieces, changes a piece whose checksum is compared.
+   * Returns the plan's targets, checked against values from the upload and then sealed.
+   *
+   * @param plan from {@link ErasureCode#planRepair}; frames has all its runs
    */
-  private void verifyBasis(byte[][] pieces, long basisMask) throws ChecksumMismatchException {
-    long uploadMask = scheme.getAllPiecesMask();
-    long checkedMask =
-        PieceMasks.addLowestIndexes(basisMask & uploadMask, uploadMask, scheme.dataPieces());
-    byte[][] converted = pieces.clone();
-    computePieces(converted, basisMask, checkedMask & ~basisMask);
-    verifyChecksums(converted, checkedMask);
-    for (int index : PieceMasks.toIndexes(checkedMask & ~basisMask)) {
-      PieceBuffers.releaseBuffer(converted[index]);
-    }
-  }
-
-  /** Adds the pieces in targetMask, each with the checksum table of the first source. */
-  private void computePieces(byte[][] pieces, long sourceMask, long targetMask) {
-    allocatePieces(pieces, targetMask);
-    code.computePieces(
-        pieces, sourceMask, targetMask, format.getPayloadOffset(), format.payloadBytes());
-    byte[] source = pieces[Long.numberOfTrailingZeros(sourceMask)];
-    int tableOffset = format.getContentOffset();
-    for (int index : PieceMasks.toIndexes(targetMask)) {
-      System.arraycopy(
-          source, tableOffset, pieces[index], tableOffset, format.checksumTableBytes());
-    }
-  }
-
-  /** Seals the pieces in pieceMask, in place. */
-  public void sealPieces(byte[][] pieces, long pieceMask) {
-    for (int index : PieceMasks.toIndexes(pieceMask)) {
-      cipher.sealPiece(index, pieces[index]);
-    }
-  }
-
-  private void allocatePieces(byte[][] pieces, long pieceMask) {
-    for (int index : PieceMasks.toIndexes(pieceMask)) {
-      pieces[index] = PieceBuffers.acquireBuffer(format.getSealedBytes());
-    }
-  }
-
-  private int computeChecksum(byte[] piece) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(piece, format.getPayloadOffset(), format.payloadBytes());
-    return (int) checksum.getValue();
-  }
+  byte[][] rebuildPieces(ReceivedFrames frames, DownloadPlan plan) throws ChecksumMismatchException;
 }

@@ -36,10 +36,11 @@ public final class ChunkCodecFactory {
     }
   }
 
-  public ChunkCodec createCodec(long chunkId, byte[] salt, int chunkLength) {
+  public ReedSolomonCodec createCodec(long chunkId, byte[] salt, int chunkLength) {
     try {
       byte[] key = ((Mac) macPrototype.clone()).doFinal(salt);
-      return new ChunkCodec(scheme, code, new SecretKeySpec(key, "AES"), chunkId, chunkLength);
+      return new ReedSolomonCodec(
+          scheme, code, new SecretKeySpec(key, "AES"), chunkId, chunkLength);
     } catch (CloneNotSupportedException e) {
       throw new IllegalStateException(MAC_ALGORITHM + " of this JDK is not cloneable", e);
     }

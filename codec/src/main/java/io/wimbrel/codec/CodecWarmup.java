@@ -42,7 +42,7 @@ public final class CodecWarmup {
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (int pieceBytes : PIECE_LENGTHS) {
         byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
-        ChunkCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
+        ReedSolomonCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
         byte[] piece = codec.encodePieces(plaintext)[0];
         codec.getCipher().sealPiece(0, piece);
         if (codec.getCipher().openPiece(0, piece) == null) {

@@ -42,6 +42,16 @@ public final class PieceBuffers {
     }
   }
 
+  /** Removes the buffers of pieceMask from pieces, and offers them for reuse. */
+  public static void releasePieces(byte[][] pieces, long pieceMask) {
+    for (int index = 0; index < pieces.length; index++) {
+      if (pieces[index] != null && PieceMasks.containsIndex(pieceMask, index)) {
+        releaseBuffer(pieces[index]);
+        pieces[index] = null;
+      }
+    }
+  }
+
   private static synchronized byte @Nullable [] takeFreeBuffer(int length) {
     if (FREE_BUFFERS.containsKey(length)) {
       return removeBuffer(length);

@@ -60,53 +60,31 @@ public final class PieceCipher {
    * sealedPiece.
    */
   public byte @Nullable [] openPiece(int pieceIndex, byte[] sealedPiece) {
-    if (format.getFrameCount() > 1) {
-      byte[] piece = createOpener(pieceIndex).finishPiece(sealedPiece);
-      PieceBuffers.releaseBuffer(sealedPiece);
-      return piece;
-    }
-    // For a small piece a copy costs less than a second buffer.
-    byte[] content = FRAME_BUFFERS.get();
-    if (sealedPiece.length != format.getSealedBytes()
-        || !format.matchesPrefix(sealedPiece)
-        || !decryptFrame(pieceIndex, 0, sealedPiece, format.getFrameStart(0), content, 0)) {
-      return null;
-    }
-    System.arraycopy(
-        content, 0, sealedPiece, format.getContentOffset(), format.getFrameContentBytes(0));
-    return sealedPiece;
+    return openFrames(format.getWholeRun(pieceIndex), sealedPiece);
   }
 
   public PieceOpener createOpener(int pieceIndex) {
     return new PieceOpener(this, format, pieceIndex);
   }
 
-  /**
-   * Moves the payload bytes from payloadStart to payloadEnd, exclusive, to the start of frames.
-   * Returns false, and leaves the buffer undefined, when a frame fails authentication.
-   *
-   * @param frames exactly the sealed frames that hold those bytes
-   */
-  public boolean openFrames(int pieceIndex, byte[] frames, int payloadStart, int payloadEnd) {
-    int firstFrame = format.getFrameIndex(payloadStart);
-    int lastFrame = format.getFrameIndex(payloadEnd - 1);
-    int sealedStart = format.getFrameStart(firstFrame);
-    if (frames.length != format.getFrameEnd(lastFrame) - sealedStart) {
-      return false;
+  /** Opens the frames of run in place. Returns sealedBytes, or null if authentication fails. */
+  byte @Nullable [] openFrames(FrameRun run, byte[] sealedBytes) {
+    if (sealedBytes.length != format.getRunBytes(run)
+        || (run.firstFrame() == 0 && !format.matchesPrefix(sealedBytes))) {
+      return null;
     }
     byte[] content = FRAME_BUFFERS.get();
-    for (int frame = firstFrame; frame <= lastFrame; frame++) {
-      if (!decryptFrame(
-          pieceIndex, frame, frames, format.getFrameStart(frame) - sealedStart, content, 0)) {
-        return false;
+    int contentOffset = sealedBytes.length;
+    // Content moves toward the end, so it overwrites only frames that are already open.
+    for (int frame = run.endFrame() - 1; frame >= run.firstFrame(); frame--) {
+      int start = format.getFrameStart(frame) - format.getFrameOffset(run.firstFrame());
+      if (!decryptFrame(run.pieceIndex(), frame, sealedBytes, start, content, 0)) {
+        return null;
       }
-      int framePayloadStart = frame * FRAME_CONTENT_BYTES - format.checksumTableBytes();
-      int start = Math.max(payloadStart, framePayloadStart);
-      int end = Math.min(payloadEnd, framePayloadStart + FRAME_CONTENT_BYTES);
-      System.arraycopy(
-          content, start - framePayloadStart, frames, start - payloadStart, end - start);
+      contentOffset -= format.getFrameContentBytes(frame);
+      System.arraycopy(content, 0, sealedBytes, contentOffset, format.getFrameContentBytes(frame));
     }
-    return true;
+    return sealedBytes;
   }
 
   boolean decryptFrame(

@@ -1,18 +1,21 @@
 package io.wimbrel.codec;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The byte layout of one chunk's sealed pieces; see docs/formats/piece.md.
+ * The byte layout of a Reed-Solomon chunk's sealed pieces; see docs/formats/piece.md.
  *
  * <p>A piece's content is the checksum table followed by its payload. The content is split into
- * frames, each stored as nonce, ciphertext and tag. An open piece occupies a buffer of the sealed
- * length and holds its content at the end, so that sealing and opening need no second buffer.
+ * frames, each stored as nonce, ciphertext and tag. An open piece or run occupies a buffer of the
+ * sealed length and holds its content at the end, so that sealing and opening need no second
+ * buffer.
  *
  * @param payloadBytes the length of a piece before sealing
  * @param checksumTableBytes four bytes for each piece of the chunk
  */
-public record PieceFormat(int payloadBytes, int checksumTableBytes) {
+public record PieceFormat(int payloadBytes, int checksumTableBytes) implements PieceLayout {
   static final byte VERSION = 1;
   static final int PREFIX_BYTES = 1 + Integer.BYTES;
   static final int NONCE_BYTES = 12;
@@ -28,6 +31,7 @@ public record PieceFormat(int payloadBytes, int checksumTableBytes) {
         Math.ceilDiv(chunkLength, scheme.dataPieces()), scheme.totalPieces() * Integer.BYTES);
   }
 
+  @Override
   public int getSealedBytes() {
     return PREFIX_BYTES + getFrameCount() * FRAME_OVERHEAD_BYTES + getContentBytes();
   }
@@ -42,11 +46,34 @@ public record PieceFormat(int payloadBytes, int checksumTableBytes) {
     return (checksumTableBytes + payloadPosition) / FRAME_CONTENT_BYTES;
   }
 
+  @Override
   public int getFrameCount() {
     return Math.ceilDiv(getContentBytes(), FRAME_CONTENT_BYTES);
   }
 
-  /** Returns the offset of a frame in the sealed piece. */
+  /** The first frame includes the prefix. */
+  @Override
+  public int getFrameOffset(int frameIndex) {
+    return frameIndex == 0 ? 0 : getFrameEnd(frameIndex - 1);
+  }
+
+  @Override
+  public List<FrameRun> locatePlaintext(int start, int end) {
+    List<FrameRun> runs = new ArrayList<>();
+    for (int index = start / payloadBytes; index * payloadBytes < end; index++) {
+      int payloadStart = Math.max(0, start - index * payloadBytes);
+      int payloadEnd = Math.min(payloadBytes, end - index * payloadBytes);
+      runs.add(new FrameRun(index, getFrameIndex(payloadStart), getFrameIndex(payloadEnd - 1) + 1));
+    }
+    return runs;
+  }
+
+  /** Returns the position in the piece's content at which a frame, or the one after all, begins. */
+  int getContentPosition(int frameIndex) {
+    return Math.min(getContentBytes(), frameIndex * FRAME_CONTENT_BYTES);
+  }
+
+  /** Returns the offset of a frame's nonce in the sealed piece. */
   public int getFrameStart(int frameIndex) {
     return PREFIX_BYTES + frameIndex * (FRAME_CONTENT_BYTES + FRAME_OVERHEAD_BYTES);
   }

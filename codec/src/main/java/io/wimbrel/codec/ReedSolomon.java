@@ -1,11 +1,13 @@
 package io.wimbrel.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A systematic Reed-Solomon code. Piece i holds the values at i of the polynomials of degree below
  * data_pieces that pass through the data pieces, so encoding and decoding are the same Lagrange
  * interpolation and no matrix is inverted.
  */
-public final class ReedSolomon {
+public final class ReedSolomon implements ErasureCode {
   private final ErasureScheme scheme;
   private final CodingKernel kernel;
 
@@ -21,6 +23,38 @@ public final class ReedSolomon {
   /** Returns the reference implementation, for verification. */
   public static ReedSolomon createScalar(ErasureScheme scheme) {
     return new ReedSolomon(scheme, new ScalarKernel());
+  }
+
+  @Override
+  public int getMaxPieces() {
+    return scheme.getMaxPieces();
+  }
+
+  @Override
+  public long getSpareMask() {
+    return 0;
+  }
+
+  @Override
+  public PieceLayout createLayout(int chunkLength) {
+    return PieceFormat.forChunk(scheme, chunkLength);
+  }
+
+  @Override
+  public @Nullable DownloadPlan planRead(
+      PieceLayout layout, int start, int end, long availableMask, SourceCosts costs) {
+    return new PlanSelector(layout, availableMask, costs)
+        .offerRead(layout.locatePlaintext(start, end), scheme.dataPieces())
+        .getBestPlan();
+  }
+
+  /** Only the pieces of an upload have a checksum against which a copy can be checked. */
+  @Override
+  public @Nullable DownloadPlan planRepair(
+      PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
+    return new PlanSelector(layout, availableMask, costs)
+        .offerRepair(goal.targetMask(), scheme.getAllPiecesMask(), scheme.dataPieces())
+        .getBestPlan();
   }
 
   /**

@@ -25,7 +25,7 @@ class AddedPiecesTest {
   void decodesFromAnyPiecesAfterSealingAndOpening(int dataPieces, int totalPieces)
       throws Exception {
     var scheme = new ErasureScheme(dataPieces, totalPieces);
-    ChunkCodec codec = createCodec(scheme, VectorKernels.PREFERRED);
+    ReedSolomonCodec codec = createCodec(scheme, VectorKernels.PREFERRED);
     byte[][] sealed = encodePieces(scheme, codec);
     byte[][] expected = new byte[dataPieces][];
     Arrays.setAll(expected, index -> getContent(codec, sealed[index]));
@@ -51,7 +51,7 @@ class AddedPiecesTest {
 
   @Test
   void detectsDamageInAnySource() throws Exception {
-    ChunkCodec codec = createCodec(SCHEME, VectorKernels.PREFERRED);
+    ReedSolomonCodec codec = createCodec(SCHEME, VectorKernels.PREFERRED);
     long sourceMask = 0b11L << 30 | 0xFF;
     for (int damagedIndex : PieceMasks.toIndexes(sourceMask)) {
       byte[][] pieces = encodePieces(SCHEME, codec);
@@ -69,7 +69,7 @@ class AddedPiecesTest {
   void detectsEveryPairOfKernelErrorsAtOnePosition() {
     for (int error = 0; error < 256; error++) {
       byte secondError = (byte) error;
-      ChunkCodec codec =
+      ReedSolomonCodec codec =
           createCodecWithOneFault(outputs -> {
             flipLastBit(outputs[0]);
             outputs[1][outputs[1].length - 1] ^= secondError;
@@ -80,7 +80,7 @@ class AddedPiecesTest {
     }
   }
 
-  private static ChunkCodec createCodecWithOneFault(Consumer<byte[][]> fault) {
+  private static ReedSolomonCodec createCodecWithOneFault(Consumer<byte[][]> fault) {
     var injected = new AtomicBoolean();
     return createCodec(
         SCHEME,
@@ -92,19 +92,19 @@ class AddedPiecesTest {
         });
   }
 
-  private static ChunkCodec createCodec(ErasureScheme scheme, CodingKernel kernel) {
+  private static ReedSolomonCodec createCodec(ErasureScheme scheme, CodingKernel kernel) {
     var key = new SecretKeySpec(new byte[32], "AES");
-    return new ChunkCodec(scheme, new ReedSolomon(scheme, kernel), key, 42, CHUNK_LENGTH);
+    return new ReedSolomonCodec(scheme, new ReedSolomon(scheme, kernel), key, 42, CHUNK_LENGTH);
   }
 
-  private byte[][] encodePieces(ErasureScheme scheme, ChunkCodec codec) {
+  private byte[][] encodePieces(ErasureScheme scheme, ReedSolomonCodec codec) {
     byte[] plaintext = new byte[CHUNK_LENGTH];
     random.nextBytes(plaintext);
     return Arrays.copyOf(codec.encodePieces(plaintext), scheme.getMaxPieces());
   }
 
-  private static byte[] getContent(ChunkCodec codec, byte[] piece) {
-    return Arrays.copyOfRange(piece, codec.getFormat().getContentOffset(), piece.length);
+  private static byte[] getContent(ReedSolomonCodec codec, byte[] piece) {
+    return Arrays.copyOfRange(piece, codec.getLayout().getContentOffset(), piece.length);
   }
 
   private static void flipLastBit(byte[] piece) {

@@ -29,23 +29,26 @@ class ChunkCodecTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 128, 65_519, 65_520, 65_521, 131_056, 300_001})
-  void opensWholePiecesAndRanges(int payloadBytes) {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 2 * payloadBytes);
-    PieceFormat format = codec.getFormat();
+  void opensWholePiecesAndRanges(int payloadBytes) throws ChecksumMismatchException {
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 2 * payloadBytes);
+    PieceFormat format = codec.getLayout();
     byte[] plaintext = createPlaintext(2 * payloadBytes);
     byte[] piece = sealFirstPiece(codec, plaintext);
     Random random = new Random(payloadBytes);
     for (int iteration = 0; iteration < 20; iteration++) {
       int start = random.nextInt(payloadBytes);
       int end = iteration == 0 ? payloadBytes : random.nextInt(start, payloadBytes) + 1;
-      byte[] frames =
+      FrameRun run = format.locatePlaintext(start, end).getFirst();
+      byte[] sealedFrames =
           Arrays.copyOfRange(
               piece,
-              format.getFrameStart(format.getFrameIndex(start)),
-              format.getFrameEnd(format.getFrameIndex(end - 1)));
-      assertThat(codec.getCipher().openFrames(0, frames, start, end)).isTrue();
-      assertThat(Arrays.copyOf(frames, end - start))
-          .isEqualTo(Arrays.copyOfRange(plaintext, start, end));
+              format.getFrameOffset(run.firstFrame()),
+              format.getFrameOffset(run.endFrame()));
+      var frames = new ReceivedFrames();
+      frames.addRun(run, codec.openFrames(run, sealedFrames));
+      byte[] output = new byte[end - start];
+      codec.decodeRange(frames, new DownloadPlan(List.of(run), 0, 0), start, end, output);
+      assertThat(output).isEqualTo(Arrays.copyOfRange(plaintext, start, end));
     }
     piece = codec.getCipher().openPiece(0, piece);
     assertThat(Arrays.copyOfRange(piece, format.getPayloadOffset(), piece.length))
@@ -59,12 +62,12 @@ class ChunkCodecTest {
   void sealsInPlaceAfterCompilation() {
     for (int iteration = 0; iteration < 30_000; iteration++) {
       int length = iteration % 300 == 0 ? 280_000 + iteration : 1 + iteration % 4000;
-      ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, length);
-      byte[] expected = createPlaintext(codec.getFormat().getSealedBytes());
+      ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, length);
+      byte[] expected = createPlaintext(codec.getLayout().getSealedBytes());
       byte[] piece = expected.clone();
       codec.getCipher().sealPiece(0, piece);
       piece = codec.getCipher().openPiece(0, piece);
-      int offset = codec.getFormat().getContentOffset();
+      int offset = codec.getLayout().getContentOffset();
       assertThat(Arrays.mismatch(piece, offset, piece.length, expected, offset, piece.length))
           .isEqualTo(-1);
     }
@@ -97,7 +100,7 @@ class ChunkCodecTest {
 
   @Test
   void rejectsEveryFlippedBitAndEveryOtherLength() {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
     byte[] piece = sealFirstPiece(codec, createPlaintext(100));
     for (int bit = 0; bit < piece.length * 8; bit++) {
       byte[] damaged = piece.clone();
@@ -112,7 +115,7 @@ class ChunkCodecTest {
 
   @Test
   void rejectsOtherIndexChunkSaltOrLength() {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 100);
     byte[] piece = sealFirstPiece(codec, createPlaintext(100));
     assertThat(codec.getCipher().openPiece(1, piece.clone())).isNull();
     assertThat(
@@ -125,17 +128,18 @@ class ChunkCodecTest {
 
   @Test
   void rejectsFrameFromAnotherPosition() {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 400_000);
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 400_000);
     byte[] piece = sealFirstPiece(codec, createPlaintext(400_000));
     byte[] secondFrame =
         Arrays.copyOfRange(
-            piece, codec.getFormat().getFrameStart(1), codec.getFormat().getFrameEnd(1));
-    assertThat(codec.getCipher().openFrames(0, secondFrame, 0, 100)).isFalse();
+            piece, codec.getLayout().getFrameStart(1), codec.getLayout().getFrameEnd(1));
+    assertThat(codec.openFrames(new FrameRun(0, 2, 3), secondFrame.clone())).isNull();
+    assertThat(codec.openFrames(new FrameRun(0, 1, 2), secondFrame)).isNotNull();
   }
 
   @Test
   void usesNewNonceForEachWrite() {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 2);
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 2);
     assertThat(
             IntStream.range(0, 1000)
                 .mapToObj(_ -> HexFormat.of().formatHex(sealFirstPiece(codec, new byte[2]))))
@@ -144,7 +148,7 @@ class ChunkCodecTest {
 
   @Test
   void detectsWrongRebuiltPiece() throws Exception {
-    ChunkCodec codec = factory.createCodec(CHUNK_ID, SALT, 999);
+    ReedSolomonCodec codec = factory.createCodec(CHUNK_ID, SALT, 999);
     byte[][] pieces = codec.encodePieces(createPlaintext(999));
     byte[] expected = pieces[0];
     codec.rebuildPieces(pieces, 0b1100, 0b0001);
@@ -155,7 +159,7 @@ class ChunkCodecTest {
         .isInstanceOf(ChecksumMismatchException.class);
   }
 
-  private static byte[] sealFirstPiece(ChunkCodec codec, byte[] plaintext) {
+  private static byte[] sealFirstPiece(ReedSolomonCodec codec, byte[] plaintext) {
     byte[][] pieces = codec.encodePieces(plaintext);
     codec.sealPieces(pieces, 1);
     return pieces[0];

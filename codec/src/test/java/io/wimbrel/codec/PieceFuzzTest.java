@@ -12,9 +12,9 @@ class PieceFuzzTest {
 
   @FuzzTest(maxDuration = "30s")
   void opensOnlyTheUnchangedPieceAtItsOwnIndex(FuzzedDataProvider data) {
-    ChunkCodec codec =
+    ReedSolomonCodec codec =
         CODECS.createCodec(7, new byte[ChunkCodecFactory.SALT_BYTES], data.consumeInt(1, 300_000));
-    byte[] sealed = new byte[codec.getFormat().getSealedBytes()];
+    byte[] sealed = new byte[codec.getLayout().getSealedBytes()];
     codec.getCipher().sealPiece(0, sealed);
     int pieceIndex = data.consumeInt(0, 1);
     byte[] received =

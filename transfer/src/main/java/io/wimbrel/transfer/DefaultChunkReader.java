@@ -4,12 +4,12 @@ import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.fleet.TrackedHost;
-import io.wimbrel.transfer.piece.ChunkRange;
+import io.wimbrel.transfer.piece.DownloadGoal;
 import io.wimbrel.transfer.piece.PieceDownload;
 import io.wimbrel.transfer.piece.StoredChunk;
 import io.wimbrel.transfer.piece.TransferContext;
@@ -42,10 +42,10 @@ final class DefaultChunkReader implements ChunkReader {
     ChunkCodec codec = context.createCodec(record);
     StoredChunk chunk =
         new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
-    ChunkRange range = new ChunkRange(offset, offset + length, codec.getFormat().payloadBytes());
-    TransferPolicy policy = TransferPolicy.selectReadPolicy(codec.getFormat().getSealedBytes());
+    var range = new DownloadGoal.Read(offset, offset + length);
+    TransferPolicy policy = TransferPolicy.selectReadPolicy(codec.getLayout().getSealedBytes());
     return Futures.runCancellable(owner ->
-        PieceDownload.forRange(context, policy, chunk, range)
+        new PieceDownload(context, policy, chunk, range)
             .requireMemory(reconstructionMemory)
             .startOperation(owner)
             .thenApplyAsync(
@@ -75,11 +75,12 @@ final class DefaultChunkReader implements ChunkReader {
   }
 
   private byte[] decodeRange(
-      StoredChunk chunk, ChunkRange range, PieceDownload.Result download, byte[] plaintext) {
+      StoredChunk chunk, DownloadGoal.Read range, PieceDownload.Result download, byte[] plaintext) {
     if (!download.reports().isEmpty()) {
       context.reporter().reportPieces(chunk.shardId(), download.reports());
     }
-    if (!download.sufficient()) {
+    DownloadPlan plan = download.plan();
+    if (plan == null) {
       throw new TransferException(
           TransferException.Code.TOO_FEW_SOURCES,
           "chunk %016x needs %d pieces, but %d were read; %d were missing or corrupt"
@@ -89,30 +90,13 @@ final class DefaultChunkReader implements ChunkReader {
                   Long.bitCount(download.wholeMask()),
                   Long.bitCount(download.badMask())));
     }
-    long missingMask = range.getPieceMask() & ~(download.wholeMask() | download.fragmentMask());
-    if (missingMask != 0) {
-      try {
-        chunk.codec().rebuildPieces(download.pieces(), download.wholeMask(), missingMask);
-      } catch (ChecksumMismatchException e) {
-        throw new TransferException(
-            TransferException.Code.CHECKSUM_MISMATCH, String.valueOf(e.getMessage()));
-      }
+    try {
+      chunk.codec().decodeRange(download.frames(), plan, range.start(), range.end(), plaintext);
+    } catch (ChecksumMismatchException e) {
+      throw new TransferException(
+          TransferException.Code.CHECKSUM_MISMATCH, String.valueOf(e.getMessage()));
     }
-
-    int payloadOffset = chunk.codec().getFormat().getPayloadOffset();
-    int position = 0;
-    for (int index : PieceMasks.toIndexes(range.getPieceMask())) {
-      int start = range.getPayloadStart(index);
-      int byteCount = range.getPayloadEnd(index) - start;
-      if (containsIndex(download.fragmentMask(), index)) {
-        System.arraycopy(download.fragments()[index], 0, plaintext, position, byteCount);
-      } else {
-        System.arraycopy(
-            download.pieces()[index], payloadOffset + start, plaintext, position, byteCount);
-      }
-      position += byteCount;
-    }
-    context.releasePieces(download.pieces());
+    download.frames().releaseBuffers();
     return plaintext;
   }
 }

@@ -90,14 +90,13 @@ final class DefaultChunkWriter implements ChunkWriter {
         context
             .hosts()
             .createPlacement(
-                codec.getFormat().getSealedBytes(), options.policy().placementChoiceCount());
+                codec.getLayout().getSealedBytes(), options.policy().placementChoiceCount());
     if (options.spreadRequired()) {
       placement.requireSpread(context.config());
     }
     requireTargets(placement, options.requiredCount());
     long pieceMask = choosePieces(options.pieceCount());
-    byte[][] pieces = codec.encodePieces(plaintext);
-    codec.sealPieces(pieces, pieceMask);
+    byte[][] pieces = codec.encodePieces(plaintext, pieceMask);
     PieceUpload.Plan plan =
         new PieceUpload.Plan(
             shardId,

@@ -29,7 +29,7 @@ final class DefaultPieceVerifier implements PieceVerifier {
   public CompletableFuture<Verdict> verifyPiece(
       int shardId, ChunkRecord record, int pieceIndex, HostRecord host) {
     ChunkCodec codec = context.createCodec(record);
-    int sealedBytes = codec.getFormat().getSealedBytes();
+    int sealedBytes = codec.getLayout().getSealedBytes();
     PieceKey key = new PieceKey(shardId, record.getChunkId(), pieceIndex);
     return context
         .client()
@@ -37,9 +37,7 @@ final class DefaultPieceVerifier implements PieceVerifier {
         .handleAsync(
             (piece, failure) -> {
               if (failure == null) {
-                return codec.getCipher().openPiece(pieceIndex, piece) != null
-                    ? Verdict.VALID
-                    : Verdict.CORRUPT;
+                return codec.isAuthenticPiece(pieceIndex, piece) ? Verdict.VALID : Verdict.CORRUPT;
               }
               return HostException.getFailureCode(failure) == HostException.Code.NOT_FOUND
                   ? Verdict.MISSING

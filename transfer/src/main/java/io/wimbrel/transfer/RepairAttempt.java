@@ -3,7 +3,9 @@ package io.wimbrel.transfer;
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.RepairGoal;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -17,6 +19,7 @@ import io.wimbrel.protocol.v1.StoredPiece;
 import io.wimbrel.transfer.RepairResult.Outcome;
 import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.fleet.TrackedHost;
+import io.wimbrel.transfer.piece.DownloadGoal;
 import io.wimbrel.transfer.piece.PieceDownload;
 import io.wimbrel.transfer.piece.PieceUpload;
 import io.wimbrel.transfer.piece.StoredChunk;
@@ -84,20 +87,16 @@ final class RepairAttempt {
     }
     TransferPolicy policy =
         createPolicy(request.retry() || Long.bitCount(liveMask) < context.scheme().dataPieces());
-    return PieceDownload.forRepair(
-            context, policy, chunk, canCopyPieces(targetMask) ? targetMask : 0)
+    return new PieceDownload(context, policy, chunk, new DownloadGoal.Repair(this::createGoal))
         .followPriority(this::computePriority)
         .startOperation(owner)
         .thenComposeAsync(
             this::rebuildPieces, context.getDecodingExecutor(chunk.codec(), policy.priority()));
   }
 
-  /**
-   * Live pieces that move are copied, if they have upload-time checksums and that saves downloads.
-   */
-  private boolean canCopyPieces(long targetMask) {
-    return (targetMask & ~(liveMask & context.scheme().getAllPiecesMask())) == 0
-        && Long.bitCount(targetMask) < context.scheme().dataPieces();
+  /** Returns the targets, given the pieces that the download has found bad so far. */
+  private RepairGoal createGoal(long badMask) {
+    return new RepairGoal(selectTargets(liveMask & ~badMask, unreadableMask | badMask));
   }
 
   private TransferPolicy createPolicy(boolean awaitsOfflineHosts) {
@@ -118,25 +117,25 @@ final class RepairAttempt {
 
   private CompletableFuture<RepairResult> rebuildPieces(PieceDownload.Result download) {
     applyEvidence(download);
-    if (!download.sufficient()) {
+    DownloadPlan downloadPlan = download.plan();
+    if (downloadPlan == null) {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     staging = request.staging().get();
-    long targetMask = getTargetMask();
-    byte[][] pieces = download.pieces();
+    if (downloadPlan.sourceMask() != 0) {
+      // Whole pieces determine any targets, so the latest evidence chooses them.
+      downloadPlan =
+          new DownloadPlan(downloadPlan.runs(), downloadPlan.sourceMask(), getTargetMask());
+    }
+    long targetMask = downloadPlan.targetMask();
+    byte[][] pieces;
     try {
-      if (Long.bitCount(download.wholeMask()) < context.scheme().dataPieces()) {
-        targetMask &= download.wholeMask() & context.scheme().getAllPiecesMask();
-        chunk.codec().verifyChecksums(pieces, targetMask);
-      } else {
-        chunk.codec().rebuildPieces(pieces, download.wholeMask(), targetMask);
-      }
+      pieces = chunk.codec().rebuildPieces(download.frames(), downloadPlan);
     } catch (ChecksumMismatchException e) {
       LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
       return finishRepair(Outcome.CHECKSUM_MISMATCH);
     }
-    chunk.codec().sealPieces(pieces, targetMask);
-    context.releasePieces(pieces, ~targetMask);
+    download.frames().releaseBuffers();
     // Slow targets are awaited only until the chunk is above the repair threshold.
     int requiredCount =
         Math.max(
@@ -154,7 +153,7 @@ final class RepairAttempt {
             /* cachedMask= */ 0,
             requiredCount);
     Placement placement = createPlacement();
-    if (!Frame.isSliced(chunk.codec().getFormat().getSealedBytes())
+    if (!Frame.isSliced(chunk.codec().getLayout().getSealedBytes())
         && context.client().isFlushLimited()) {
       context.hosts().shareTargets(placement);
     }
@@ -230,8 +229,15 @@ final class RepairAttempt {
   }
 
   private long getTargetMask() {
+    return selectTargets(liveMask, unreadableMask);
+  }
+
+  private long selectTargets(long livePieces, long unreadablePieces) {
     return RepairTargets.selectIndexes(
-        request.admission(), staging.getTargetHealth(context.config()), liveMask, unreadableMask);
+        request.admission(),
+        staging.getTargetHealth(context.config()),
+        livePieces,
+        unreadablePieces);
   }
 
   private Placement createPlacement() {
@@ -239,7 +245,7 @@ final class RepairAttempt {
         context
             .hosts()
             .createPlacement(
-                chunk.codec().getFormat().getSealedBytes(),
+                chunk.codec().getLayout().getSealedBytes(),
                 createPolicy(false).placementChoiceCount());
     long targetMask = getTargetMask();
     placement.setUrgentPieces(

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.RepairGoal;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
@@ -17,6 +18,7 @@ import io.wimbrel.transfer.fleet.DurationEstimate;
 import io.wimbrel.transfer.fleet.HostTracker;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
 import io.wimbrel.transfer.host.Direction;
+import io.wimbrel.transfer.piece.DownloadGoal;
 import io.wimbrel.transfer.piece.HedgeBudget;
 import io.wimbrel.transfer.piece.PieceDownload;
 import io.wimbrel.transfer.piece.PieceUpload;
@@ -223,7 +225,8 @@ class PieceOperationTest implements TaskTimer {
     var chunk =
         new StoredChunk(SHARD_ID, 0, record, context.createCodec(record), (1L << liveCount) - 1);
     CompletableFuture<PieceDownload.Result> download =
-        PieceDownload.forRepair(context, POLICY, chunk, 0)
+        new PieceDownload(
+                context, POLICY, chunk, new DownloadGoal.Repair(_ -> new RepairGoal(1L << 30)))
             .startOperation(new CompletableFuture<>());
     await().until(() -> fixture.hosts.readCount.get() >= 10);
     return download;

@@ -1,13 +1,13 @@
 package io.wimbrel.benchmarks.codec;
 
 import io.wimbrel.codec.ChecksumMismatchException;
-import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.codec.ReedSolomon;
+import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.protocol.config.Ranges;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -98,7 +98,7 @@ public final class CodecBenchmark {
   private void measureSealing() {
     byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
     random.nextBytes(plaintext);
-    ChunkCodec codec = createCodec();
+    ReedSolomonCodec codec = createCodec();
     byte[][] pieces = codec.encodePieces(plaintext);
     measureCalls(
         "seal and open one piece",
@@ -120,7 +120,7 @@ public final class CodecBenchmark {
 
   /** Does all of the codec's work in one repair, from key derivation on. */
   private void repairChunk(byte[][] sealedPieces) {
-    ChunkCodec codec = createCodec();
+    ReedSolomonCodec codec = createCodec();
     byte[][] pieces = new byte[SCHEME.dataPieces() + 2][];
     for (int index = 0; index < SCHEME.dataPieces(); index++) {
       pieces[index] =
@@ -139,7 +139,7 @@ public final class CodecBenchmark {
     }
   }
 
-  private ChunkCodec createCodec() {
+  private ReedSolomonCodec createCodec() {
     return factory.createCodec(
         1, new byte[ChunkCodecFactory.SALT_BYTES], SCHEME.dataPieces() * pieceBytes);
   }

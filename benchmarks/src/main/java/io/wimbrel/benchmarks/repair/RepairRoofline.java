@@ -3,12 +3,12 @@ package io.wimbrel.benchmarks.repair;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.wimbrel.codec.ChecksumMismatchException;
-import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.ReedSolomonCodec;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -140,7 +140,7 @@ public final class RepairRoofline {
     CodecWarmup.awaitWarmup();
     var scheme = new ErasureScheme(options.dataPieces(), options.totalPieces());
     byte[] plaintext = createRandomBytes(options.dataPieces() * options.pieceBytes());
-    ChunkCodec codec =
+    ReedSolomonCodec codec =
         new ChunkCodecFactory(scheme, new byte[32]).createCodec(1, new byte[0], plaintext.length);
     byte[][] pieces = codec.encodePieces(plaintext);
     long targetMask = ((1L << options.lostPieces()) - 1) << options.dataPieces();

@@ -3,7 +3,8 @@ package io.wimbrel.metadata.maintenance;
 import com.google.common.collect.Lists;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.codec.FrameRun;
+import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -51,22 +52,22 @@ final class PieceChecker {
     this.executor = executor;
   }
 
-  /** Checks the frame that holds a random payload byte. */
+  /** Checks a random frame. */
   CompletableFuture<Verdict> checkRandomFrame(
       PieceLocation piece, Priority priority, HostDeadline deadline) {
     ChunkCodec codec = createCodec(piece);
-    PieceFormat format = codec.getFormat();
-    int position = ThreadLocalRandom.current().nextInt(format.payloadBytes());
-    int frameIndex = format.getFrameIndex(position);
-    int start = format.getFrameStart(frameIndex);
-    int length = format.getFrameEnd(frameIndex) - start;
+    PieceLayout layout = codec.getLayout();
+    int frameIndex = ThreadLocalRandom.current().nextInt(layout.getFrameCount());
+    var run = new FrameRun(piece.pieceIndex(), frameIndex, frameIndex + 1);
+    int start = layout.getFrameOffset(frameIndex);
+    int length = layout.getRunBytes(run);
     return startCheck(
         piece,
         deadline,
         () ->
             client.readPiece(
                 piece.host(), piece.getKey(), start, length, priority, HostClient.NO_DEADLINE),
-        frame -> codec.getCipher().openFrames(piece.pieceIndex(), frame, position, position + 1));
+        frame -> codec.openFrames(run, frame) != null);
   }
 
   CompletableFuture<Verdict> checkWholePiece(PieceLocation piece, HostDeadline deadline) {
@@ -75,7 +76,7 @@ final class PieceChecker {
         piece,
         deadline,
         () -> readWholePiece(piece, codec),
-        bytes -> codec.getCipher().openPiece(piece.pieceIndex(), bytes) != null);
+        bytes -> codec.isAuthenticPiece(piece.pieceIndex(), bytes));
   }
 
   /** Returns the sealed piece, or null if its read or its authentication fails. */
@@ -83,9 +84,7 @@ final class PieceChecker {
     ChunkCodec codec = createCodec(piece);
     try {
       byte[] sealedPiece = deadline.awaitResponse(readWholePiece(piece, codec));
-      return codec.getCipher().openPiece(piece.pieceIndex(), sealedPiece.clone()) == null
-          ? null
-          : sealedPiece;
+      return codec.isAuthenticPiece(piece.pieceIndex(), sealedPiece.clone()) ? sealedPiece : null;
     } catch (HostException e) {
       return null;
     }
@@ -96,7 +95,7 @@ final class PieceChecker {
         piece.host(),
         piece.getKey(),
         0,
-        codec.getFormat().getSealedBytes(),
+        codec.getLayout().getSealedBytes(),
         Priority.MAINTENANCE,
         HostClient.NO_DEADLINE);
   }

@@ -4,9 +4,9 @@ import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.ChecksumMismatchException;
-import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -79,7 +79,7 @@ public final class LinkSimulation implements EvidenceReporter {
             .setSalt(ByteString.copyFrom(salt))
             .setLength(plaintext.length)
             .build();
-    ChunkCodec codec =
+    ReedSolomonCodec codec =
         new ChunkCodecFactory(scheme, MASTER_KEY).createCodec(0, salt, plaintext.length);
     sealedPieces = Arrays.copyOf(codec.encodePieces(plaintext), scheme.getMaxPieces());
     long pieceMask = (1L << scheme.getMaxPieces()) - 1;

@@ -8,8 +8,8 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardReplica;
@@ -289,7 +289,7 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   /** Stores piece i of the chunk on hostIds[i] unless that is 0, without committing it. */
   NewChunk storeChunk(long chunkId, int length, int... hostIds) {
     byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
-    ChunkCodec codec = codecs.createCodec(chunkId, salt, length);
+    ReedSolomonCodec codec = codecs.createCodec(chunkId, salt, length);
     byte[][] pieces =
         Arrays.copyOf(
             codec.encodePieces(new byte[length]), config.toErasureScheme().getMaxPieces());

@@ -6,10 +6,10 @@ import static io.wimbrel.testkit.hosts.HostFixture.createPiece;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceOpener;
+import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -74,13 +74,13 @@ class PieceProtocolTest {
   @Test
   void opensOnlyTheExactPieceWhileItArrives() {
     for (int length : new int[] {65_529, 131_064, 3_000_000}) {
-      ChunkCodec codec =
+      ReedSolomonCodec codec =
           new ChunkCodecFactory(new ErasureScheme(1, 2), new byte[32])
               .createCodec(1, new byte[0], length);
       byte[] plaintext = createPiece(length, length);
       byte[] sealed = codec.encodePieces(plaintext)[0];
       codec.getCipher().sealPiece(0, sealed);
-      for (int otherLength : new int[] {0, codec.getFormat().getFrameEnd(0), sealed.length - 1}) {
+      for (int otherLength : new int[] {0, codec.getLayout().getFrameEnd(0), sealed.length - 1}) {
         assertThat(streamPieces(codec, Arrays.copyOf(sealed, otherLength))).containsOnlyNulls();
       }
       for (int offset : new int[] {0, 4, sealed.length / 2, sealed.length - 1}) {
@@ -95,7 +95,7 @@ class PieceProtocolTest {
   }
 
   /** Stores sealedPiece, and opens it in pipelined reads between cancelled ones. */
-  private List<byte[]> streamPieces(ChunkCodec codec, byte[] sealedPiece) {
+  private List<byte[]> streamPieces(ReedSolomonCodec codec, byte[] sealedPiece) {
     fixture.writePiece(host, 1, 1, sealedPiece).join();
     List<CompletableFuture<byte[]>> pieces = new ArrayList<>();
     for (int index = 0; index < 6; index++) {

@@ -39,8 +39,9 @@ final class HostSurvey {
    *
    * @param reportedNanos what the host's report alone implies; 0 without a report
    * @param idleNanos the part of reportedNanos that remains on an idle link
+   * @param linkNanos the part of nanos for which the request occupies the host's link
    */
-  record Prediction(long nanos, long reportedNanos, long idleNanos) {}
+  record Prediction(long nanos, long reportedNanos, long idleNanos, long linkNanos) {}
 
   /**
    * A load report, and the bytes that this process had requested from the host before its query.
@@ -133,7 +134,8 @@ final class HostSurvey {
   Prediction predictRequest(TrackedHost host, int byteCount, long nowNanos) {
     Answer answer = answers.get(host);
     if (answer == null) {
-      return new Prediction(host.predictNanos(direction, byteCount, nowNanos), 0, 0);
+      long nanos = host.predictNanos(direction, byteCount, nowNanos);
+      return new Prediction(nanos, 0, 0, Math.max(1, nanos));
     }
     LinkObservations link = host.getLink(direction);
     double nanosPerByte = 1e9 / getBytesPerSecond(answer.load());
@@ -143,10 +145,12 @@ final class HostSurvey {
     double idleNanos = answer.roundTripNanos() + byteCount * nanosPerByte;
     double reportedNanos =
         idleNanos + answer.load().backlogBytes() * nanosPerByte + Math.max(0, unreportedNanos);
+    double penaltyFactor = link.getPenaltyFactor(trafficClass, nowNanos);
     return new Prediction(
-        limitNanos(reportedNanos * link.getPenaltyFactor(trafficClass, nowNanos)),
+        limitNanos(reportedNanos * penaltyFactor),
         limitNanos(reportedNanos),
-        limitNanos(idleNanos));
+        limitNanos(idleNanos),
+        limitNanos(byteCount * nanosPerByte * penaltyFactor));
   }
 
   /**

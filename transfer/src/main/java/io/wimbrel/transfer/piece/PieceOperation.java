@@ -121,6 +121,9 @@ public abstract class PieceOperation<R> {
 
   abstract void handleFailure(PieceRequest request, HostException.Code code, long nowNanos);
 
+  /** Runs when request has become overdue, before advanceOperation. */
+  void handleOverdue(PieceRequest request) {}
+
   /**
    * Makes the requests follow source when it becomes more urgent, because the chunk loses pieces.
    */
@@ -433,6 +436,7 @@ public abstract class PieceOperation<R> {
     for (PieceRequest request : pendingRequests) {
       if (!request.overdue && needsHedge(request, nowNanos)) {
         request.overdue = true;
+        handleOverdue(request);
         counters.overdueRequests().increment();
         context.suspects().suspectHost(request.host, request.startNanos);
       }

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.piece;
 
+import io.wimbrel.codec.FrameRun;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.transfer.fleet.LinkObservations;
 import io.wimbrel.transfer.fleet.TrackedHost;
@@ -27,6 +28,9 @@ final class PieceRequest {
   boolean overdue;
 
   @Nullable CompletableFuture<?> response;
+
+  /** What a read fetches; null for a write. */
+  @Nullable FrameRun run;
 
   private int observedBytes;
   private long progressNanos;

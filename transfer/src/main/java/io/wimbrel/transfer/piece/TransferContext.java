@@ -5,7 +5,6 @@ import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
-import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
@@ -35,7 +34,7 @@ public record TransferContext(
     Supplier<RandomGenerator> random) {
 
   /** Decoding pieces up to this size costs less than a thread handoff. */
-  private static final int MAX_INLINE_PAYLOAD_BYTES = 16 * 1024;
+  private static final int MAX_INLINE_PIECE_BYTES = 16 * 1024;
 
   public ChunkCodec createCodec(ChunkRecord record) {
     return codecs.createCodec(
@@ -47,24 +46,14 @@ public record TransferContext(
   }
 
   public Executor getDecodingExecutor(ChunkCodec codec, Priority priority) {
-    return codec.getFormat().payloadBytes() <= MAX_INLINE_PAYLOAD_BYTES
+    return codec.getLayout().getSealedBytes() <= MAX_INLINE_PIECE_BYTES
         ? Runnable::run
         : codingExecutors.apply(priority);
   }
 
-  /** Removes the buffers in pieceMask from pieces. Nothing else may refer to them. */
-  public void releasePieces(byte[][] pieces, long pieceMask) {
-
-    for (int index = 0; index < pieces.length; index++) {
-      if (pieces[index] != null && PieceMasks.containsIndex(pieceMask, index)) {
-        PieceBuffers.releaseBuffer(pieces[index]);
-        pieces[index] = null;
-      }
-    }
-  }
-
+  /** Returns the buffers of pieces to the pool. Nothing else may refer to them. */
   public void releasePieces(byte[][] pieces) {
-    releasePieces(pieces, ~0L);
+    PieceBuffers.releasePieces(pieces, ~0L);
   }
 
   /** Returns the memory of pieceCount buffers and their requests. */

@@ -1,0 +1,17 @@
+package io.wimbrel.codec;
+
+import java.util.List;
+
+/**
+ * The sets of pieces among which a repair may choose.
+ *
+ * @param targetMask the pieces to copy, or to build from whole pieces
+ * @param spareIndexes the spare pieces that may be built instead, most preferred first
+ * @param minSpareCount the fewest spare pieces that are sufficient; at least 1
+ */
+public record RepairGoal(long targetMask, List<Integer> spareIndexes, int minSpareCount) {
+  /** Creates the goal of exactly the pieces in targetMask. */
+  public RepairGoal(long targetMask) {
+    this(targetMask, List.of(), 1);
+  }
+}

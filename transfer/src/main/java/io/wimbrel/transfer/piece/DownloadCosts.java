@@ -1,0 +1,92 @@
+package io.wimbrel.transfer.piece;
+
+import io.wimbrel.codec.PieceLayout;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.SourceCosts;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * The costs of one choice of a plan. Frames that have arrived or are expected cost nothing, so a
+ * new plan reuses them. A read minimizes its own duration. A repair minimizes the growth of the
+ * squared backlogs of its sources, which balances the links; see journal/repair-plans.md.
+ */
+final class DownloadCosts implements SourceCosts {
+  /** The cost to a read of each byte, which keeps short ranges from being decoded needlessly. */
+  static final long BYTE_COST_NANOS = 16;
+
+  /** A direct read may take this much longer than the fastest degraded read. */
+  private static final long DIRECT_READ_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Makes a host that has not answered a survey the last choice. */
+  private static final double UNANSWERED_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** Spreads load among equal hosts. */
+  private static final int JITTER_NANOS = 1024;
+
+  /** Predicts a request for byteCount bytes of a piece. */
+  interface Predictor {
+    HostSurvey.Prediction predictRequest(int pieceIndex, int byteCount);
+  }
+
+  /**
+   * Sets of pieces.
+   *
+   * @param reliableMask those that may be requested
+   * @param unansweredMask those whose hosts have not answered a survey that others have
+   * @param directMask those that hold the range of a read; 0 for a repair
+   */
+  record Sources(long reliableMask, long unansweredMask, long directMask) {}
+
+  private final PieceLayout layout;
+  private final FrameSets expectedFrames;
+  private final Sources sources;
+  private final Predictor predictor;
+  private final RandomGenerator random;
+
+  DownloadCosts(
+      PieceLayout layout,
+      FrameSets expectedFrames,
+      Sources sources,
+      Predictor predictor,
+      RandomGenerator random) {
+    this.layout = layout;
+    this.expectedFrames = expectedFrames;
+    this.sources = sources;
+    this.predictor = predictor;
+    this.random = random;
+  }
+
+  @Override
+  public double getSourceCost(int pieceIndex, BitSet frames) {
+    BitSet missingFrames = expectedFrames.getMissingFrames(pieceIndex, frames);
+    if (missingFrames.isEmpty()) {
+      return 0;
+    }
+    if (!PieceMasks.containsIndex(sources.reliableMask(), pieceIndex)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    HostSurvey.Prediction prediction =
+        predictor.predictRequest(pieceIndex, layout.countBytes(missingFrames));
+    double nanos = 1 + random.nextInt(JITTER_NANOS);
+    if (PieceMasks.containsIndex(sources.unansweredMask(), pieceIndex)) {
+      nanos += UNANSWERED_NANOS;
+    }
+    if (sources.directMask() == 0) {
+      return prediction.linkNanos() * (nanos + prediction.nanos() - prediction.linkNanos() / 2.0);
+    }
+    if (!PieceMasks.containsIndex(sources.directMask(), pieceIndex)) {
+      return nanos + prediction.nanos();
+    }
+    // A piece of the range needs no decoding, and a prediction without a report may be off by half.
+    return nanos
+        + Math.max(0, prediction.nanos() - DIRECT_READ_ALLOWANCE_NANOS)
+            / (prediction.reportedNanos() > 0 ? 1.0 : 2.0);
+  }
+
+  @Override
+  public double getPlanCost(double costSum, double maxCost, long byteCount) {
+    return sources.directMask() == 0 ? costSum : maxCost + (double) BYTE_COST_NANOS * byteCount;
+  }
+}
