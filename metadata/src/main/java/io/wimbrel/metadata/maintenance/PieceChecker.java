@@ -6,9 +6,9 @@ import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.FrameRun;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
@@ -175,8 +175,6 @@ final class PieceChecker {
   }
 
   private ChunkCodec createCodec(PieceLocation piece) {
-    ChunkRecord record = piece.record();
-    return codecs.createCodec(
-        record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
+    return ChunkCodes.createCodec(codecs, piece.record());
   }
 }

@@ -5,6 +5,7 @@ import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
@@ -37,8 +38,7 @@ public record TransferContext(
   private static final int MAX_INLINE_PIECE_BYTES = 16 * 1024;
 
   public ChunkCodec createCodec(ChunkRecord record) {
-    return codecs.createCodec(
-        record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
+    return ChunkCodes.createCodec(codecs, record);
   }
 
   public long getTimeNanos() {

@@ -1,0 +1,39 @@
+package io.wimbrel.protocol.chunk;
+
+import io.wimbrel.codec.ChunkCodec;
+import io.wimbrel.codec.ChunkCodecFactory;
+import io.wimbrel.codec.ErasureCode;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ReedSolomon;
+import io.wimbrel.protocol.v1.ChunkCode;
+import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
+
+/** Maps the code that a chunk record names to its implementation. */
+public final class ChunkCodes {
+  private ChunkCodes() {}
+
+  public static ErasureCode getCode(ChunkCode code, ErasureScheme scheme) {
+    return switch (code) {
+      case CHUNK_CODE_REED_SOLOMON -> ReedSolomon.createVectorized(scheme);
+      default -> throw createUnknownCodeException(code);
+    };
+  }
+
+  public static ChunkCodec createCodec(ChunkCodecFactory factory, ChunkRecordOrBuilder record) {
+    return switch (record.getCode()) {
+      case CHUNK_CODE_REED_SOLOMON ->
+          factory.createCodec(
+              record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
+      default -> throw createUnknownCodeException(record.getCode());
+    };
+  }
+
+  /** Returns the length of each stored piece of the chunk. */
+  public static int getSealedBytes(ChunkRecordOrBuilder record, ErasureScheme scheme) {
+    return getCode(record.getCode(), scheme).createLayout(record.getLength()).getSealedBytes();
+  }
+
+  private static IllegalArgumentException createUnknownCodeException(ChunkCode code) {
+    return new IllegalArgumentException("this build does not support the chunk code " + code);
+  }
+}
