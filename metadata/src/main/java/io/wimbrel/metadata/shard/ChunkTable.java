@@ -32,10 +32,15 @@ final class ChunkTable {
 
   /** Validates new chunks and returns their records. Changes nothing. */
   List<ChunkRecord> createRecords(List<NewChunk> chunks) {
-    return chunks.stream().map(this::createRecord).toList();
+    return createRecords(chunks, context.minUploadPieces);
   }
 
-  private ChunkRecord createRecord(NewChunk chunk) {
+  /** As {@link #createRecords(List)}, for chunks that need only minHealth live pieces. */
+  List<ChunkRecord> createRecords(List<NewChunk> chunks, int minHealth) {
+    return chunks.stream().map(chunk -> createRecord(chunk, minHealth)).toList();
+  }
+
+  private ChunkRecord createRecord(NewChunk chunk, int minHealth) {
     RejectedRequestException.requireRange("chunk length", chunk.getLength(), 1, Integer.MAX_VALUE);
     RejectedRequestException.requireRange("salt length", chunk.getSalt().size(), 0, MAX_SALT_BYTES);
     if (!context.acceptsEpoch(chunk.getEpoch())) {
@@ -73,7 +78,7 @@ final class ChunkTable {
       builder.addHostIds(hostId);
     }
     ChunkRecord record = builder.build();
-    requireUploadHealth(record);
+    requireUploadHealth(record, minHealth);
     if (context.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
       requireConfirmedSpread(chunk.getPiecesList());
     }
@@ -104,15 +109,20 @@ final class ChunkTable {
   void requireUploadHealth(Extent extent) {
     int[] indexes = Extents.listChunkIndexes(extent);
     if (!hasCachedUploadHealth(indexes[0], indexes[indexes.length - 1])) {
-      context.rows.getChunks(indexes).forEach(this::requireUploadHealth);
+      context
+          .rows
+          .getChunks(indexes)
+          .forEach(record -> requireUploadHealth(record, context.minUploadPieces));
     }
   }
 
-  private void requireUploadHealth(ChunkRecord record) {
+  private void requireUploadHealth(ChunkRecord record, int minHealth) {
     int health = context.hosts.computeHealth(record);
-    if (health < context.minUploadPieces) {
+    if (health < minHealth) {
       throw new RejectedRequestException(
-          "ServiceUnavailable",
+          context.getFeatureLevel() >= FeatureLevels.LEVEL_4
+              ? "TooFewLivePieces"
+              : "ServiceUnavailable",
           "a chunk has %d live pieces, but min_upload_pieces is %d",
           health,
           context.minUploadPieces);

@@ -4,6 +4,7 @@ import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BegunRepair;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollShardRequest;
@@ -82,6 +83,12 @@ abstract class CoordinatorTestBase {
   /** Returns an attempt without replacements for the first chunk of the first file. */
   static RepairAttempt.Builder createFailure() {
     return RepairAttempt.newBuilder().setCommit(RepairCommit.newBuilder().setChunkId(1));
+  }
+
+  /** Reports that a begun repair has failed for longer than failure detection takes. */
+  void failRepair(int chunkIndex, ChunkRecord record) {
+    retryRepair(
+        RepairRetry.newBuilder().setChunkIndex(chunkIndex).setRecord(record).setReassignable(true));
   }
 
   BegunRepair retryRepair(RepairRetry.Builder retry) {
