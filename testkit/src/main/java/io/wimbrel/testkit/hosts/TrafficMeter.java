@@ -6,9 +6,11 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.v1.HostTrafficSampled;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +25,16 @@ final class TrafficMeter implements AutoCloseable {
   private static final int RECEIVED_BYTES_OFFSET = 128;
   private static final RawUnixChannelOption TCP_INFO =
       new RawUnixChannelOption("TCP_INFO", 6, 11, RECEIVED_BYTES_OFFSET + Long.BYTES);
-  private static final int MAX_SAMPLES_PER_SECOND = 2000;
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_CONNECTIONS_PER_SAMPLE = 2500;
 
   private record Sample(Channel channel, long sentBytes, long receivedBytes) {}
+
+  private record Bytes(long sent, long received) {
+    Bytes addBytes(Bytes other) {
+      return new Bytes(sent + other.sent, received + other.received);
+    }
+  }
 
   private final EventSink events;
   private final Queue<Sample> lastSamples = new ConcurrentLinkedQueue<>();
@@ -34,7 +43,7 @@ final class TrafficMeter implements AutoCloseable {
 
   TrafficMeter(EventSink events) {
     this.events = events;
-    task = PeriodicTask.start("traffic-meter", Duration.ofSeconds(1), this::sampleNextConnections);
+    task = PeriodicTask.start("traffic-meter", SAMPLE_INTERVAL, this::sampleNextConnections);
   }
 
   void addConnection(Channel channel) {
@@ -53,25 +62,38 @@ final class TrafficMeter implements AutoCloseable {
 
   private synchronized void sampleNextConnections() {
     if (recording) {
-      sampleConnections(Math.min(MAX_SAMPLES_PER_SECOND, lastSamples.size()));
+      sampleConnections(Math.min(MAX_CONNECTIONS_PER_SAMPLE, lastSamples.size()));
     } else {
       lastSamples.removeIf(sample -> !sample.channel().isOpen());
     }
   }
 
   private void sampleConnections(int connectionCount) {
-    var traffic = HostTrafficSampled.newBuilder();
+    var bytesByPort = new HashMap<Integer, Bytes>();
     for (int index = 0; index < connectionCount; index++) {
       Sample last = lastSamples.remove();
       Sample next = readCounters(last.channel());
-      if (next != null) {
-        lastSamples.add(next);
-        traffic
-            .setSentBytes(traffic.getSentBytes() + next.sentBytes() - last.sentBytes())
-            .setReceivedBytes(
-                traffic.getReceivedBytes() + next.receivedBytes() - last.receivedBytes());
+      if (next == null) {
+        continue;
+      }
+      lastSamples.add(next);
+      if (!next.equals(last)
+          && next.channel().localAddress() instanceof InetSocketAddress address) {
+        bytesByPort.merge(
+            address.getPort(),
+            new Bytes(
+                next.sentBytes() - last.sentBytes(), next.receivedBytes() - last.receivedBytes()),
+            Bytes::addBytes);
       }
     }
+    var traffic = HostTrafficSampled.newBuilder();
+    bytesByPort.forEach((port, bytes) ->
+        traffic
+            .setSentBytes(traffic.getSentBytes() + bytes.sent())
+            .setReceivedBytes(traffic.getReceivedBytes() + bytes.received())
+            .addHostPorts(port)
+            .addHostSentBytes(bytes.sent())
+            .addHostReceivedBytes(bytes.received()));
     if (recording) {
       events.recordEvent(traffic::build);
     }
