@@ -262,9 +262,10 @@ public final class RepairCoordinator {
       repair.setUncheckedMask(shard.computeUncheckedMask(record));
     }
     int maxPieces = ChunkRules.computeMaxPieces(config.totalPieces(), shard.getFeatureLevel());
-    return new PieceIndexOrder(
-            config.dataPieces(), maxPieces, hosts::getStatus, advanceAbsenceTimer())
-        .addPreferredIndexes(repair);
+    var order =
+        new PieceIndexOrder(
+            config.dataPieces(), maxPieces, hosts::getStatus, advanceAbsenceTimer());
+    return order.addPreferredIndexes(repair).addAllSpareIndexes(order.listSpareIndexes(repair));
   }
 
   private long advanceAbsenceTimer() {

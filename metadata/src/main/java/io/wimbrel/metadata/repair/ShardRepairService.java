@@ -2,6 +2,7 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -52,7 +53,7 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
     this.config = config;
     capacityCheck =
         new CapacityCheck(
-            config.toErasureScheme().getMaxPieces(),
+            ErasureScheme.MAX_TOTAL_PIECES,
             hostId -> probeHost(hostId, CapacityCheck.PROBE_TIMEOUT));
   }
 

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.metadata.shard.v1.Extent;
+import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -15,7 +16,6 @@ import java.util.stream.Stream;
 
 /** Adds, updates and removes chunk records, and changes cached health in the same step. */
 final class ChunkTable {
-  private static final int MAX_SALT_BYTES = 64;
 
   private final ApplyContext context;
   private final IndexAllocator chunkIndexes;
@@ -42,7 +42,7 @@ final class ChunkTable {
 
   private ChunkRecord createRecord(NewChunk chunk, int minHealth) {
     RejectedRequestException.requireRange("chunk length", chunk.getLength(), 1, Integer.MAX_VALUE);
-    RejectedRequestException.requireRange("salt length", chunk.getSalt().size(), 0, MAX_SALT_BYTES);
+    ChunkCodeRules.requireValidCode(chunk, context);
     if (!context.acceptsEpoch(chunk.getEpoch())) {
       throw new RejectedRequestException(
           "ServiceUnavailable",
@@ -69,11 +69,7 @@ final class ChunkTable {
       // A host that restarted may have an older disk, and its reconciliation may be over.
       hostIds[pieceIndex] = context.hosts.matchesBootId(piece) ? piece.getHostId() : 0;
     }
-    var builder =
-        ChunkRecord.newBuilder()
-            .setChunkId(chunk.getChunkId())
-            .setSalt(chunk.getSalt())
-            .setLength(chunk.getLength());
+    var builder = NewChunks.createRecord(chunk);
     for (int hostId : hostIds) {
       builder.addHostIds(hostId);
     }
