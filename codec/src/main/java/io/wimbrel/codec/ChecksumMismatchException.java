@@ -9,4 +9,9 @@ public final class ChecksumMismatchException extends Exception {
         "rebuilt piece %d of chunk %016x must have CRC32C %08x, but had %08x"
             .formatted(pieceIndex, chunkId, expected, actual));
   }
+
+  ChecksumMismatchException(long chunkId, int pieceIndex, String check) {
+    super(
+        "rebuilt piece %d of chunk %016x does not match %s".formatted(pieceIndex, chunkId, check));
+  }
 }

@@ -5,7 +5,7 @@ import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** Derives each chunk's key from the cluster master key and the chunk's salt. */
+/** Creates codecs. A chunk's keys follow from the master key and its salt or wrapped key. */
 public final class ChunkCodecFactory {
   public static final int SALT_BYTES = 16;
 
@@ -16,6 +16,7 @@ public final class ChunkCodecFactory {
 
   private final ErasureScheme scheme;
   private final ReedSolomon code;
+  private final KeyWrapper keyWrapper;
 
   /** Has absorbed the key and the label; only its clones are updated. */
   private final Mac macPrototype;
@@ -26,6 +27,7 @@ public final class ChunkCodecFactory {
           "masterKey must have %d bytes, but had %d".formatted(MASTER_KEY_BYTES, masterKey.length));
     }
     this.scheme = scheme;
+    keyWrapper = new KeyWrapper(masterKey);
     code = ReedSolomon.createVectorized(scheme);
     try {
       macPrototype = Mac.getInstance(MAC_ALGORITHM);
@@ -44,5 +46,20 @@ public final class ChunkCodecFactory {
     } catch (CloneNotSupportedException e) {
       throw new IllegalStateException(MAC_ALGORITHM + " of this JDK is not cloneable", e);
     }
+  }
+
+  /** Returns a new key for a product-matrix chunk. It must encode only one plaintext. */
+  public WrappedKey generateKey() {
+    return keyWrapper.generateKey();
+  }
+
+  /**
+   * Returns the codec of a product-matrix chunk.
+   *
+   * @throws IllegalArgumentException if this master key did not wrap key
+   */
+  public ChunkCodec createCodec(long chunkId, WrappedKey key, int chunkLength) {
+    return new ProductMatrixCodec(
+        VectorKernels.PREFERRED, keyWrapper.unwrapKey(chunkId, key), chunkId, chunkLength);
   }
 }

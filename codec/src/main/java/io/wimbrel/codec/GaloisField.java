@@ -6,6 +6,7 @@ final class GaloisField {
   private static final int GROUP_ORDER = 255;
   private static final int[] POWERS = new int[GROUP_ORDER];
   private static final int[] LOGARITHMS = new int[256];
+  private static final byte[] PRODUCTS = new byte[256 * 256];
 
   static {
     int value = 1;
@@ -15,6 +16,11 @@ final class GaloisField {
       value <<= 1;
       if (value > 0xff) {
         value ^= POLYNOMIAL;
+      }
+    }
+    for (int left = 1; left < 256; left++) {
+      for (int right = 1; right < 256; right++) {
+        PRODUCTS[left << 8 | right] = (byte) getPower(LOGARITHMS[left] + LOGARITHMS[right]);
       }
     }
   }
@@ -32,6 +38,19 @@ final class GaloisField {
   }
 
   static int multiplyElements(int left, int right) {
-    return left == 0 || right == 0 ? 0 : getPower(LOGARITHMS[left] + LOGARITHMS[right]);
+    return PRODUCTS[left << 8 | right] & 0xff;
+  }
+
+  static int invertElement(int element) {
+    return getPower(-LOGARITHMS[element]);
+  }
+
+  /** Adds factor times length elements of source to those of sum. */
+  static void addMultiple(
+      int factor, byte[] source, int sourceOffset, byte[] sum, int sumOffset, int length) {
+    int tableOffset = factor << 8;
+    for (int index = 0; index < length; index++) {
+      sum[sumOffset + index] ^= PRODUCTS[tableOffset + (source[sourceOffset + index] & 0xff)];
+    }
   }
 }

@@ -14,8 +14,8 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * Multiplies without byte shuffles. An output is a polynomial in 2 whose term of degree b is the
  * sum of the inputs with bit b set in their coefficient, and Horner's rule evaluates it. The inputs
- * form three groups, and each block first tabulates all subset sums of each group, so a term costs
- * three loads. See journal/erasure-kernel.md.
+ * form groups, and each block first tabulates all subset sums of each group, so a term costs one
+ * load per group. See journal/erasure-kernel.md.
  */
 final class HornerKernel implements CodingKernel {
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
@@ -31,10 +31,30 @@ final class HornerKernel implements CodingKernel {
   /** Shorter rows do not repay the computation of the entry offsets. */
   private static final int MIN_ROW_BYTES = 4 * BLOCK_BYTES;
 
+  /** A set of tables serves three groups of up to four inputs. */
   private static final int GROUP_COUNT = 3;
+
   private static final int MAX_GROUP_SIZE = 4;
   private static final int TABLE_BYTES = BLOCK_BYTES << MAX_GROUP_SIZE;
-  private static final int ENTRIES_PER_ROW = Byte.SIZE * GROUP_COUNT;
+  private static final int SET_BYTES = GROUP_COUNT * TABLE_BYTES;
+  private static final int MAX_SET_INPUTS = GROUP_COUNT * MAX_GROUP_SIZE;
+
+  /** The sets of a batch share their doublings. More tables would not fit the L1 cache. */
+  private static final int MAX_BATCH_SETS = 2;
+
+  /**
+   * The columns from firstColumn to endColumn, exclusive, of which the first set has those before
+   * splitColumn and the second set, if any, the others.
+   *
+   * @param entryOffsets the offset of the table entry for each row, bit (highest first), set and
+   *     group
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Batch(int firstColumn, int splitColumn, int endColumn, char[] entryOffsets) {
+    int getSetCount() {
+      return splitColumn < endColumn ? 2 : 1;
+    }
+  }
 
   /**
    * The address space, through which the tables are accessed. With any other segment, the compiler
@@ -46,62 +66,108 @@ final class HornerKernel implements CodingKernel {
   /** Changes no address, but proves its range to the compiler, which omits the bounds check. */
   private static final long ADDRESS_MASK = Long.MAX_VALUE >> 1;
 
-  private final CodingKernel fallbackKernel = new ShuffleKernel();
+  @Override
+  public RowMultiplier prepareMatrix(byte[] matrix, int columnCount) {
+    Batch[] batches = new Batch[Math.ceilDiv(columnCount, MAX_BATCH_SETS * MAX_SET_INPUTS)];
+    for (int index = 0; index < batches.length; index++) {
+      batches[index] =
+          createBatch(
+              matrix,
+              columnCount,
+              index * columnCount / batches.length,
+              (index + 1) * columnCount / batches.length);
+    }
+    return (inputs, outputs, start, end) -> {
+      if (end - start < BLOCK_BYTES) {
+        ShuffleKernel.multiplyRows(matrix, inputs, outputs, start, end);
+      } else {
+        multiplyBatches(batches, inputs, outputs, start, end);
+      }
+    };
+  }
 
   @Override
   public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
-    if (end - start < MIN_ROW_BYTES || inputs.length > GROUP_COUNT * MAX_GROUP_SIZE) {
-      fallbackKernel.multiplyMatrix(matrix, inputs, outputs, start, end);
-      return;
-    }
-    char[] entryOffsets = computeEntryOffsets(matrix, outputs.length, inputs.length);
-    try (Arena arena = Arena.ofConfined()) {
-      long tablesAddress = arena.allocate((long) GROUP_COUNT * TABLE_BYTES, BLOCK_BYTES).address();
-      for (int position = start; position < end; position += BLOCK_BYTES) {
-        // The last block overlaps its predecessor.
-        int blockStart = Math.min(position, end - BLOCK_BYTES);
-        fillTables(tablesAddress, inputs, blockStart);
-        evaluateRows(tablesAddress, entryOffsets, outputs, blockStart);
-      }
+    if (end - start < MIN_ROW_BYTES) {
+      ShuffleKernel.multiplyRows(
+          matrix, Rows.wrapArrays(inputs), Rows.wrapArrays(outputs), start, end);
+    } else {
+      CodingKernel.super.multiplyMatrix(matrix, inputs, outputs, start, end);
     }
   }
 
-  /** Returns the offset of the table entry for each row, bit (highest first) and group. */
-  private static char[] computeEntryOffsets(byte[] matrix, int rowCount, int columnCount) {
-    char[] entryOffsets = new char[rowCount * ENTRIES_PER_ROW];
-    int index = 0;
+  private static Batch createBatch(byte[] matrix, int columnCount, int firstColumn, int endColumn) {
+    int setCount = Math.ceilDiv(endColumn - firstColumn, MAX_SET_INPUTS);
+    int splitColumn = firstColumn + (endColumn - firstColumn) / setCount;
+    int rowCount = matrix.length / columnCount;
+    int entriesPerBit = setCount * GROUP_COUNT;
+    char[] entryOffsets = new char[rowCount * Byte.SIZE * entriesPerBit];
     for (int row = 0; row < rowCount; row++) {
-      for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
-        for (int group = 0; group < GROUP_COUNT; group++) {
-          int subset = 0;
-          for (int member = 0; member < MAX_GROUP_SIZE; member++) {
-            int column = group + member * GROUP_COUNT;
-            if (column < columnCount) {
-              subset |= ((matrix[row * columnCount + column] >> bit) & 1) << member;
-            }
-          }
-          entryOffsets[index++] = (char) (group * TABLE_BYTES + subset * BLOCK_BYTES);
+      for (int table = 0; table < entriesPerBit; table++) {
+        int setStart = table < GROUP_COUNT ? firstColumn : splitColumn;
+        int setEnd = table < GROUP_COUNT ? splitColumn : endColumn;
+        int coefficients = 0;
+        for (int column = setStart + table % GROUP_COUNT, shift = 0;
+            column < setEnd;
+            column += GROUP_COUNT, shift += Byte.SIZE) {
+          coefficients |= (matrix[row * columnCount + column] & 0xff) << shift;
+        }
+        for (int bit = 0; bit < Byte.SIZE; bit++) {
+          // The product gathers one bit of each byte in the highest byte.
+          int subset = (((coefficients >>> bit) & 0x01010101) * 0x01020408) >>> 24;
+          entryOffsets[((row + 1) * Byte.SIZE - 1 - bit) * entriesPerBit + table] =
+              (char) (table * TABLE_BYTES + subset * BLOCK_BYTES);
         }
       }
     }
-    return entryOffsets;
+    return new Batch(firstColumn, splitColumn, endColumn, entryOffsets);
+  }
+
+  private static void multiplyBatches(
+      Batch[] batches, Rows inputs, Rows outputs, int start, int end) {
+    try (Arena arena = Arena.ofConfined()) {
+      int setCount = inputs.getCount() > MAX_SET_INPUTS ? MAX_BATCH_SETS : 1;
+      long tablesAddress = arena.allocate((long) setCount * SET_BYTES, BLOCK_BYTES).address();
+      for (int position = start; position < end; position += BLOCK_BYTES) {
+        // The last block overlaps its predecessor.
+        int blockStart = Math.min(position, end - BLOCK_BYTES);
+        for (Batch batch : batches) {
+          fillTables(tablesAddress, inputs, batch.firstColumn(), batch.splitColumn(), blockStart);
+          if (batch.getSetCount() > 1) {
+            fillTables(
+                tablesAddress + SET_BYTES,
+                inputs,
+                batch.splitColumn(),
+                batch.endColumn(),
+                blockStart);
+          }
+          evaluateRows(tablesAddress, batch, outputs, blockStart);
+        }
+      }
+    }
   }
 
   /**
-   * Stores the subset sums of each group, which consists of every third input. Entry 0 stays zero.
-   * The last input substitutes for an absent one, whose entries are never read.
+   * Stores the subset sums of each group of a set, which consists of every third input. Entry 0
+   * stays zero. The last input substitutes for an absent one, whose entries are never read.
    */
-  private static void fillTables(long tablesAddress, byte[][] inputs, int blockStart) {
-    int lastColumn = inputs.length - 1;
+  private static void fillTables(
+      long tablesAddress, Rows inputs, int firstColumn, int endColumn, int blockStart) {
     for (int group = 0; group < GROUP_COUNT; group++) {
-      byte[] row0 = inputs[Math.min(group, lastColumn)];
-      byte[] row1 = inputs[Math.min(group + GROUP_COUNT, lastColumn)];
-      byte[] row2 = inputs[Math.min(group + 2 * GROUP_COUNT, lastColumn)];
+      int column0 = Math.min(firstColumn + group, endColumn - 1);
+      int column1 = Math.min(column0 + GROUP_COUNT, endColumn - 1);
+      int column2 = Math.min(column1 + GROUP_COUNT, endColumn - 1);
+      byte[] row0 = inputs.arrays()[column0];
+      byte[] row1 = inputs.arrays()[column1];
+      byte[] row2 = inputs.arrays()[column2];
+      int start0 = inputs.offsets()[column0] + blockStart;
+      int start1 = inputs.offsets()[column1] + blockStart;
+      int start2 = inputs.offsets()[column2] + blockStart;
       for (int position = 0; position < BLOCK_BYTES; position += LANE_COUNT) {
         long table = (tablesAddress + (long) group * TABLE_BYTES + position) & ADDRESS_MASK;
-        ByteVector input0 = ByteVector.fromArray(SPECIES, row0, blockStart + position);
-        ByteVector input1 = ByteVector.fromArray(SPECIES, row1, blockStart + position);
-        ByteVector input2 = ByteVector.fromArray(SPECIES, row2, blockStart + position);
+        ByteVector input0 = ByteVector.fromArray(SPECIES, row0, start0 + position);
+        ByteVector input1 = ByteVector.fromArray(SPECIES, row1, start1 + position);
+        ByteVector input2 = ByteVector.fromArray(SPECIES, row2, start2 + position);
         ByteVector sum01 = input0.lanewise(XOR, input1);
         input0.intoMemorySegment(MEMORY, table + 0b001L * BLOCK_BYTES, ORDER);
         input1.intoMemorySegment(MEMORY, table + 0b010L * BLOCK_BYTES, ORDER);
@@ -112,11 +178,12 @@ final class HornerKernel implements CodingKernel {
         input2.lanewise(XOR, sum01).intoMemorySegment(MEMORY, table + 0b111L * BLOCK_BYTES, ORDER);
       }
     }
-    for (int column = 3 * GROUP_COUNT; column <= lastColumn; column++) {
+    for (int group = 0; firstColumn + 3 * GROUP_COUNT + group < endColumn; group++) {
+      int column = firstColumn + 3 * GROUP_COUNT + group;
       addFourthInput(
-          tablesAddress + (long) (column - 3 * GROUP_COUNT) * TABLE_BYTES,
-          inputs[column],
-          blockStart);
+          tablesAddress + (long) group * TABLE_BYTES,
+          inputs.arrays()[column],
+          inputs.offsets()[column] + blockStart);
     }
   }
 
@@ -133,11 +200,14 @@ final class HornerKernel implements CodingKernel {
     }
   }
 
-  private static void evaluateRows(
-      long tablesAddress, char[] entryOffsets, byte[][] outputs, int blockStart) {
+  /** The first batch sets the outputs, and the others add to them. */
+  private static void evaluateRows(long tablesAddress, Batch batch, Rows outputs, int blockStart) {
     long tables = tablesAddress & ADDRESS_MASK;
-    for (int row = 0; row < outputs.length; row++) {
-      int firstIndex = row * ENTRIES_PER_ROW;
+    char[] entryOffsets = batch.entryOffsets();
+    int setCount = batch.getSetCount();
+    int stepCount = Byte.SIZE * setCount;
+    for (int row = 0; row < outputs.getCount(); row++) {
+      int firstIndex = row * stepCount * GROUP_COUNT;
       long entry0 = tables + entryOffsets[firstIndex];
       long entry1 = tables + entryOffsets[firstIndex + 1];
       long entry2 = tables + entryOffsets[firstIndex + 2];
@@ -157,40 +227,53 @@ final class HornerKernel implements CodingKernel {
           fromMemorySegment(SPECIES, MEMORY, entry0 + 3L * LANE_COUNT, ORDER)
               .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 3L * LANE_COUNT, ORDER))
               .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 3L * LANE_COUNT, ORDER));
-      for (int index = GROUP_COUNT; index < ENTRIES_PER_ROW; index += GROUP_COUNT) {
-        entry0 = tables + entryOffsets[firstIndex + index];
-        entry1 = tables + entryOffsets[firstIndex + index + 1];
-        entry2 = tables + entryOffsets[firstIndex + index + 2];
+      for (int step = 1; step < stepCount; step++) {
+        if ((step & (setCount - 1)) == 0) {
+          sum0 =
+              sum0.lanewise(ADD, sum0).lanewise(XOR, ZERO.blend(REDUCTION, sum0.compare(LT, ZERO)));
+          sum1 =
+              sum1.lanewise(ADD, sum1).lanewise(XOR, ZERO.blend(REDUCTION, sum1.compare(LT, ZERO)));
+          sum2 =
+              sum2.lanewise(ADD, sum2).lanewise(XOR, ZERO.blend(REDUCTION, sum2.compare(LT, ZERO)));
+          sum3 =
+              sum3.lanewise(ADD, sum3).lanewise(XOR, ZERO.blend(REDUCTION, sum3.compare(LT, ZERO)));
+        }
+        entry0 = tables + entryOffsets[firstIndex + step * GROUP_COUNT];
+        entry1 = tables + entryOffsets[firstIndex + step * GROUP_COUNT + 1];
+        entry2 = tables + entryOffsets[firstIndex + step * GROUP_COUNT + 2];
         sum0 =
             fromMemorySegment(SPECIES, MEMORY, entry0, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2, ORDER))
-                .lanewise(XOR, sum0.lanewise(ADD, sum0))
-                .lanewise(XOR, ZERO.blend(REDUCTION, sum0.compare(LT, ZERO)));
+                .lanewise(XOR, sum0);
         sum1 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + LANE_COUNT, ORDER))
-                .lanewise(XOR, sum1.lanewise(ADD, sum1))
-                .lanewise(XOR, ZERO.blend(REDUCTION, sum1.compare(LT, ZERO)));
+                .lanewise(XOR, sum1);
         sum2 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + 2L * LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 2L * LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 2L * LANE_COUNT, ORDER))
-                .lanewise(XOR, sum2.lanewise(ADD, sum2))
-                .lanewise(XOR, ZERO.blend(REDUCTION, sum2.compare(LT, ZERO)));
+                .lanewise(XOR, sum2);
         sum3 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + 3L * LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 3L * LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 3L * LANE_COUNT, ORDER))
-                .lanewise(XOR, sum3.lanewise(ADD, sum3))
-                .lanewise(XOR, ZERO.blend(REDUCTION, sum3.compare(LT, ZERO)));
+                .lanewise(XOR, sum3);
       }
-      byte[] output = outputs[row];
-      sum0.intoArray(output, blockStart);
-      sum1.intoArray(output, blockStart + LANE_COUNT);
-      sum2.intoArray(output, blockStart + 2 * LANE_COUNT);
-      sum3.intoArray(output, blockStart + 3 * LANE_COUNT);
+      byte[] output = outputs.arrays()[row];
+      int start = outputs.offsets()[row] + blockStart;
+      if (batch.firstColumn() > 0) {
+        sum0 = sum0.lanewise(XOR, ByteVector.fromArray(SPECIES, output, start));
+        sum1 = sum1.lanewise(XOR, ByteVector.fromArray(SPECIES, output, start + LANE_COUNT));
+        sum2 = sum2.lanewise(XOR, ByteVector.fromArray(SPECIES, output, start + 2 * LANE_COUNT));
+        sum3 = sum3.lanewise(XOR, ByteVector.fromArray(SPECIES, output, start + 3 * LANE_COUNT));
+      }
+      sum0.intoArray(output, start);
+      sum1.intoArray(output, start + LANE_COUNT);
+      sum2.intoArray(output, start + 2 * LANE_COUNT);
+      sum3.intoArray(output, start + 3 * LANE_COUNT);
     }
   }
 }

@@ -122,7 +122,7 @@ public final class PieceCipher {
     return cipher;
   }
 
-  private static Cipher createCipher() {
+  static Cipher createCipher() {
     try {
       return Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {

@@ -75,39 +75,11 @@ public final class ReedSolomon implements ErasureCode {
     int[] sources = PieceMasks.toIndexes(sourceMask);
     int[] targets = PieceMasks.toIndexes(targetMask);
     kernel.multiplyMatrix(
-        computeMatrix(sources, targets),
+        Matrices.computeInterpolation(sources, targets),
         selectPieces(pieces, sources),
         selectPieces(pieces, targets),
         offset,
         offset + length);
-  }
-
-  private static byte[] computeMatrix(int[] sources, int[] targets) {
-    int[] denominators = new int[sources.length];
-    for (int column = 0; column < sources.length; column++) {
-      denominators[column] = sumDifferenceLogarithms(sources[column], sources);
-    }
-    byte[] matrix = new byte[targets.length * sources.length];
-    for (int row = 0; row < targets.length; row++) {
-      int numerator = sumDifferenceLogarithms(targets[row], sources);
-      for (int column = 0; column < sources.length; column++) {
-        int ownFactor = GaloisField.getLogarithm(targets[row] ^ sources[column]);
-        matrix[row * sources.length + column] =
-            (byte) GaloisField.getPower(numerator - ownFactor - denominators[column]);
-      }
-    }
-    return matrix;
-  }
-
-  /** Returns the logarithm of the product of (point - source) over the other sources. */
-  private static int sumDifferenceLogarithms(int point, int[] sources) {
-    int sum = 0;
-    for (int source : sources) {
-      if (source != point) {
-        sum += GaloisField.getLogarithm(point ^ source);
-      }
-    }
-    return sum;
   }
 
   private static byte[][] selectPieces(byte[][] pieces, int[] indexes) {

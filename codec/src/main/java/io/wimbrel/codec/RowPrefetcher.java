@@ -11,15 +11,18 @@ final class RowPrefetcher {
 
   /**
    * Reads one byte of each cache line from start to end, row by row, so that many cache misses
-   * overlap. It overwrites output[start], which keeps the compiler from removing the loads.
+   * overlap. It overwrites the first output at start, which keeps the compiler from removing the
+   * loads.
    */
-  static void prefetchRange(byte[][] inputs, byte[] output, int start, int end) {
+  static void prefetchRange(Rows inputs, Rows outputs, int start, int end) {
     int sum = 0;
-    for (byte[] input : inputs) {
+    for (int row = 0; row < inputs.getCount(); row++) {
+      byte[] input = inputs.arrays()[row];
+      int offset = inputs.offsets()[row];
       for (int position = start; position < end; position += CACHE_LINE_BYTES) {
-        sum += input[position];
+        sum += input[offset + position];
       }
     }
-    output[start] = (byte) sum;
+    outputs.arrays()[0][outputs.offsets()[0] + start] = (byte) sum;
   }
 }

@@ -28,18 +28,20 @@ final class ShuffleKernel implements CodingKernel {
    */
   private static final MemorySegment TABLES = createTables();
 
-  private final CodingKernel shortRowKernel = new ScalarKernel();
-
   @Override
-  public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
-    if (end - start < STEP_BYTES || LANE_COUNT < 16 || outputs.length == 0) {
-      shortRowKernel.multiplyMatrix(matrix, inputs, outputs, start, end);
+  public RowMultiplier prepareMatrix(byte[] matrix, int columnCount) {
+    return (inputs, outputs, start, end) -> multiplyRows(matrix, inputs, outputs, start, end);
+  }
+
+  static void multiplyRows(byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
+    if (end - start < STEP_BYTES || LANE_COUNT < 16 || outputs.getCount() == 0) {
+      ScalarKernel.multiplyRows(matrix, inputs, outputs, start, end);
       return;
     }
     int wholeStepEnd = end - (end - start) % STEP_BYTES;
     for (int block = start; block < wholeStepEnd; block += RowPrefetcher.WINDOW_BYTES) {
       int blockEnd = Math.min(block + RowPrefetcher.WINDOW_BYTES, wholeStepEnd);
-      RowPrefetcher.prefetchRange(inputs, outputs[0], block, blockEnd);
+      RowPrefetcher.prefetchRange(inputs, outputs, block, blockEnd);
       multiplyBlock(matrix, inputs, outputs, block, blockEnd);
     }
     if (wholeStepEnd < end) {
@@ -47,23 +49,22 @@ final class ShuffleKernel implements CodingKernel {
     }
   }
 
-  private static void multiplyBlock(
-      byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
+  private static void multiplyBlock(byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
     int row = 0;
-    for (; outputs.length - row > 2; row += 4) {
+    for (; outputs.getCount() - row > 2; row += 4) {
       multiplyFourRows(matrix, inputs, outputs, row, start, end);
     }
-    if (row < outputs.length) {
+    if (row < outputs.getCount()) {
       multiplyTwoRows(matrix, inputs, outputs, row, start, end);
     }
   }
 
   private static void multiplyFourRows(
-      byte[] matrix, byte[][] inputs, byte[][] outputs, int row0, int start, int end) {
-    int row1 = Math.min(row0 + 1, outputs.length - 1);
-    int row2 = Math.min(row0 + 2, outputs.length - 1);
-    int row3 = Math.min(row0 + 3, outputs.length - 1);
-    int columnCount = inputs.length;
+      byte[] matrix, Rows inputs, Rows outputs, int row0, int start, int end) {
+    int row1 = Math.min(row0 + 1, outputs.getCount() - 1);
+    int row2 = Math.min(row0 + 2, outputs.getCount() - 1);
+    int row3 = Math.min(row0 + 3, outputs.getCount() - 1);
+    int columnCount = inputs.getCount();
     for (int position = start; position < end; position += STEP_BYTES) {
       ByteVector firstSum0 = ByteVector.zero(SPECIES);
       ByteVector secondSum0 = ByteVector.zero(SPECIES);
@@ -74,8 +75,12 @@ final class ShuffleKernel implements CodingKernel {
       ByteVector firstSum3 = ByteVector.zero(SPECIES);
       ByteVector secondSum3 = ByteVector.zero(SPECIES);
       for (int column = 0; column < columnCount; column++) {
-        ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
-        ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
+        ByteVector first =
+            ByteVector.fromArray(
+                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position);
+        ByteVector second =
+            ByteVector.fromArray(
+                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position + LANE_COUNT);
         ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
         ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
         long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
@@ -124,29 +129,33 @@ final class ShuffleKernel implements CodingKernel {
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
       }
-      firstSum0.intoArray(outputs[row0], position);
-      secondSum0.intoArray(outputs[row0], position + LANE_COUNT);
-      firstSum1.intoArray(outputs[row1], position);
-      secondSum1.intoArray(outputs[row1], position + LANE_COUNT);
-      firstSum2.intoArray(outputs[row2], position);
-      secondSum2.intoArray(outputs[row2], position + LANE_COUNT);
-      firstSum3.intoArray(outputs[row3], position);
-      secondSum3.intoArray(outputs[row3], position + LANE_COUNT);
+      firstSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position);
+      secondSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position + LANE_COUNT);
+      firstSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position);
+      secondSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position + LANE_COUNT);
+      firstSum2.intoArray(outputs.arrays()[row2], outputs.offsets()[row2] + position);
+      secondSum2.intoArray(outputs.arrays()[row2], outputs.offsets()[row2] + position + LANE_COUNT);
+      firstSum3.intoArray(outputs.arrays()[row3], outputs.offsets()[row3] + position);
+      secondSum3.intoArray(outputs.arrays()[row3], outputs.offsets()[row3] + position + LANE_COUNT);
     }
   }
 
   private static void multiplyTwoRows(
-      byte[] matrix, byte[][] inputs, byte[][] outputs, int row0, int start, int end) {
-    int row1 = Math.min(row0 + 1, outputs.length - 1);
-    int columnCount = inputs.length;
+      byte[] matrix, Rows inputs, Rows outputs, int row0, int start, int end) {
+    int row1 = Math.min(row0 + 1, outputs.getCount() - 1);
+    int columnCount = inputs.getCount();
     for (int position = start; position < end; position += STEP_BYTES) {
       ByteVector firstSum0 = ByteVector.zero(SPECIES);
       ByteVector secondSum0 = ByteVector.zero(SPECIES);
       ByteVector firstSum1 = ByteVector.zero(SPECIES);
       ByteVector secondSum1 = ByteVector.zero(SPECIES);
       for (int column = 0; column < columnCount; column++) {
-        ByteVector first = ByteVector.fromArray(SPECIES, inputs[column], position);
-        ByteVector second = ByteVector.fromArray(SPECIES, inputs[column], position + LANE_COUNT);
+        ByteVector first =
+            ByteVector.fromArray(
+                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position);
+        ByteVector second =
+            ByteVector.fromArray(
+                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position + LANE_COUNT);
         ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
         ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
         long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
@@ -173,10 +182,10 @@ final class ShuffleKernel implements CodingKernel {
                 .lanewise(XOR, second.selectFrom(lowTable))
                 .lanewise(XOR, secondHigh.selectFrom(highTable));
       }
-      firstSum0.intoArray(outputs[row0], position);
-      secondSum0.intoArray(outputs[row0], position + LANE_COUNT);
-      firstSum1.intoArray(outputs[row1], position);
-      secondSum1.intoArray(outputs[row1], position + LANE_COUNT);
+      firstSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position);
+      secondSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position + LANE_COUNT);
+      firstSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position);
+      secondSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position + LANE_COUNT);
     }
   }
 

@@ -84,12 +84,15 @@ class AddedPiecesTest {
     var injected = new AtomicBoolean();
     return createCodec(
         SCHEME,
-        (matrix, inputs, outputs, start, end) -> {
-          VectorKernels.PREFERRED.multiplyMatrix(matrix, inputs, outputs, start, end);
-          if (!injected.getAndSet(true)) {
-            fault.accept(outputs);
-          }
-        });
+        (matrix, columnCount) ->
+            (inputs, outputs, start, end) -> {
+              VectorKernels.PREFERRED
+                  .prepareMatrix(matrix, columnCount)
+                  .multiplyRows(inputs, outputs, start, end);
+              if (!injected.getAndSet(true)) {
+                fault.accept(outputs.arrays());
+              }
+            });
   }
 
   private static ReedSolomonCodec createCodec(ErasureScheme scheme, CodingKernel kernel) {

@@ -1,0 +1,301 @@
+package io.wimbrel.codec;
+
+import static io.wimbrel.codec.ProductMatrix.DATA_MASK;
+import static io.wimbrel.codec.ProductMatrix.DATA_PIECES;
+import static io.wimbrel.codec.ProductMatrix.FIRST_SPARE_INDEX;
+import static io.wimbrel.codec.SubBlockLayout.HEADER_BYTES;
+
+import io.wimbrel.codec.ReceivedFrames.OpenRun;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes, decodes and rebuilds the pieces of one product-matrix chunk. Received frames stay as
+ * they are stored, and the kernels read them there and write into the pieces that are then sealed.
+ */
+final class ProductMatrixCodec implements ChunkCodec {
+  private final CodingKernel kernel;
+  private final ChunkKeys keys;
+  private final long chunkId;
+  private final int chunkLength;
+  private final SubBlockLayout layout;
+  private final FrameCipher cipher;
+
+  ProductMatrixCodec(CodingKernel kernel, byte[] chunkKey, long chunkId, int chunkLength) {
+    this.kernel = kernel;
+    this.chunkId = chunkId;
+    this.chunkLength = chunkLength;
+    keys = ChunkKeys.deriveKeys(chunkKey, chunkId, chunkLength);
+    layout = SubBlockLayout.forChunk(chunkLength);
+    cipher = new FrameCipher(keys, layout);
+  }
+
+  @Override
+  public ErasureCode getCode() {
+    return ProductMatrixCode.INSTANCE;
+  }
+
+  @Override
+  public PieceLayout getLayout() {
+    return layout;
+  }
+
+  /** A chunk key must encode only one plaintext. */
+  @Override
+  public byte[][] encodePieces(byte[] plaintext, long pieceMask) {
+    byte[][] pieces = allocatePieces(pieceMask | DATA_MASK);
+    Fingerprinter fingerprinter = createFingerprinter();
+    ByteBuffer fingerprints = ByteBuffer.allocate(SubBlockLayout.FINGERPRINT_TABLE_BYTES);
+    for (int index = 0; index < DATA_PIECES; index++) {
+      for (int frame = 1; frame < layout.getFrameCount(); frame++) {
+        cipher.encryptFrame(index, frame, plaintext, chunkLength, pieces[index]);
+      }
+      fingerprints.put(fingerprinter.computeFingerprints(getSubBlocks(pieces, 1L << index)));
+    }
+    long parityMask = pieceMask & ~DATA_MASK;
+    ProductMatrix.createConversion(kernel, DATA_MASK, parityMask)
+        .computeRows(
+            getSubBlocks(pieces, DATA_MASK),
+            getSubBlocks(pieces, parityMask),
+            layout.getSubBlockBytes());
+    PieceBuffers.releasePieces(pieces, ~pieceMask);
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      cipher.sealPiece(index, pieces[index], fingerprints.array());
+    }
+    return pieces;
+  }
+
+  @Override
+  public byte @Nullable [] openFrames(FrameRun run, byte[] sealedBytes) {
+    if (sealedBytes.length != layout.getRunBytes(run)) {
+      return null;
+    }
+    for (int frame = run.firstFrame(); frame < run.endFrame(); frame++) {
+      if (!cipher.authenticateFrame(run.pieceIndex(), frame, sealedBytes, getOffset(run, frame))) {
+        return null;
+      }
+    }
+    return sealedBytes;
+  }
+
+  @Override
+  public void decodeRange(
+      ReceivedFrames frames, DownloadPlan plan, int start, int end, byte[] output)
+      throws ChecksumMismatchException {
+    List<FrameRun> runs = layout.locatePlaintext(start, end);
+    byte[][] pieces = allocatePieces(plan.targetMask());
+    if (plan.targetMask() != 0) {
+      BitSet missingFrames = new BitSet();
+      runs.stream()
+          .filter(run -> pieces[run.pieceIndex()] != null)
+          .forEach(run -> missingFrames.or(run.toFrames()));
+      decodeFrames(frames, plan, missingFrames, pieces);
+    }
+    for (FrameRun run : runs) {
+      int index = run.pieceIndex();
+      for (int frame = run.firstFrame(); frame < run.endFrame(); frame++) {
+        OpenRun source =
+            pieces[index] == null
+                ? frames.findRun(index, frame)
+                : new OpenRun(layout.getWholeRun(index), pieces[index]);
+        int offset = getOffset(source.run(), frame);
+        if (!cipher.decryptFrame(index, frame, source.buffer(), offset, start, end, output)) {
+          throw new ChecksumMismatchException(chunkId, index, "the tag of its frame " + frame);
+        }
+      }
+    }
+    PieceBuffers.releasePieces(pieces, ~0L);
+  }
+
+  @Override
+  public byte[][] rebuildPieces(ReceivedFrames frames, DownloadPlan plan)
+      throws ChecksumMismatchException {
+    long sourceMask = plan.sourceMask();
+    long computedMask = sourceMask == 0 ? 0 : plan.targetMask() & ~sourceMask;
+    byte[][] pieces = allocatePieces(plan.targetMask());
+    for (int index : PieceMasks.toIndexes(plan.targetMask() & ~computedMask)) {
+      copyPiece(frames, index, pieces[index]);
+    }
+    if (Long.bitCount(sourceMask) > DATA_PIECES) {
+      regeneratePieces(frames, sourceMask, computedMask, pieces);
+    } else if (computedMask != 0) {
+      convertPieces(frames, sourceMask, computedMask, _ -> true, pieces);
+    }
+    byte[] dataFingerprints = openHeader(frames, plan);
+    var table = new FingerprintTable(dataFingerprints);
+    Fingerprinter fingerprinter = createFingerprinter();
+    for (int index : PieceMasks.toIndexes(plan.targetMask())) {
+      clearStoredTags(pieces[index], HEADER_BYTES);
+      if (!MessageDigest.isEqual(
+          table.getPieceFingerprints(index),
+          fingerprinter.computeFingerprints(getSubBlocks(pieces, 1L << index)))) {
+        throw new ChecksumMismatchException(chunkId, index, "its fingerprints");
+      }
+      cipher.sealPiece(index, pieces[index], dataFingerprints);
+    }
+    return pieces;
+  }
+
+  /**
+   * Returns whether a host computed contribution correctly, with {@link
+   * ProductMatrixCode#computeContribution}.
+   *
+   * @param plan has the header of any piece, and frames has received it
+   */
+  boolean verifyContribution(
+      ReceivedFrames frames,
+      DownloadPlan plan,
+      int sourceIndex,
+      int targetIndex,
+      byte[] contribution) {
+    if (contribution.length != layout.getSubBlockBytes()) {
+      return false;
+    }
+    clearStoredTags(contribution, 0);
+    return MessageDigest.isEqual(
+        new FingerprintTable(openHeader(frames, plan))
+            .computeContributionFingerprint(sourceIndex, targetIndex),
+        createFingerprinter().computeFingerprints(Rows.wrapArrays(new byte[][] {contribution})));
+  }
+
+  /** Computes at least missingFrames of each target of a read. */
+  private void decodeFrames(
+      ReceivedFrames frames, DownloadPlan plan, BitSet missingFrames, byte[][] pieces) {
+    if (Long.bitCount(plan.sourceMask()) == DATA_PIECES) {
+      BitSet positions = new BitSet();
+      missingFrames.stream().forEach(frame -> positions.set((frame - 1) % layout.subBlockFrames()));
+      convertPieces(frames, plan.sourceMask(), plan.targetMask(), positions::get, pieces);
+      return;
+    }
+    CodingProgram program =
+        ProductMatrix.createColumnDecoding(kernel, plan.sourceMask(), plan.targetMask());
+    for (int frame : missingFrames.stream().toArray()) {
+      int[] frameIndexes = {frame};
+      program.computeRows(
+          findFrames(frames, plan.sourceMask(), frameIndexes),
+          getFrames(pieces, plan.targetMask(), frameIndexes),
+          layout.getCodedBytes());
+    }
+  }
+
+  /** Computes the frames at some positions of each sub-block from 10 whole pieces. */
+  private void convertPieces(
+      ReceivedFrames frames,
+      long sourceMask,
+      long targetMask,
+      IntPredicate positions,
+      byte[][] pieces) {
+    CodingProgram program = ProductMatrix.createConversion(kernel, sourceMask, targetMask);
+    for (int position = 0; position < layout.subBlockFrames(); position++) {
+      if (positions.test(position)) {
+        int[] frameIndexes = layout.listFrames(position);
+        program.computeRows(
+            findFrames(frames, sourceMask, frameIndexes),
+            getFrames(pieces, targetMask, frameIndexes),
+            layout.getCodedBytes());
+      }
+    }
+  }
+
+  /** Computes spare pieces from the sub-blocks that are the contributions to them. */
+  private void regeneratePieces(
+      ReceivedFrames frames, long sourceMask, long targetMask, byte[][] pieces) {
+    CodingProgram program = new RepairSystem(sourceMask, targetMask).createProgram(kernel);
+    int[] targets = PieceMasks.toIndexes(targetMask);
+    for (int position = 0; position < layout.subBlockFrames(); position++) {
+      int[] frameIndexes = layout.listFrames(position);
+      int[] contributionFrames = new int[targets.length];
+      Arrays.setAll(
+          contributionFrames, target -> frameIndexes[targets[target] - FIRST_SPARE_INDEX]);
+      program.computeRows(
+          findFrames(frames, sourceMask, contributionFrames),
+          getFrames(pieces, targetMask, frameIndexes),
+          layout.getCodedBytes());
+    }
+  }
+
+  private void copyPiece(ReceivedFrames frames, int pieceIndex, byte[] piece) {
+    for (int frame = 1; frame < layout.getFrameCount(); frame++) {
+      OpenRun source = frames.findRun(pieceIndex, frame);
+      System.arraycopy(
+          source.buffer(),
+          getOffset(source.run(), frame),
+          piece,
+          layout.getFrameOffset(frame),
+          layout.getCodedBytes());
+    }
+  }
+
+  /** Returns the received frames with frameIndexes of each piece in pieceMask, by piece. */
+  private Rows findFrames(ReceivedFrames frames, long pieceMask, int[] frameIndexes) {
+    Rows rows = Rows.createUnset(Long.bitCount(pieceMask) * frameIndexes.length);
+    int row = 0;
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      for (int frame : frameIndexes) {
+        OpenRun source = frames.findRun(index, frame);
+        rows.setRow(row++, source.buffer(), getOffset(source.run(), frame));
+      }
+    }
+    return rows;
+  }
+
+  /** Returns the frames with frameIndexes of each piece in pieceMask, by piece. */
+  private Rows getFrames(byte[][] pieces, long pieceMask, int[] frameIndexes) {
+    Rows rows = Rows.createUnset(Long.bitCount(pieceMask) * frameIndexes.length);
+    int row = 0;
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      for (int frame : frameIndexes) {
+        rows.setRow(row++, pieces[index], layout.getFrameOffset(frame));
+      }
+    }
+    return rows;
+  }
+
+  private Rows getSubBlocks(byte[][] pieces, long pieceMask) {
+    return getFrames(pieces, pieceMask, layout.listFrames(0));
+  }
+
+  private int getOffset(FrameRun run, int frameIndex) {
+    return layout.getFrameOffset(frameIndex) - layout.getFrameOffset(run.firstFrame());
+  }
+
+  /** Returns the fingerprints of the data sub-blocks, from the first header in plan. */
+  private byte[] openHeader(ReceivedFrames frames, DownloadPlan plan) {
+    int index =
+        plan.runs().stream()
+            .filter(run -> run.firstFrame() == 0)
+            .findFirst()
+            .orElseThrow()
+            .pieceIndex();
+    return Objects.requireNonNull(
+        cipher.openHeader(index, frames.findRun(index, 0).buffer()),
+        "a header changed after its authentication");
+  }
+
+  /** Sets the stored tags of the frames from offset on to zero, as fingerprints require. */
+  private void clearStoredTags(byte[] buffer, int offset) {
+    for (int start = offset; start < buffer.length; start += layout.getFrameBytes()) {
+      Arrays.fill(buffer, start + layout.getCodedBytes(), start + layout.getFrameBytes(), (byte) 0);
+    }
+  }
+
+  private Fingerprinter createFingerprinter() {
+    int subBlockBytes = layout.getSubBlockBytes();
+    return new Fingerprinter(
+        kernel, keys.expandFingerprintKey(Fingerprinter.getKeyBytes(subBlockBytes)), subBlockBytes);
+  }
+
+  private byte[][] allocatePieces(long pieceMask) {
+    byte[][] pieces = new byte[ProductMatrix.MAX_PIECES][];
+    for (int index : PieceMasks.toIndexes(pieceMask)) {
+      pieces[index] = PieceBuffers.acquireBuffer(layout.getSealedBytes());
+    }
+    return pieces;
+  }
+}
