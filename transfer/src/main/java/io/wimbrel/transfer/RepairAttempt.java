@@ -44,6 +44,8 @@ final class RepairAttempt {
   private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
   private Staging staging = Staging.COMPLETE;
+  private List<Integer> spareIndexes = List.of();
+  private long targetMask;
   private long liveMask;
   private long unreadableMask;
   private long transportErrorMask;
@@ -78,13 +80,14 @@ final class RepairAttempt {
   }
 
   CompletableFuture<RepairResult> startRepair() {
-    long targetMask = getTargetMask();
+    targetMask = selectTargets(liveMask, unreadableMask);
     if (targetMask == 0) {
       return completeRepair();
     }
-    if (!createPlacement().hasEligibleHost(context.getTimeNanos())) {
+    if (!createPlacement(targetMask).hasEligibleHost(context.getTimeNanos())) {
       return finishRepair(Outcome.BLOCKED);
     }
+    spareIndexes = listSpareIndexes();
     TransferPolicy policy =
         createPolicy(request.retry() || Long.bitCount(liveMask) < context.scheme().dataPieces());
     return new PieceDownload(context, policy, chunk, new DownloadGoal.Repair(this::createGoal))
@@ -96,7 +99,30 @@ final class RepairAttempt {
 
   /** Returns the targets, given the pieces that the download has found bad so far. */
   private RepairGoal createGoal(long badMask) {
-    return new RepairGoal(selectTargets(liveMask & ~badMask, unreadableMask | badMask));
+    long ordinaryMask = selectTargets(liveMask & ~badMask, unreadableMask | badMask);
+    if (spareIndexes.isEmpty()) {
+      return new RepairGoal(ordinaryMask);
+    }
+    int health = Long.bitCount(liveMask & ~badMask & ~getOfflineMask());
+    return new RepairGoal(
+        ordinaryMask, spareIndexes, Math.max(1, context.config().minUploadPieces() - health));
+  }
+
+  /**
+   * Returns the spare pieces that the repair may build: none unless the chunk is at risk and a new
+   * host can take one, and too few to exceed the threshold, above which no repair would complete
+   * it.
+   */
+  private List<Integer> listSpareIndexes() {
+    List<Integer> indexes = request.admission().getSpareIndexesList();
+    int health = Long.bitCount(liveMask & ~getOfflineMask());
+    if (indexes.isEmpty()
+        || health >= context.config().minUploadPieces()
+        || !createPlacement(1L << indexes.getFirst()).hasEligibleHost(context.getTimeNanos())) {
+      return List.of();
+    }
+    return indexes.subList(
+        0, Math.clamp(context.config().repairThreshold() - health, 0, indexes.size()));
   }
 
   private TransferPolicy createPolicy(boolean awaitsOfflineHosts) {
@@ -122,12 +148,15 @@ final class RepairAttempt {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
     staging = request.staging().get();
-    if (downloadPlan.sourceMask() != 0) {
+    if (Long.bitCount(downloadPlan.sourceMask()) == context.scheme().dataPieces()) {
       // Whole pieces determine any targets, so the latest evidence chooses them.
       downloadPlan =
-          new DownloadPlan(downloadPlan.runs(), downloadPlan.sourceMask(), getTargetMask());
+          new DownloadPlan(
+              downloadPlan.runs(),
+              downloadPlan.sourceMask(),
+              selectTargets(liveMask, unreadableMask));
     }
-    long targetMask = downloadPlan.targetMask();
+    targetMask = downloadPlan.targetMask();
     byte[][] pieces;
     try {
       pieces = chunk.codec().rebuildPieces(download.frames(), downloadPlan);
@@ -152,7 +181,7 @@ final class RepairAttempt {
             targetMask,
             /* cachedMask= */ 0,
             requiredCount);
-    Placement placement = createPlacement();
+    Placement placement = createPlacement(targetMask);
     if (!Frame.isSliced(chunk.codec().getLayout().getSealedBytes())
         && context.client().isFlushLimited()) {
       context.hosts().shareTargets(placement);
@@ -208,7 +237,7 @@ final class RepairAttempt {
   private CompletableFuture<RepairResult> finishUpload(PieceUpload.Result upload) {
     uploadStatistics = upload.statistics();
     int storedCount = addReplacements(commit, upload.storedPieces()).getReplacementsCount();
-    if (storedCount == Long.bitCount(getTargetMask())) {
+    if (storedCount == Long.bitCount(targetMask)) {
       return completeRepair();
     }
     if (storedCount > 0) {
@@ -228,10 +257,6 @@ final class RepairAttempt {
     return target;
   }
 
-  private long getTargetMask() {
-    return selectTargets(liveMask, unreadableMask);
-  }
-
   private long selectTargets(long livePieces, long unreadablePieces) {
     return RepairTargets.selectIndexes(
         request.admission(),
@@ -240,16 +265,15 @@ final class RepairAttempt {
         unreadablePieces);
   }
 
-  private Placement createPlacement() {
+  private Placement createPlacement(long pieceMask) {
     Placement placement =
         context
             .hosts()
             .createPlacement(
                 chunk.codec().getLayout().getSealedBytes(),
                 createPolicy(false).placementChoiceCount());
-    long targetMask = getTargetMask();
     placement.setUrgentPieces(
-        PieceMasks.addLowestIndexes(liveMask, targetMask, context.config().minUploadPieces())
+        PieceMasks.addLowestIndexes(liveMask, pieceMask, context.config().minUploadPieces())
             & ~liveMask);
     for (int index : PieceMasks.toIndexes(locations.selectPieces(_ -> true))) {
       placement.excludeHost(locations.getHostId(index));
@@ -259,9 +283,9 @@ final class RepairAttempt {
       }
       if (containsIndex(liveMask & ~request.drainingMask(), index)) {
         placement.addProviderPiece(host);
-      } else if (containsIndex(liveMask & targetMask, index)) {
+      } else if (containsIndex(liveMask & pieceMask, index)) {
         placement.movePiece(index, host);
-      } else if (containsIndex(unreadableMask & targetMask, index)
+      } else if (containsIndex(unreadableMask & pieceMask, index)
           && HostStatuses.acceptsPieces(host.getRecord().getStatus())) {
         placement.allowOverwrite(index, host);
       }
@@ -270,7 +294,7 @@ final class RepairAttempt {
   }
 
   private CompletableFuture<RepairResult> completeRepair() {
-    commit.addAllReplacements(RepairTargets.createReleases(request.admission(), getTargetMask()));
+    commit.addAllReplacements(RepairTargets.createReleases(request.admission(), targetMask));
     return finishRepair(Outcome.COMPLETE);
   }
 
