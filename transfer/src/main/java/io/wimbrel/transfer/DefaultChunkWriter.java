@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.RandomBytes;
+import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.piece.PieceUpload;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferPolicy;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
@@ -91,10 +93,18 @@ final class DefaultChunkWriter implements ChunkWriter {
             .hosts()
             .createPlacement(
                 codec.getLayout().getSealedBytes(), options.policy().placementChoiceCount());
+    UploadTargets targets = placement.getUploadTargets();
     if (options.spreadRequired()) {
-      placement.requireSpread(context.config());
+      placement.requireSpread();
     }
-    requireTargets(placement, options.requiredCount());
+    // Each attempt that cannot succeed would leave garbage on the hosts that still have space.
+    Optional<String> refusal =
+        options.spreadRequired()
+            ? targets.findRefusal()
+            : targets.findHostShortage(options.requiredCount());
+    if (refusal.isPresent()) {
+      throw new TransferException(TransferException.Code.TOO_FEW_TARGETS, refusal.get());
+    }
     long pieceMask = choosePieces(options.pieceCount());
     byte[][] pieces = codec.encodePieces(plaintext, pieceMask);
     PieceUpload.Plan plan =
@@ -120,30 +130,14 @@ final class DefaultChunkWriter implements ChunkWriter {
                         upload.statistics().failedCount()));
           }
           if (!upload.spreadSufficient()) {
-            throw createSpreadException(upload.statistics().failedCount());
+            throw new TransferException(
+                TransferException.Code.TOO_FEW_TARGETS,
+                targets.describeProviderShortage(
+                    "confirmed one, and %d requests failed"
+                        .formatted(upload.statistics().failedCount())));
           }
           return chunk.addAllPieces(upload.storedPieces()).build();
         });
-  }
-
-  /** Each attempt that cannot succeed would leave garbage on the hosts that still have space. */
-  private void requireTargets(Placement placement, int requiredCount) {
-    if (placement.countUploadTargets() < requiredCount) {
-      throw new TransferException(
-          TransferException.Code.TOO_FEW_TARGETS,
-          "a chunk needs %d pieces on distinct hosts, but %d live hosts have space for uploads"
-              .formatted(requiredCount, placement.countUploadTargets()));
-    }
-    if (!placement.isSpreadAttainable()) {
-      throw createSpreadException(0);
-    }
-  }
-
-  private TransferException createSpreadException(int failedRequestCount) {
-    return new TransferException(
-        TransferException.Code.TOO_FEW_TARGETS,
-        "a chunk needs %d pieces outside any one provider, but too few hosts of other providers confirmed one, and %d requests failed; if those hosts stay offline, the operator can resume uploads by running 'wimbrel host drain' on them"
-            .formatted(context.scheme().dataPieces(), failedRequestCount));
   }
 
   private long choosePieces(int pieceCount) {

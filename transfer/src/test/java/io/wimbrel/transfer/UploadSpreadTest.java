@@ -70,12 +70,19 @@ class UploadSpreadTest {
         .hasSizeGreaterThanOrEqualTo(10);
   }
 
-  @Test
-  void acceptsAChunkAtTheOnlyProviderWithSpace() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsAChunkUntilOtherProvidersHaveSpace(boolean reserveExhausted) {
     addProviders(6);
-    fixture.changeStatus(listOtherHosts(0), status -> status.setFull(true));
+    fillHostsAfter(HOSTS_PER_PROVIDER + 9);
+    fixture.changeStatus(listOtherHosts(9), status -> status.setFull(reserveExhausted));
+    assertThatThrownBy(this::uploadChunk)
+        .hasMessageContainingAll("needs 10 pieces outside any one provider", "have space");
+    assertThat(fixture.hosts.writeCount).hasValue(0);
 
-    assertThat(uploadChunk()).doesNotContain(0);
+    fixture.changeStatus(listOtherHosts(9), status -> status.setFull(false));
+    fillHostsAfter(HOSTS_PER_PROVIDER + 10);
+    assertThat(uploadChunk()).filteredOn(hostId -> hostId > HOSTS_PER_PROVIDER).hasSize(10);
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.wimbrel.admin.query;
 import static io.wimbrel.admin.query.Quantities.formatCount;
 
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
@@ -68,6 +69,10 @@ public final class StatusQuery {
                 * histogram.computeMeanPieceBytes(storedBytes, config));
     SpaceCheck.findProblem(snapshot.getHosts(), backlogBytes, config.totalPieces())
         .ifPresent(message -> alerts.add(createAlert("space_low", message)));
+    var uploadTargets = new UploadTargets(snapshot.getHosts(), config);
+    uploadTargets
+        .findRefusal()
+        .ifPresent(message -> alerts.add(createAlert("uploads_refused", message)));
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(

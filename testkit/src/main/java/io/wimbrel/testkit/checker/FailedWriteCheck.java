@@ -55,7 +55,7 @@ final class FailedWriteCheck implements ClientOperations.Listener {
     }
   }
 
-  /** An upload is refused if only a fault keeps it from surviving the loss of one provider. */
+  /** An upload is refused if a fault or full hosts would make it depend on one provider. */
   private boolean canStoreChunk(List<HostModel> writableHosts) {
     int totalPieces = model.parameters.getTotalPieces();
     return writableHosts.size() >= totalPieces
@@ -69,7 +69,7 @@ final class FailedWriteCheck implements ClientOperations.Listener {
         hosts.stream()
             .flatMap(host -> host.shardHosts.stream().limit(1))
             .map(copy -> copy.status)
-            .filter(status -> !isExcluded(status.toBuilder().clearQuarantined().build()))
+            .filter(status -> !status.getDraining() && !status.getRemoved())
             .map(HostStatus::getProviderId)
             .toList(),
         model.parameters.getDataPieces());

@@ -7,7 +7,7 @@ import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.cluster.ProviderLoss;
-import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.transfer.host.Direction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -69,7 +69,7 @@ public final class Placement {
   private long urgentMask = ~0L;
 
   private int maxProviderPieceCount = Integer.MAX_VALUE;
-  private int minSurvivingPieceCount;
+  private boolean spreadRequired;
 
   /**
    * Creates an empty placement.
@@ -112,35 +112,26 @@ public final class Placement {
     window = newWindow;
   }
 
-  /**
-   * Requires that a new chunk can be rebuilt without any one provider. Has no effect if the
-   * registered hosts cannot achieve that, or max_pieces_per_provider permits a whole chunk.
-   */
-  public void requireSpread(ClusterConfig config) {
-    if (pool.isProviderLossSurvivable() && config.maxPiecesPerProvider() < config.totalPieces()) {
-      minSurvivingPieceCount = config.dataPieces();
-      maxProviderPieceCount = config.totalPieces() - config.dataPieces();
+  public UploadTargets getUploadTargets() {
+    return pool.getUploadTargets();
+  }
+
+  /** Requires that a new chunk can be rebuilt without any one provider, if the cluster does. */
+  public void requireSpread() {
+    spreadRequired = getUploadTargets().isSpreadRequired();
+    if (spreadRequired) {
+      maxProviderPieceCount = pool.getConfig().totalPieces() - pool.getConfig().dataPieces();
     }
   }
 
   /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
   public boolean isSpreadSufficient(Collection<TrackedHost> holders) {
-    return survivesProviderLoss(Collections2.transform(holders, TrackedHost::getProviderId));
+    return !spreadRequired || survivesProviderLoss(holders);
   }
 
-  /** Returns whether the live hosts with space for uploads can meet {@link #requireSpread}. */
-  public boolean isSpreadAttainable() {
-    return survivesProviderLoss(pool.getUploadProviderIds());
-  }
-
-  /** Counts the live hosts with space for uploads, up to total_pieces. */
-  public int countUploadTargets() {
-    return pool.getUploadProviderIds().size();
-  }
-
-  private boolean survivesProviderLoss(Collection<Integer> providerIds) {
-    return minSurvivingPieceCount == 0
-        || ProviderLoss.isSurvivable(providerIds, minSurvivingPieceCount);
+  private boolean survivesProviderLoss(Collection<TrackedHost> holders) {
+    return ProviderLoss.isSurvivable(
+        Collections2.transform(holders, TrackedHost::getProviderId), pool.getConfig().dataPieces());
   }
 
   /** Marks every piece outside pieceMask as one that the chunk is safe without. */

@@ -2,10 +2,8 @@ package io.wimbrel.transfer.fleet;
 
 import com.google.common.math.Quantiles;
 import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.cluster.ProviderLoss;
+import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.piece.HostSpace;
-import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The hosts that accept pieces, sampled in constant time by free space. Immutable. */
 final class PlacementPool {
@@ -50,8 +47,8 @@ final class PlacementPool {
   private final Caps caps;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
-  private final boolean providerLossSurvivable;
-  private final List<Integer> uploadProviderIds;
+  private final UploadTargets uploadTargets;
+  private final ClusterConfig config;
 
   PlacementPool(List<TrackedHost> registeredHosts, ClusterConfig config) {
     List<TrackedHost> hosts =
@@ -72,11 +69,9 @@ final class PlacementPool {
       ageGroupsByHostId.put(slots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / slots.size());
     }
     ageGroupCap = (int) Math.ceil(AGE_GROUP_CAP_FACTOR * config.totalPieces() / AGE_GROUP_COUNT);
-    providerLossSurvivable =
-        ProviderLoss.isSurvivable(
-            spreadPiecesEvenly(registeredHosts, config.totalPieces()), config.dataPieces());
-    uploadProviderIds = spreadPiecesEvenly(hosts, config.totalPieces());
-
+    this.config = config;
+    uploadTargets =
+        new UploadTargets(registeredHosts.stream().map(TrackedHost::getRecord).toList(), config);
     hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
     caps = computeCaps(hosts, config);
   }
@@ -114,35 +109,12 @@ final class PlacementPool {
     return ageGroupCap;
   }
 
-  /** Returns whether a chunk could survive the loss of any provider if all hosts were live. */
-  boolean isProviderLossSurvivable() {
-    return providerLossSurvivable;
+  UploadTargets getUploadTargets() {
+    return uploadTargets;
   }
 
-  /** Returns the provider of each piece of the best upload that the hosts' records permit. */
-  List<Integer> getUploadProviderIds() {
-    return uploadProviderIds;
-  }
-
-  /** Returns the providers of up to pieceCount pieces, which go to the providers in turn. */
-  private static List<Integer> spreadPiecesEvenly(List<TrackedHost> hosts, int pieceCount) {
-    List<List<TrackedHost>> providers =
-        groupHosts(
-            hosts.stream().filter(PlacementPool::isTargetWhenLive).toList(),
-            TrackedHost::getProviderId);
-    return IntStream.range(0, pieceCount)
-        .boxed()
-        .flatMap(round -> providers.stream().filter(provider -> provider.size() > round))
-        .limit(pieceCount)
-        .map(provider -> provider.getFirst().getProviderId())
-        .toList();
-  }
-
-  private static boolean isTargetWhenLive(TrackedHost host) {
-    HostStatus status = host.getRecord().getStatus();
-    return HostStatuses.acceptsPieces(
-            status.toBuilder().setOnline(true).setQuarantined(false).build())
-        && HostSpace.of(host.getRecord()).acceptsUploads();
+  ClusterConfig getConfig() {
+    return config;
   }
 
   private static List<List<TrackedHost>> groupHosts(
