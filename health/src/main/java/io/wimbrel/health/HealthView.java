@@ -40,6 +40,9 @@ public interface HealthView {
 
   ProviderSpread getProviderSpread();
 
+  /** Counts the chunks that exceed both cap and maxPiecesPerProvider. */
+  long countChunksAboveCap(int cap);
+
   /** Lists the chunks that need repair only because of {@link #setReadable}. */
   List<ChunkHealth> listReadableChunks();
 

@@ -45,6 +45,10 @@ final class MisplacedChunks {
     allPostponed = true;
   }
 
+  boolean areAllPostponed() {
+    return allPostponed;
+  }
+
   /** Ends every postponement, and returns whether {@link #restoreFlags} is needed. */
   boolean resumeAll() {
     boolean flagsCleared = !postponed.isEmpty();

@@ -16,7 +16,7 @@ public interface RepairSchedule extends HealthView {
   /** Sets or clears a chunk's queued-or-started mark. Ignores an absent chunk. */
   void setMarked(int chunkIndex, boolean marked);
 
-  /** Clears every mark, and every {@link #setReadable} flag. Forced unavailability stays. */
+  /** Clears every mark, {@link #setReadable} flag and request. Forced unavailability stays. */
   void clearMarks();
 
   /**
@@ -37,7 +37,8 @@ public interface RepairSchedule extends HealthView {
 
   /**
    * Makes a misplaced chunk without a draining host need no move, until its required cap is set or
-   * {@link #resumeMoves}. That is local, like a mark. Returns false if the chunk needs no move.
+   * {@link #resumeMoves}, and withdraws its requested moves. That is local, like a mark. Returns
+   * false if the chunk needs no move.
    */
   boolean postponeMove(int chunkIndex);
 
@@ -45,4 +46,16 @@ public interface RepairSchedule extends HealthView {
   void postponeAllMoves();
 
   void resumeMoves();
+
+  /**
+   * Makes a chunk need repair until its record changes or the request is withdrawn. That is local,
+   * like a mark. Returns false, and does nothing, while all moves are postponed.
+   *
+   * @param pieces the chunk's current record
+   * @param pieceMask the pieces to move; 0 withdraws the request
+   */
+  boolean requestMoves(int chunkIndex, ChunkPieces pieces, long pieceMask);
+
+  /** Returns the pieceMask of the chunk's request, or 0. */
+  long getRequestedMoves(int chunkIndex);
 }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -17,9 +19,9 @@ import java.util.stream.Stream;
  * java.io.UncheckedIOException}, after which the instance must be closed and rebuilt.
  *
  * <p>A chunk <em>needs repair</em> when it is not unavailable, and is at or below the repair
- * threshold, has a piece on a draining host, or is misplaced. It is <em>schedulable</em> when it
- * needs repair and is not marked. Marks and forced unavailability are local to this instance and
- * not checkpointed.
+ * threshold, has a piece on a draining host, is misplaced, or has requested moves. It is
+ * <em>schedulable</em> when it needs repair and is not marked. Marks and forced unavailability are
+ * local to this instance and not checkpointed.
  *
  * <p>A chunk is <em>misplaced</em> when its required provider cap exceeds the attainable one. The
  * caller computes both.
@@ -33,6 +35,8 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** The directory index of the shard's root, the parent of subscribers' root directories. */
   public static final int ROOT = -1;
 
+  private record MoveRequest(ChunkPieces pieces, long pieceMask) {}
+
   private final HealthOptions options;
   private final HostPieceIndex index;
   private final HostStates hosts = new HostStates();
@@ -45,6 +49,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   private final RequiredCaps requiredCaps;
   private final MisplacedChunks misplaced;
   private final StaleChunks staleChunks;
+  private final Map<Integer, MoveRequest> moveRequests = new HashMap<>();
   private long checkpointLogIndex;
 
   private ShardHealth(Path workingDirectory, HealthOptions options) {
@@ -99,6 +104,8 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   /** Writes synced, immutable files named health-* into checkpointDirectory, which has none. */
   public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
+    // A request sets the same flag as a drain, but must not outlive this instance.
+    Map<Integer, MoveRequest> requests = withdrawMoveRequests();
     try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.hasProviders())) {
       writer.writeLong(logIndex);
       index.writeCheckpoint(writer, checkpointDirectory);
@@ -110,6 +117,8 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
         staleChunks.writeCheckpoint(writer);
       }
       writer.commitCheckpoint();
+    } finally {
+      requests.forEach(this::addMoveRequest);
     }
     checkpointLogIndex = logIndex;
   }
@@ -164,6 +173,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     checkCurrentPieces(chunkIndex, pieces);
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
+    moveRequests.remove(chunkIndex);
     requiredCaps.setCap(chunkIndex, 0);
     misplaced.setPostponed(chunkIndex, false);
     unavailable.setReadable(chunkIndex, false);
@@ -175,6 +185,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** Applies added, replaced, removed and marked pieces, and returns the new health. */
   public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
     checkCurrentPieces(chunkIndex, before);
+    moveRequests.remove(chunkIndex);
     int state = computeState(after) | getMisplacedFlag(chunkIndex);
     // Tombstones come first, because a host may move to another piece index of the same chunk.
     for (int i = 0; i < before.hostIds().length; i++) {
@@ -238,8 +249,9 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   @Override
   public synchronized boolean postponeMove(int chunkIndex) {
+    boolean requested = withdrawMoveRequest(chunkIndex);
     if (!misplaced.needsMove(chunkIndex)) {
-      return false;
+      return requested;
     }
     misplaced.setPostponed(chunkIndex, true);
     tree.setChunkState(chunkIndex, chunks.getState(chunkIndex) & ~ChunkStates.MOVING);
@@ -258,6 +270,44 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
       restoreMovingFlags();
     }
     enforceProviderCap();
+  }
+
+  @Override
+  public synchronized boolean requestMoves(int chunkIndex, ChunkPieces pieces, long pieceMask) {
+    if (pieceMask == 0) {
+      withdrawMoveRequest(chunkIndex);
+    } else if (misplaced.areAllPostponed()) {
+      return false;
+    } else {
+      addMoveRequest(chunkIndex, new MoveRequest(pieces, pieceMask));
+    }
+    return true;
+  }
+
+  @Override
+  public synchronized long getRequestedMoves(int chunkIndex) {
+    MoveRequest request = moveRequests.get(chunkIndex);
+    return request == null ? 0 : request.pieceMask();
+  }
+
+  private void addMoveRequest(int chunkIndex, MoveRequest request) {
+    checkCurrentPieces(chunkIndex, request.pieces());
+    moveRequests.put(chunkIndex, request);
+    tree.setChunkState(chunkIndex, chunks.getState(chunkIndex) | ChunkStates.MOVING);
+  }
+
+  private boolean withdrawMoveRequest(int chunkIndex) {
+    MoveRequest request = moveRequests.get(chunkIndex);
+    if (request != null) {
+      updateChunk(chunkIndex, request.pieces(), request.pieces());
+    }
+    return request != null;
+  }
+
+  private Map<Integer, MoveRequest> withdrawMoveRequests() {
+    Map<Integer, MoveRequest> requests = new HashMap<>(moveRequests);
+    requests.keySet().forEach(this::withdrawMoveRequest);
+    return requests;
   }
 
   private void restoreMovingFlags() {
@@ -317,6 +367,11 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
         !staleChunks.isEmpty());
   }
 
+  @Override
+  public synchronized long countChunksAboveCap(int cap) {
+    return requiredCaps.countChunksAbove(Math.max(cap, options.maxPiecesPerProvider()));
+  }
+
   private int getMisplacedFlag(int chunkIndex) {
     return misplaced.needsMove(chunkIndex) ? ChunkStates.MOVING : 0;
   }
@@ -359,6 +414,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   @Override
   public synchronized void clearMarks() {
     exclusions.clearMarks();
+    withdrawMoveRequests();
     unavailable.clearReadable();
   }
 

@@ -99,6 +99,11 @@ final class HostCommands {
       if (change.hasDefersRoutineRepair() && tables.getFeatureLevel() >= FeatureLevels.LEVEL_3) {
         status = status.toBuilder().setDefersRoutineRepair(change.getDefersRoutineRepair()).build();
       }
+      if (change.hasBalance()
+          && tables.getFeatureLevel() >= FeatureLevels.LEVEL_4
+          && !change.getBalance().equals(status.getBalance())) {
+        status = status.toBuilder().setBalance(change.getBalance()).build();
+      }
       if (!status.equals(host.getStatus())) {
         updated.setStatus(status.toBuilder().setEventSequence(logIndex));
       }

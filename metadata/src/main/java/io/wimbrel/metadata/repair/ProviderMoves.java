@@ -41,7 +41,29 @@ final class ProviderMoves {
   }
 
   /**
-   * Postpones the failed repair of a chunk that is only misplaced, and returns whether it did.
+   * Returns the pieces beyond cap, or else those of requestedMask. A request is ignored if hosts
+   * have returned since, because a chunk with a surplus would release its pieces without a copy.
+   */
+  static long selectPieces(
+      ClusterConfig config,
+      HostStatusTable hosts,
+      ChunkRecord record,
+      int cap,
+      long requestedMask) {
+    long excessMask = selectPieces(config, hosts, record, cap);
+    return excessMask == 0 && requestedMask != 0 && isMovable(config, hosts.computeHealth(record))
+        ? requestedMask
+        : excessMask;
+  }
+
+  /** Returns whether rebalancing may move pieces of a chunk with this health. */
+  static boolean isMovable(ClusterConfig config, int health) {
+    return health > config.repairThreshold() && health <= config.totalPieces();
+  }
+
+  /**
+   * Postpones the failed repair of a chunk that only has pieces to move, and returns whether it
+   * did.
    *
    * @param record the record that the repair used
    */

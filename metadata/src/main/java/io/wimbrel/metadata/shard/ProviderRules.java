@@ -3,10 +3,15 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.stream.IntStream;
 
 /**
  * The rules that spread a chunk over providers. A chunk <em>meets</em> a cap if, counting at most
@@ -43,8 +48,8 @@ public record ProviderRules(HostStatusTable hosts, int totalPieces) {
 
   /**
    * Returns the lowest cap at which the accepting hosts of the other providers can take the excess
-   * of any one provider, or 0 if no provider is known. Every chunk that exceeds this cap has a
-   * target host, so no record is read to find that out.
+   * of any one provider and the stored data fits, or 0 if no provider is known. Every chunk that
+   * exceeds this cap has a target host, so no record is read to find that out.
    */
   int computeAttainableCap() {
     var hostCounts = new Int2IntOpenHashMap();
@@ -63,7 +68,7 @@ public record ProviderRules(HostStatusTable hosts, int totalPieces) {
         placeableCount = sumCappedCounts(acceptingCounts, ++cap);
       }
     }
-    return cap;
+    return Math.max(cap, HostStatuses.computeSpaceCap(hosts.getStatuses().stream()));
   }
 
   /** Returns the pieces to move or release so that the chunk meets cap. */
@@ -97,6 +102,43 @@ public record ProviderRules(HostStatusTable hosts, int totalPieces) {
       }
     }
     return excessMask;
+  }
+
+  /** Returns whether a live piece may move: for a drain, for the spread or for rebalancing. */
+  boolean permitsMove(
+      ChunkRecord record, int sourceHostId, int targetHostId, ChunkRules.Parameters parameters) {
+    return HostStatusTable.isDraining(hosts.getStatus(sourceHostId))
+        || improvesSpread(record, sourceHostId, targetHostId)
+        || improvesBalance(record, sourceHostId, targetHostId, parameters.dataPieces());
+  }
+
+  /**
+   * Returns whether a live piece leaves a source of rebalancing for a host that is none, within
+   * that host's provider cap, and without making the chunk depend on one provider.
+   */
+  private boolean improvesBalance(
+      ChunkRecord record, int sourceHostId, int targetHostId, int dataPieces) {
+    HostStatus source = hosts.getStatus(sourceHostId);
+    HostStatus target = hosts.getStatus(targetHostId);
+    if (!HostStatuses.isBalanceSource(source) || HostStatuses.isBalanceSource(target)) {
+      return false;
+    }
+    IntList before = listKeptProviderIds(record);
+    var after = new IntArrayList(before);
+    after.rem(source.getProviderId());
+    after.add(target.getProviderId());
+    return source.getProviderId() == target.getProviderId()
+        || (Collections.frequency(after, target.getProviderId())
+                <= target.getBalance().getProviderCap()
+            && (ProviderLoss.isSurvivable(after, dataPieces)
+                || !ProviderLoss.isSurvivable(before, dataPieces)));
+  }
+
+  /** Returns the provider of each piece that is live and not on a draining host. */
+  public IntList listKeptProviderIds(ChunkRecord record) {
+    return IntArrayList.toList(
+        IntStream.of(PieceMasks.toIndexes(computeKeptMask(record)))
+            .map(pieceIndex -> getProviderId(record.getHostIds(pieceIndex))));
   }
 
   /**

@@ -1,8 +1,10 @@
 package io.wimbrel.protocol.cluster;
 
 import com.google.common.hash.Hashing;
+import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 
 /** Functions of a host's status. */
 public final class HostStatuses {
@@ -22,6 +24,25 @@ public final class HostStatuses {
   /** Returns whether placement may choose the host. */
   public static boolean acceptsPieces(HostStatus status) {
     return isLive(status) && !status.getDraining() && !status.getFull();
+  }
+
+  /** Returns whether rebalancing moves pieces away from the host. */
+  public static boolean isBalanceSource(HostStatus status) {
+    return status.getBalance().getRole() == HostBalance.Role.SOURCE;
+  }
+
+  /** Returns whether rebalancing may choose the host. */
+  public static boolean isBalanceTarget(HostStatus status) {
+    return status.getBalance().getRole() == HostBalance.Role.TARGET && acceptsRoutineRepair(status);
+  }
+
+  /** Returns the provider cap that the stored data needs in order to fit, or 0. */
+  public static int computeSpaceCap(Stream<HostStatus> statuses) {
+    return statuses
+        .filter(HostStatuses::isLive)
+        .mapToInt(status -> status.getBalance().getProviderCap())
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether placement may choose the host for a piece that its chunk is safe without. */
