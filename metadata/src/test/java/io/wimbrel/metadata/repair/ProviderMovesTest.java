@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.metadata.shard.SurplusPieces;
 import io.wimbrel.protocol.repair.Healths;
-import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.RepairAttempt;
-import io.wimbrel.protocol.v1.RepairRetry;
 import io.wimbrel.protocol.v1.ShardReport;
 import java.time.Duration;
 import java.util.Map;
@@ -171,8 +168,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     ChunkRecord record = beginRepair(5).getRecord();
     commitAttempt(createFailure().setBlocked(true));
 
-    BegunRepair answer = retryRepair(RepairRetry.newBuilder().setRecord(record));
-    assertThat(answer).isEqualTo(BegunRepair.newBuilder().setHealth(Healths.NONE).build());
+    failRepair(0, record);
     assertNothingWaits();
     assertThat(getSpread().misplacedCount()).isEqualTo(1);
 
@@ -185,20 +181,18 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assignThreeProviders();
     fixture.putFile("a", 1, 1, 2, 3, 4, 5);
     fixture.updateHosts(status -> status.setDraining(true), 1);
-    var retry =
-        RepairRetry.newBuilder().setRecord(beginRepair(5).getRecord()).setReassignable(true);
-    assertThat(retryRepair(retry).getDrainingMask()).isEqualTo(0b00111);
+    failRepair(0, beginRepair(5).getRecord());
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00111);
   }
 
   @Test
   void manyFailuresPostponeAllMovesUntilAHostJoins() {
     assignThreeProviders();
     fixture.putFile("a", 2 * ProviderMoves.MAX_FAILURE_COUNT, 1, 2, 3, 4, 5);
-    var retry = RepairRetry.newBuilder().setReassignable(true);
     for (int chunkIndex = 0; chunkIndex <= ProviderMoves.MAX_FAILURE_COUNT; chunkIndex++) {
       assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(5);
       ChunkRecord record = beginRepair(createBegin(chunkIndex, 5)).getRecord();
-      retryRepair(retry.setChunkIndex(chunkIndex).setRecord(record));
+      failRepair(chunkIndex, record);
     }
     assertNothingWaits();
     assertThat(commitMove(4, 5, 9)).isEqualTo(1);
@@ -228,7 +222,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
 
   /** Returns the number of replaced pieces of chunk 0. */
   private int commitMove(int pieceIndex, int sourceHostId, int targetHostId) {
-    RepairAttempt.Builder attempt = createReplacement(pieceIndex, targetHostId);
+    var attempt = createReplacement(pieceIndex, targetHostId);
     attempt.getCommitBuilder().getReplacementsBuilder(0).setReplacedHostId(sourceHostId);
     return commitAttempt(attempt).getReplacedPieceCounts(0);
   }
