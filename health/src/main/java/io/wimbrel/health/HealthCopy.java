@@ -7,4 +7,18 @@ package io.wimbrel.health;
 @SuppressWarnings("ArrayRecordComponent")
 public record HealthCopy(byte[] chunks, byte[] files, byte[] directories, byte[] requiredCaps) {
   public static final byte ABSENT = -1;
+
+  static HealthCopy copyState(ChunkStates chunks, RequiredCaps requiredCaps, HealthTree tree) {
+    byte[] chunkHealth = new byte[Math.toIntExact(chunks.getCapacity())];
+    byte[] caps = new byte[chunkHealth.length];
+    for (int i = 0; i < chunkHealth.length; i++) {
+      caps[i] = (byte) requiredCaps.getCap(i);
+      chunkHealth[i] = chunks.isPresent(i) ? (byte) chunks.getChunkHealth(i) : ABSENT;
+    }
+    return new HealthCopy(
+        chunkHealth,
+        tree.copyTrueHealth(NodeTable.FILE),
+        tree.copyTrueHealth(NodeTable.DIRECTORY),
+        caps);
+  }
 }

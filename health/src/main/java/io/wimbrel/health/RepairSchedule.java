@@ -48,8 +48,8 @@ public interface RepairSchedule extends HealthView {
   void resumeMoves();
 
   /**
-   * Makes a chunk need repair until its record changes or the request is withdrawn. That is local,
-   * like a mark. Returns false, and does nothing, while all moves are postponed.
+   * Makes a chunk need repair until its record changes or {@link #postponeMove}. That is local,
+   * like a mark. Returns false, and withdraws the request, while all moves are postponed.
    *
    * @param pieces the chunk's current record
    * @param pieceMask the pieces to move; 0 withdraws the request

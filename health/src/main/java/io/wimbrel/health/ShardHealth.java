@@ -5,9 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +33,6 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** The directory index of the shard's root, the parent of subscribers' root directories. */
   public static final int ROOT = -1;
 
-  private record MoveRequest(ChunkPieces pieces, long pieceMask) {}
-
   private final HealthOptions options;
   private final HostPieceIndex index;
   private final HostStates hosts = new HostStates();
@@ -49,7 +45,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   private final RequiredCaps requiredCaps;
   private final MisplacedChunks misplaced;
   private final StaleChunks staleChunks;
-  private final Map<Integer, MoveRequest> moveRequests = new HashMap<>();
+  private final MoveRequests moveRequests;
   private long checkpointLogIndex;
 
   private ShardHealth(Path workingDirectory, HealthOptions options) {
@@ -65,6 +61,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     requiredCaps = new RequiredCaps(options);
     misplaced = new MisplacedChunks(options, chunks, requiredCaps);
     staleChunks = new StaleChunks(index, chunks);
+    moveRequests = new MoveRequests(chunks, tree, (i, pieces) -> updateChunk(i, pieces, pieces));
   }
 
   /**
@@ -105,7 +102,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** Writes synced, immutable files named health-* into checkpointDirectory, which has none. */
   public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
     // A request sets the same flag as a drain, but must not outlive this instance.
-    Map<Integer, MoveRequest> requests = withdrawMoveRequests();
+    Runnable restoreRequests = moveRequests.withdrawAll();
     try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.hasProviders())) {
       writer.writeLong(logIndex);
       index.writeCheckpoint(writer, checkpointDirectory);
@@ -118,7 +115,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
       }
       writer.commitCheckpoint();
     } finally {
-      requests.forEach(this::addMoveRequest);
+      restoreRequests.run();
     }
     checkpointLogIndex = logIndex;
   }
@@ -173,7 +170,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     checkCurrentPieces(chunkIndex, pieces);
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
-    moveRequests.remove(chunkIndex);
+    moveRequests.removeRequest(chunkIndex);
     requiredCaps.setCap(chunkIndex, 0);
     misplaced.setPostponed(chunkIndex, false);
     unavailable.setReadable(chunkIndex, false);
@@ -185,7 +182,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** Applies added, replaced, removed and marked pieces, and returns the new health. */
   public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
     checkCurrentPieces(chunkIndex, before);
-    moveRequests.remove(chunkIndex);
+    moveRequests.removeRequest(chunkIndex);
     int state = computeState(after) | getMisplacedFlag(chunkIndex);
     // Tombstones come first, because a host may move to another piece index of the same chunk.
     for (int i = 0; i < before.hostIds().length; i++) {
@@ -249,7 +246,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   @Override
   public synchronized boolean postponeMove(int chunkIndex) {
-    boolean requested = withdrawMoveRequest(chunkIndex);
+    boolean requested = moveRequests.withdrawRequest(chunkIndex);
     if (!misplaced.needsMove(chunkIndex)) {
       return requested;
     }
@@ -274,40 +271,14 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   @Override
   public synchronized boolean requestMoves(int chunkIndex, ChunkPieces pieces, long pieceMask) {
-    if (pieceMask == 0) {
-      withdrawMoveRequest(chunkIndex);
-    } else if (misplaced.areAllPostponed()) {
-      return false;
-    } else {
-      addMoveRequest(chunkIndex, new MoveRequest(pieces, pieceMask));
-    }
-    return true;
+    checkCurrentPieces(chunkIndex, pieces);
+    moveRequests.setRequest(chunkIndex, pieces, misplaced.areAllPostponed() ? 0 : pieceMask);
+    return !misplaced.areAllPostponed();
   }
 
   @Override
   public synchronized long getRequestedMoves(int chunkIndex) {
-    MoveRequest request = moveRequests.get(chunkIndex);
-    return request == null ? 0 : request.pieceMask();
-  }
-
-  private void addMoveRequest(int chunkIndex, MoveRequest request) {
-    checkCurrentPieces(chunkIndex, request.pieces());
-    moveRequests.put(chunkIndex, request);
-    tree.setChunkState(chunkIndex, chunks.getState(chunkIndex) | ChunkStates.MOVING);
-  }
-
-  private boolean withdrawMoveRequest(int chunkIndex) {
-    MoveRequest request = moveRequests.get(chunkIndex);
-    if (request != null) {
-      updateChunk(chunkIndex, request.pieces(), request.pieces());
-    }
-    return request != null;
-  }
-
-  private Map<Integer, MoveRequest> withdrawMoveRequests() {
-    Map<Integer, MoveRequest> requests = new HashMap<>(moveRequests);
-    requests.keySet().forEach(this::withdrawMoveRequest);
-    return requests;
+    return moveRequests.getPieceMask(chunkIndex);
   }
 
   private void restoreMovingFlags() {
@@ -414,7 +385,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   @Override
   public synchronized void clearMarks() {
     exclusions.clearMarks();
-    withdrawMoveRequests();
+    moveRequests.withdrawAll();
     unavailable.clearReadable();
   }
 
@@ -584,17 +555,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   /** Copies all cached health, so that a recount can be compared with it without the lock. */
   public synchronized HealthCopy copyHealth() {
-    byte[] chunkHealth = new byte[Math.toIntExact(chunks.getCapacity())];
-    byte[] caps = new byte[chunkHealth.length];
-    for (int i = 0; i < chunkHealth.length; i++) {
-      caps[i] = (byte) requiredCaps.getCap(i);
-      chunkHealth[i] = chunks.isPresent(i) ? (byte) chunks.getChunkHealth(i) : HealthCopy.ABSENT;
-    }
-    return new HealthCopy(
-        chunkHealth,
-        tree.copyTrueHealth(NodeTable.FILE),
-        tree.copyTrueHealth(NodeTable.DIRECTORY),
-        caps);
+    return HealthCopy.copyState(chunks, requiredCaps, tree);
   }
 
   /** Opens a snapshot of the index, to be compared with the chunk table without the lock. */
