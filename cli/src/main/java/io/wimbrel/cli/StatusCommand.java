@@ -113,7 +113,7 @@ final class StatusCommand extends ClientCommand implements Runnable {
   }
 
   private static String formatSpread(SpreadStatus spread) {
-    return "the hosts allow a cap of %s per provider; %s"
+    return "the hosts allow a cap of %s per provider; %s%s"
         .formatted(
             formatCount(spread.providerCap(), "piece"),
             spread.recounting()
@@ -121,7 +121,10 @@ final class StatusCommand extends ClientCommand implements Runnable {
                 : "%s misplaced, %,d above max_pieces_per_provider"
                     .formatted(
                         formatCount(spread.misplacedChunks(), "chunk"),
-                        spread.concentratedChunks()));
+                        spread.concentratedChunks()),
+            spread.rebalancingHosts() == 0
+                ? ""
+                : "; making room on " + formatCount(spread.rebalancingHosts(), "host"));
   }
 
   private static String formatRepairMode(ClusterStatus status) {

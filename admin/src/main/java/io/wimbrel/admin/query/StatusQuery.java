@@ -69,10 +69,8 @@ public final class StatusQuery {
                 * histogram.computeMeanPieceBytes(storedBytes, config));
     SpaceCheck.findProblem(snapshot.getHosts(), backlogBytes, config.totalPieces())
         .ifPresent(message -> alerts.add(createAlert("space_low", message)));
-    var uploadTargets = new UploadTargets(snapshot.getHosts(), config);
-    uploadTargets
-        .findRefusal()
-        .ifPresent(message -> alerts.add(createAlert("uploads_refused", message)));
+    SpreadStatus spread = SpreadStatus.fromShards(shards, snapshot.getHosts(), config);
+    addPlacementAlerts(new UploadTargets(snapshot.getHosts(), config), spread, alerts);
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(
@@ -92,11 +90,6 @@ public final class StatusQuery {
             snapshot.getHosts().stream().map(HostQuery.Row::fromRecord).toList());
     var safety =
         ClusterStatus.Safety.classifyCounts(survey.certainty(), unavailableCount, unsafeCount);
-    Map<String, Long> reads = new TreeMap<>();
-    boolean readsCommitted = snapshot.getFeatureLevel() >= FeatureLevels.LEVEL_3;
-    shards.forEach(shard ->
-        (readsCommitted ? shard.getCommittedReadsByPurposeMap() : shard.getStoreReadsByPurposeMap())
-            .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return new ClusterStatus(
         safety,
         survey.certainty(),
@@ -112,7 +105,7 @@ public final class StatusQuery {
         scheduler.getStartedChunks(),
         scheduler.getBlockedChunks(),
         unavailableCount,
-        SpreadStatus.fromShards(shards, config.maxPiecesPerProvider()),
+        spread,
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
         shards.stream().mapToLong(ShardStatus::getRepairCommits).sum(),
         scheduler.getRepairsPerS(),
@@ -123,8 +116,29 @@ public final class StatusQuery {
         scheduler.getWorkersCount(),
         snapshot.getSettings().getRepairPaused(),
         snapshot.getSettings().getRepairLimitBytesPerS(),
-        reads,
+        sumReads(shards, snapshot.getFeatureLevel()),
         describeAlerts(alerts));
+  }
+
+  private static Map<String, Long> sumReads(List<ShardStatus> shards, int featureLevel) {
+    Map<String, Long> reads = new TreeMap<>();
+    boolean readsCommitted = featureLevel >= FeatureLevels.LEVEL_3;
+    shards.forEach(shard ->
+        (readsCommitted ? shard.getCommittedReadsByPurposeMap() : shard.getStoreReadsByPurposeMap())
+            .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
+    return reads;
+  }
+
+  private static void addPlacementAlerts(
+      UploadTargets targets, SpreadStatus spread, List<Alert> alerts) {
+    targets.findRefusal().ifPresent(message -> alerts.add(createAlert("uploads_refused", message)));
+    if (targets.isSpreadRequired() && spread.dependentChunks() > 0 && !spread.recounting()) {
+      alerts.add(
+          createAlert(
+              "provider_dependence",
+              "the loss of one provider would make %s unavailable"
+                  .formatted(formatCount(spread.dependentChunks(), "chunk"))));
+    }
   }
 
   private static List<ClusterStatus.ActiveAlert> describeAlerts(List<Alert> alerts) {

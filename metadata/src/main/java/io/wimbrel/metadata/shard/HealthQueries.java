@@ -53,6 +53,8 @@ final class HealthQueries {
           .setProviderCap(spread.attainableCap())
           .setMisplacedChunks(spread.misplacedCount())
           .setConcentratedChunks(spread.concentratedCount())
+          .setDependentChunks(
+              health.countChunksAboveCap(counters.getTotalPieces() - counters.getDataPieces()))
           .setRecountingProviders(spread.stale())
           .addAllHealthHistogram(Longs.asList(health.getHistogram()))
           .putAllUndecodableChunksByHealth(
