@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,12 @@ final class ScenarioCommand {
               defaultValue = "1",
               description = "Multiplies every link rate.")
           double rateScale,
+      @Option(
+              names = "--set",
+              paramLabel = "KEY=VALUE",
+              description =
+                  "Replaces a key of the scenario, such as config.erasure_code=reed_solomon.")
+          @Nullable Map<String, String> values,
       @ArgGroup(exclusive = false) @Nullable KernelLinkOptions kernelOptions,
       @Option(
               names = "--gateway",
@@ -74,7 +81,9 @@ final class ScenarioCommand {
       throw new IllegalArgumentException(
           "--gateway, --listen and --kernel-links cannot be combined");
     }
-    Scenario scenario = new ScenarioOverrides(seed, workerMbit, rateScale).readScenario(file);
+    Scenario scenario =
+        new ScenarioOverrides(seed, workerMbit, rateScale, requireNonNullElse(values, Map.of()))
+            .readScenario(file);
     KernelLinks kernelLinks = kernelOptions == null ? null : kernelOptions.configureLinks();
     if (listenAddress != null) {
       ObjectNode figures =
@@ -200,13 +209,23 @@ final class ScenarioCommand {
     var rows = new ArrayList<List<?>>();
     report.forEachEntry((key, value) -> {
       switch (key) {
-        case "passed", "faults" -> {}
+        case "passed", "faults", "usage" -> {}
+        case "outages" ->
+            value.forEach(outage ->
+                rows.add(
+                    List.of(
+                        key,
+                        outage
+                            .asObject()
+                            .deepCopy()
+                            .retain("at_s", "chunks_at_risk", "limit_s", "plan_limit_s"))));
         case "guarantees" -> value.forEachEntry((name, counts) -> rows.add(List.of(name, counts)));
         case "errors", "violations" -> value.forEach(problem -> rows.add(List.of(key, problem)));
         default -> rows.add(List.of(key, value));
       }
     });
-    rows.add(List.of("passed", report.path("passed").asString("not checked")));
-    return TextFormat.formatTable(List.of("KEY", "VALUE"), rows, row -> row);
+    return TextFormat.formatTable(List.of("KEY", "VALUE"), rows, row -> row)
+        + TimeTables.formatTables(report)
+        + "\npassed  %s\n".formatted(report.path("passed").asString("not checked"));
   }
 }

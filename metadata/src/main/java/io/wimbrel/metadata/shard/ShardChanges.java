@@ -38,6 +38,9 @@ final class ShardChanges {
     for (ChunkRecord record : records) {
       added.addChunkIds(record.getChunkId()).addAllHostIds(record.getHostIdsList());
     }
+    if (records.stream().anyMatch(record -> record.getCodeValue() != 0)) {
+      records.forEach(record -> added.addCodes(record.getCode()));
+    }
     return ShardChange.newBuilder().setChunksAdded(added);
   }
 

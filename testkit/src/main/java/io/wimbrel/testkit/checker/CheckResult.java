@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param violations all of them, up to 100,000 of each kind
  * @param timeToSafetyS for each hosts_offline event, from its injection until no recoverable chunk
  *     has an actual health below min_upload_pieces
+ * @param usage of the whole run; without an outage, its means end when the backlog has drained
  * @param chunkSecondsAtRisk the time below that health, summed over the recoverable chunks
  * @param runningHostsMarkedOffline hosts marked offline without a fault in the preceding 10 s
  * @param detectionS the longest time from an outage until every shard has committed all of it
@@ -33,7 +34,8 @@ public record CheckResult(
     Map<String, Counts> conditions,
     List<String> violations,
     List<@Nullable Double> timeToSafetyS,
-    List<OutageLimit> outages,
+    List<OutageReport> outages,
+    Usage usage,
     double chunkSecondsAtRisk,
     int runningHostsMarkedOffline,
     Restores restores,
@@ -69,9 +71,6 @@ public record CheckResult(
 
   /** How often a rule was evaluated, and how often it was violated. */
   public record Counts(long checked, long violations) {}
-
-  /** An outage, and the shortest time to safety that the links permit; null if they set none. */
-  public record OutageLimit(double atS, long chunksAtRisk, @Nullable Double limitS) {}
 
   /** Percentiles of the duration of count requests, failed ones included. */
   public record Latency(long count, double p50S, double p95S, double p99S) {}

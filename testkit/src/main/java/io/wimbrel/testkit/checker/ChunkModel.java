@@ -1,7 +1,9 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ScenarioStarted;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A chunk's committed record, its copies on hosts, and the health values derived from both. */
 final class ChunkModel {
+  private static final int PRODUCT_MATRIX_INDEX_COUNT = 49;
+
   /** A rise of the recorded health, linked to the preceding one. */
   private record Increase(long time, int oldHealth, @Nullable Increase previous) {}
 
@@ -19,7 +23,10 @@ final class ChunkModel {
   final PieceCopies copies;
 
   /** The committed host of each piece. */
-  final @Nullable ShardHost[] locations;
+  @Nullable ShardHost[] locations;
+
+  /** Known from the commit. */
+  ChunkCode code = ChunkCode.CHUNK_CODE_REED_SOLOMON;
 
   /** The chunk is in the chunk table. */
   boolean committed;
@@ -88,6 +95,14 @@ final class ChunkModel {
     this.id = id;
     copies = new PieceCopies(totalPieces);
     locations = new ShardHost[ErasureScheme.computeMaxPieces(totalPieces)];
+  }
+
+  /** Sets the code, which determines the piece indexes that a commit may use. */
+  void setCode(ChunkCode newCode) {
+    code = newCode;
+    if (code == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX) {
+      locations = Arrays.copyOf(locations, PRODUCT_MATRIX_INDEX_COUNT);
+    }
   }
 
   /** Returns 0 if the piece has no committed host. */

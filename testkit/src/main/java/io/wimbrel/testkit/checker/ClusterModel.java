@@ -5,10 +5,12 @@ import io.wimbrel.protocol.v1.ScenarioStarted;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class ClusterModel {
 
   private final Int2ObjectMap<ShardModel> shards = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<HostModel> hosts = new Int2ObjectOpenHashMap<>();
+  private final List<ObjLongConsumer<ChunkModel>> chunkListeners = new ArrayList<>();
   private long time;
   private boolean injected;
   private int updateNumber;
@@ -36,6 +39,11 @@ final class ClusterModel {
   ClusterModel(ScenarioStarted parameters) {
     this.parameters = parameters;
     totals = new HealthTotals(parameters);
+  }
+
+  /** The listener receives each updated chunk, and the time. */
+  void addChunkListener(ObjLongConsumer<ChunkModel> listener) {
+    chunkListeners.add(listener);
   }
 
   /** Sets the time of the following updates. */
@@ -99,6 +107,7 @@ final class ClusterModel {
     } else if (wasRecoverable && !injected) {
       lostChunks.add(chunk);
     }
+    chunkListeners.forEach(listener -> listener.accept(chunk, time));
   }
 
   /** Recounts each chunk of changedHosts once, also a removed one: a read of it may still run. */

@@ -25,7 +25,7 @@ public final class HistoryChecker {
   private final OutageTimes outages;
   private final TrafficTotals traffic;
   private final RepairCounter repairs;
-  private final OutageLimits limits;
+  private final OutageReports reports;
   private final RestoreTimes restores;
   private final FalseDetections falseDetections;
   private final CommitGaps commitGaps;
@@ -52,12 +52,15 @@ public final class HistoryChecker {
     traffic = new TrafficTotals(model, outline);
     repairs = new RepairCounter(model, adoptions, traffic);
     readCounts = new ReadCountCheck(repairs, findings);
-    limits = new OutageLimits(model, outline, traffic, rates);
+    var links = new HostLinks(model, outline, rates);
+    var resources = new ProcessResources();
+    var limits = new OutageLimits(model, outline, traffic, links, rates);
     restores = new RestoreTimes(model, outline, reachability);
     falseDetections = new FalseDetections(model, outline);
     stalls = new StallCheck(model, reachability, findings);
     losses = new LossCheck(model, findings);
     outages = new OutageTimes(model, outline);
+    reports = new OutageReports(outline, outages, limits, links, resources);
     commitGaps = new CommitGaps(model, outline);
     staleHealth = new StaleHealthTimes(model);
     steadyState = new SteadyStateCosts(model, outline);
@@ -103,6 +106,8 @@ public final class HistoryChecker {
             losses,
             outages,
             traffic,
+            links,
+            resources,
             limits,
             commitGaps,
             staleHealth,
@@ -157,7 +162,8 @@ public final class HistoryChecker {
         findings.getCounts(rule -> !rule.isGuarantee()),
         findings.getSamples(),
         outages.listSafetySeconds(),
-        limits.listLimits(),
+        reports.listReports(),
+        reports.measureRun(),
         outages.getChunkSecondsAtRisk(),
         falseDetections.getHostCount(),
         restores.getRestores(),

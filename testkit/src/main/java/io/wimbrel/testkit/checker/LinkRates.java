@@ -48,7 +48,7 @@ public final class LinkRates {
     return toBytesPerSecond(requireNonNullElse(workerMbit, scenarioMbit));
   }
 
-  private static double toBytesPerSecond(double mbit) {
+  static double toBytesPerSecond(double mbit) {
     return mbit == 0 ? Double.POSITIVE_INFINITY : mbit * 1e6 / 8;
   }
 }

@@ -61,6 +61,9 @@ final class MetadataReplay implements EventHandler {
             chunk,
             added.getChunkIndexes(index));
       }
+      if (added.getCodesCount() > 0) {
+        chunk.setCode(added.getCodes(index));
+      }
       int offset = index * model.parameters.getTotalPieces();
       model.updateChunk(
           chunk,

@@ -1,90 +1,161 @@
 package io.wimbrel.testkit.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
-import io.wimbrel.protocol.v1.ScenarioHostsAdded;
 import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the shortest time to safety that the links permit for each outage: the detection, and
- * one download of each chunk at risk over the surviving links that clients leave free.
+ * Computes two limits on the time to safety from the state at each outage.
+ *
+ * <p>The simple limit is the detection, and one download of each chunk at risk over the surviving
+ * links that clients leave free.
+ *
+ * <p>The plan limit lets each chunk download only from its own live pieces, by any plan of its
+ * code, and ignores clients and protocol overhead. Chunks that needed no repair before the outage
+ * cannot begin before a shard learns of it. Only a host that returns or a deletion can beat it.
  */
 final class OutageLimits implements EventHandler {
   private static final double DETECTION_SECONDS = 3;
 
-  private record Outage(long time, long chunkCount, long chunkBytes, double hostBytesPerSecond) {}
+  record Limits(long chunkCount, @Nullable Double limitSeconds, @Nullable Double planSeconds) {}
+
+  /**
+   * @param downloadSeconds for all chunks at risk
+   * @param newDownloadSeconds for those that needed no repair before the outage
+   */
+  private record Outage(
+      long chunkCount,
+      long chunkBytes,
+      double hostBytesPerSecond,
+      double downloadSeconds,
+      double newDownloadSeconds) {}
+
+  private record PlanKey(ChunkCode code, long chunkBytes, int sourceCount) {}
 
   private final ClusterModel model;
   private final RunOutline outline;
   private final TrafficTotals traffic;
-  private final LinkRates rates;
-  private final Map<HostModel, Double> bytesPerSecondByHost = new LinkedHashMap<>();
+  private final HostLinks links;
+  private final double workerBytesPerSecond;
   private final List<Outage> outages = new ArrayList<>();
 
-  OutageLimits(ClusterModel model, RunOutline outline, TrafficTotals traffic, LinkRates rates) {
+  OutageLimits(
+      ClusterModel model,
+      RunOutline outline,
+      TrafficTotals traffic,
+      HostLinks links,
+      LinkRates rates) {
     this.model = model;
     this.outline = outline;
     this.traffic = traffic;
-    this.rates = rates;
-  }
-
-  List<CheckResult.OutageLimit> listLimits() {
-    return outages.stream()
-        .map(outage ->
-            new CheckResult.OutageLimit(
-                Times.toSeconds(outage.time() - outline.loadingEnd),
-                outage.chunkCount(),
-                computeLimitSeconds(outage)))
-        .toList();
-  }
-
-  @Override
-  public void handleEvent(HistoryEvent event) {
-    if (event.message() instanceof ScenarioHostsAdded added) {
-      for (int index = 0; index < added.getHostIdsCount(); index++) {
-        int hostId = added.getHostIds(index);
-        double scenarioMbit =
-            added.getBandwidthsMbitCount() == 0 ? 0 : added.getBandwidthsMbit(index);
-        bytesPerSecondByHost.put(
-            model.getHost(hostId), rates.getHostBytesPerSecond(hostId, scenarioMbit));
-      }
-    } else if (event.message() instanceof ScenarioHostFault fault
-        && OutageTimes.isOutageStart(fault)) {
-      LongSummaryStatistics chunkBytes =
-          model
-              .listCommittedChunks()
-              .filter(model.totals::isAtRisk)
-              .mapToLong(traffic::getChunkBytes)
-              .summaryStatistics();
-      double hostBytesPerSecond =
-          bytesPerSecondByHost.entrySet().stream()
-              .filter(entry -> entry.getKey().isReachable())
-              .mapToDouble(Map.Entry::getValue)
-              .sum();
-      outages.add(
-          new Outage(
-              event.timeNanos(), chunkBytes.getCount(), chunkBytes.getSum(), hostBytesPerSecond));
-    }
-  }
-
-  private @Nullable Double computeLimitSeconds(Outage outage) {
+    this.links = links;
     long workerCount =
         outline.incarnationCounts.keySet().stream()
             .filter(name -> name.startsWith(Role.WORKER.toString()))
             .count();
+    workerBytesPerSecond =
+        Math.max(1, workerCount)
+            * rates.getWorkerBytesPerSecond(model.parameters.getWorkerBandwidthMbit());
+  }
+
+  /** A shard first recorded a host of the outage as offline firstDetectionSeconds after it. */
+  Limits computeLimits(int outageIndex, double firstDetectionSeconds) {
+    Outage outage = outages.get(outageIndex);
     double bytesPerSecond =
         Math.min(
-            outage.hostBytesPerSecond() - traffic.getReadBytesPerSecond(),
-            workerCount * rates.getWorkerBytesPerSecond(model.parameters.getWorkerBandwidthMbit()));
-    if (!Double.isFinite(bytesPerSecond) || bytesPerSecond <= 0) {
-      return null;
+            outage.hostBytesPerSecond() - traffic.getReadBytesPerSecond(), workerBytesPerSecond);
+    double planSeconds =
+        Math.max(
+            outage.downloadSeconds(),
+            outage.newDownloadSeconds() == 0
+                ? 0
+                : firstDetectionSeconds + outage.newDownloadSeconds());
+    return new Limits(
+        outage.chunkCount(),
+        Double.isFinite(bytesPerSecond) && bytesPerSecond > 0
+            ? roundSeconds(DETECTION_SECONDS + outage.chunkBytes() / bytesPerSecond)
+            : null,
+        Double.isFinite(bytesPerSecond) || planSeconds > 0 ? roundSeconds(planSeconds) : null);
+  }
+
+  @Override
+  public void handleEvent(HistoryEvent event) {
+    if (event.message() instanceof ScenarioHostFault fault && OutageTimes.isOutageStart(fault)) {
+      List<ChunkModel> chunks = model.listCommittedChunks().filter(model.totals::isAtRisk).toList();
+      List<ChunkModel> newChunks =
+          chunks.stream()
+              .filter(chunk -> !chunk.needsRepair && chunk.activeGrantCount == 0)
+              .toList();
+      double downloadSeconds = computeDownloadSeconds(chunks);
+      outages.add(
+          new Outage(
+              chunks.size(),
+              chunks.stream().mapToLong(traffic::getChunkBytes).sum(),
+              links.sumReachableRates(),
+              downloadSeconds,
+              newChunks.size() == chunks.size()
+                  ? downloadSeconds
+                  : computeDownloadSeconds(newChunks)));
     }
-    return Math.round(1e3 * (DETECTION_SECONDS + outage.chunkBytes() / bytesPerSecond)) / 1e3;
+  }
+
+  private double computeDownloadSeconds(List<ChunkModel> chunks) {
+    var linkIndexes = new LinkedHashMap<HostModel, Integer>();
+    Map<PlanKey, List<DownloadBound.Plan>> plansByKey = new HashMap<>();
+    var repairs = new ArrayList<DownloadBound.Repair>();
+    for (ChunkModel chunk : chunks) {
+      // The hosts of an interrupted process count, because it returns.
+      int[] sources =
+          chunk
+              .listPieces()
+              .filter(chunk::isValid)
+              .mapToObj(piece -> requireNonNull(chunk.locations[piece]).host)
+              .filter(HostModel::isOnline)
+              .mapToInt(host -> linkIndexes.computeIfAbsent(host, _ -> linkIndexes.size()))
+              .toArray();
+      if (sources.length < model.parameters.getMinUploadPieces()) {
+        var key = new PlanKey(chunk.code, traffic.getChunkBytes(chunk), sources.length);
+        repairs.add(
+            new DownloadBound.Repair(sources, plansByKey.computeIfAbsent(key, this::listPlans)));
+      }
+    }
+    double[] rates =
+        linkIndexes.keySet().stream()
+            .mapToDouble(host -> links.getMaxRate(host, outline.runEnd))
+            .toArray();
+    return DownloadBound.computeSeconds(repairs, rates, workerBytesPerSecond);
+  }
+
+  /**
+   * With k data pieces, the product-matrix code rebuilds n pieces from 2k - 1 - n sources, each of
+   * which sends n / (k - 1) of a piece.
+   */
+  private List<DownloadBound.Plan> listPlans(PlanKey key) {
+    int dataPieces = model.parameters.getDataPieces();
+    double pieceBytes = (double) key.chunkBytes() / dataPieces;
+    var plans = new ArrayList<>(List.of(new DownloadBound.Plan(dataPieces, pieceBytes)));
+    if (key.code() == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX) {
+      int missingCount = model.parameters.getMinUploadPieces() - key.sourceCount();
+      for (int count = missingCount; count < dataPieces - 1; count++) {
+        int sourceCount = 2 * dataPieces - 1 - count;
+        if (sourceCount <= key.sourceCount()) {
+          plans.add(new DownloadBound.Plan(sourceCount, pieceBytes * count / (dataPieces - 1)));
+        }
+      }
+    }
+    return plans;
+  }
+
+  private static Double roundSeconds(double seconds) {
+    return Math.round(1e3 * seconds) / 1e3;
   }
 }

@@ -13,18 +13,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures detection, time to safety and the time to drain the backlog for each outage. */
 final class OutageTimes implements EventHandler {
-  private static final class Outage {
+  static final class Outage {
     final long start;
     final long end;
 
     /** The shards' records of the affected hosts that are still online. */
     final List<ShardHost> undetectedHosts = new ArrayList<>();
 
+    final ChunkPhases phases;
+    long firstDetectionTime = Times.NEVER;
     long detectionTime = Times.NEVER;
     long safetyTime = Times.NEVER;
     long drainTime = Times.NEVER;
+    long piecesUntilSafety;
+    long piecesUntilDrain;
+    double chunkNanosAtRisk;
 
-    Outage(long start, long end) {
+    Outage(long start, long end, ChunkPhases phases) {
+      this.phases = phases;
       this.start = start;
       this.end = end;
     }
@@ -41,6 +47,21 @@ final class OutageTimes implements EventHandler {
   OutageTimes(ClusterModel model, RunOutline outline) {
     this.model = model;
     this.outline = outline;
+    lastTime = outline.loadingEnd;
+    model.addChunkListener(this::updateChunk);
+  }
+
+  List<Outage> listOutages() {
+    return outages;
+  }
+
+  /** Returns the time of the last event of the timed run. */
+  long getLastTime() {
+    return lastTime;
+  }
+
+  long getInitialDrainTime() {
+    return initialDrainTime;
   }
 
   static boolean isOutageStart(ScenarioHostFault fault) {
@@ -74,8 +95,25 @@ final class OutageTimes implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
-    if (change.hasHostStatuses()) {
-      outages.forEach(outage -> outage.undetectedHosts.removeIf(host -> !host.isRecordedOnline()));
+    if (outages.isEmpty() || !outline.isRunning(time)) {
+      return;
+    }
+    List<Replacement> replacements =
+        Replacement.listReplacements(shard, change.getPiecesReplaced());
+    for (Outage outage : outages) {
+      if (change.hasHostStatuses()
+          && outage.undetectedHosts.removeIf(host -> !host.isRecordedOnline())) {
+        outage.firstDetectionTime = Math.min(outage.firstDetectionTime, time);
+      }
+      for (Replacement replacement : replacements) {
+        if (outage.safetyTime == Times.NEVER) {
+          outage.phases.addReplacement(replacement, time);
+          outage.piecesUntilSafety += replacement.countNewPieces();
+        }
+        if (outage.drainTime == Times.NEVER) {
+          outage.piecesUntilDrain += replacement.countNewPieces();
+        }
+      }
     }
   }
 
@@ -84,7 +122,9 @@ final class OutageTimes implements EventHandler {
     long time = event.timeNanos();
     if (event.message() instanceof ScenarioHostFault fault && isOutageStart(fault)) {
       long end = requireNonNull(outline.hostFaults.get(fault.getFaultId())).end;
-      var outage = new Outage(time, Math.max(time, Math.min(end, outline.runEnd)));
+      var outage =
+          new Outage(
+              time, Math.max(time, Math.min(end, outline.runEnd)), new ChunkPhases(model, time));
       fault.getHostIdsList().stream()
           .flatMap(id -> model.getHost(id).shardHosts.stream())
           .filter(ShardHost::isRecordedOnline)
@@ -94,12 +134,17 @@ final class OutageTimes implements EventHandler {
     if (!outline.isRunning(time)) {
       return;
     }
-    chunkNanosAtRisk += (double) lastUnsafeCount * (time - lastTime);
+    double chunkNanos = (double) lastUnsafeCount * (time - lastTime);
+    chunkNanosAtRisk += chunkNanos;
     lastTime = time;
     lastUnsafeCount = model.totals.unsafeCount;
     boolean drained = model.totals.degradedCount == 0 && model.totals.backlogCount == 0;
     initialDrainTime = Math.min(initialDrainTime, drained ? time : Times.NEVER);
     for (Outage outage : outages) {
+      if (outage.safetyTime == Times.NEVER && outage.start < time) {
+        outage.chunkNanosAtRisk += chunkNanos;
+        outage.phases.handleEvent(event);
+      }
       if (outage.undetectedHosts.isEmpty()) {
         outage.detectionTime = Math.min(outage.detectionTime, time);
       }
@@ -108,6 +153,14 @@ final class OutageTimes implements EventHandler {
       }
       if (drained) {
         outage.drainTime = Math.min(outage.drainTime, time);
+      }
+    }
+  }
+
+  private void updateChunk(ChunkModel chunk, long time) {
+    for (Outage outage : outages) {
+      if (outage.safetyTime == Times.NEVER && outline.isRunning(time)) {
+        outage.phases.updateChunk(chunk, time);
       }
     }
   }

@@ -42,6 +42,9 @@ public final class NodeMain {
               : EventSink.DISABLED;
       Path dataDirectory = layout.getDataDirectory(spec.name());
       var resources = new ResourceStack();
+      if (topology.recording()) {
+        resources.addResource(ResourceSampler.start(events));
+      }
       if (spec.role() == Role.HOST) {
         resources.addResource(
             LocalHostProcess.start(dataDirectory, layout.getControlDirectory(spec.name()), events));

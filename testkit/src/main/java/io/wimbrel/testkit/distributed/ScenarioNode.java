@@ -19,6 +19,7 @@ import io.wimbrel.testkit.cluster.NodeNetwork;
 import io.wimbrel.testkit.cluster.PartitionedPeers;
 import io.wimbrel.testkit.cluster.PieceCounterSampler;
 import io.wimbrel.testkit.cluster.ProcessUsage;
+import io.wimbrel.testkit.cluster.ResourceSampler;
 import io.wimbrel.testkit.distributed.v1.NodeConditions;
 import io.wimbrel.testkit.distributed.v1.NodeDirective;
 import io.wimbrel.testkit.distributed.v1.NodeFaultServiceGrpc;
@@ -249,6 +250,7 @@ public final class ScenarioNode extends NodeFaultServiceGrpc.NodeFaultServiceImp
         RoleLauncher.startNode(context);
         PieceCounterSampler.start(context);
       }
+      ResourceSampler.start(events);
       transport.startServer(getControlEndpoint(options.address()), services);
       ready = true;
       LOGGER.info("{} is running", options.name());

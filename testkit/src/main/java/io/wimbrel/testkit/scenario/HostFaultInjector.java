@@ -160,6 +160,7 @@ final class HostFaultInjector extends FaultInjector {
       var record =
           description.toBuilder()
               .setFaultId(timeline.allocateFaultId())
+              .setBandwidthMbit(fault.getBandwidthMbit())
               .addAllHostIds(hosts.stream().map(LocalHost::hostId).toList())
               .build();
       double startingTime = timeline.getTimeSeconds();

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.ClientInvoked;
@@ -45,7 +46,9 @@ final class FiguresTest {
     history.advanceTime(5);
     CheckResult result = history.assertViolations();
     assertThat(result.chunkSecondsAtRisk()).isEqualTo(8);
-    assertThat(result.outages()).containsExactly(new CheckResult.OutageLimit(0, 2, null));
+    assertThat(result.outages())
+        .extracting(OutageReport::atS, OutageReport::chunksAtRisk, OutageReport::limitS)
+        .containsExactly(tuple(0.0, 2L, null));
     // 50 hosts of 10 bytes/s, and then one worker of 100 bytes/s.
     assertThat(computeLimitSeconds(new LinkRates(List.of("1-60:0.00008"), null))).isEqualTo(7);
     assertThat(computeLimitSeconds(new LinkRates(List.of("1-60:0.00008"), 0.0008))).isEqualTo(23);

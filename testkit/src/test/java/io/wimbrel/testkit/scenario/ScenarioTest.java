@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -78,13 +79,25 @@ class ScenarioTest {
   @Test
   void scalesEveryLinkRate() {
     Scenario scenario =
-        new ScenarioOverrides(7L, 150.0, 10)
+        new ScenarioOverrides(7L, 150.0, 10, Map.of())
             .readScenario(Path.of("../scenarios/wide-area/one-machine.json"));
     assertThat(scenario.seed()).isEqualTo(7);
     assertThat(scenario.cluster().workerBandwidthMbit()).isEqualTo(1500);
     assertThat(scenario.hosts().classes())
         .map(Scenario.HostClass::bandwidthMbit)
         .containsExactly(200.0, 80.0, 32.0);
+  }
+
+  @Test
+  void replacesKeysByTheirDottedNames() {
+    Path file = Path.of("../scenarios/limits/outage-400.json");
+    var values = Map.of("config.erasure_code", "reed_solomon", "cluster.worker", "7");
+    Scenario scenario = new ScenarioOverrides(null, null, 1, values).readScenario(file);
+    assertThat(scenario.getConfigOverrides()).containsEntry("erasure_code", "reed_solomon");
+    assertThat(scenario.cluster().worker()).isEqualTo(7);
+    assertThatThrownBy(
+            () -> new ScenarioOverrides(null, null, 1, Map.of("seed.x", "1")).readScenario(file))
+        .hasMessage("cannot set seed.x, because seed is not an object");
   }
 
   @Test
