@@ -1,16 +1,13 @@
 package io.wimbrel.transfer;
 
-import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.RandomBytes;
+import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.piece.PieceUpload;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferPolicy;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,8 +21,10 @@ final class DefaultChunkWriter implements ChunkWriter {
       boolean spreadRequired) {}
 
   private final TransferContext context;
+  private final ChunkFactory chunks;
 
-  DefaultChunkWriter(TransferContext context) {
+  DefaultChunkWriter(TransferContext context, ChunkFactory chunks) {
+    this.chunks = chunks;
     this.context = context;
   }
 
@@ -74,7 +73,9 @@ final class DefaultChunkWriter implements ChunkWriter {
     return Futures.runCancellable(owner ->
         CompletableFuture.completedFuture(plaintext)
             .thenComposeAsync(
-                _ -> storeChunk(shardId, createChunk(epoch, length), plaintext, options, owner),
+                _ ->
+                    storeChunk(
+                        shardId, chunks.createChunk(epoch, length), plaintext, options, owner),
                 context.codingExecutors().apply(options.policy().priority())));
   }
 
@@ -84,10 +85,7 @@ final class DefaultChunkWriter implements ChunkWriter {
       byte[] plaintext,
       WriteOptions options,
       CompletableFuture<?> owner) {
-    ChunkCodec codec =
-        context
-            .codecs()
-            .createCodec(chunk.getChunkId(), chunk.getSalt().toByteArray(), chunk.getLength());
+    ChunkCodec codec = context.createCodec(NewChunks.createRecord(chunk));
     Placement placement =
         context
             .hosts()
@@ -146,16 +144,6 @@ final class DefaultChunkWriter implements ChunkWriter {
       pieceMask &= ~(1L << context.random().get().nextInt(context.scheme().totalPieces()));
     }
     return pieceMask;
-  }
-
-  private static NewChunk.Builder createChunk(long epoch, int length) {
-    byte[] random = new byte[Long.BYTES + ChunkCodecFactory.SALT_BYTES];
-    RandomBytes.fillRange(random, 0, random.length);
-    return NewChunk.newBuilder()
-        .setChunkId(ByteBuffer.wrap(random).getLong())
-        .setSalt(ByteString.copyFrom(random, Long.BYTES, ChunkCodecFactory.SALT_BYTES))
-        .setLength(length)
-        .setEpoch(epoch);
   }
 
   private static void requireRange(String parameter, int value, int maximum) {

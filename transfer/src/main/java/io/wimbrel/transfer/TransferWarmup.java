@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.wimbrel.codec.CodecWarmup;
+import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -55,10 +56,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
                 .loadChunk(0, 0, plaintext, plaintext.length, config.repairThreshold())
                 .join();
         ChunkRecord.Builder record =
-            ChunkRecord.newBuilder()
-                .setChunkId(chunk.getChunkId())
-                .setSalt(chunk.getSalt())
-                .setLength(chunk.getLength())
+            NewChunks.createRecord(chunk)
                 .addAllHostIds(Collections.nCopies(config.totalPieces(), 0));
         long liveMask = 0;
         for (StoredPiece piece : chunk.getPiecesList()) {

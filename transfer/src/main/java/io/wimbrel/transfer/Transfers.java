@@ -3,6 +3,7 @@ package io.wimbrel.transfer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.context.NodeContext;
@@ -25,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** The data path of one process. Its parts share connections and host measurements. */
 public final class Transfers implements AutoCloseable {
   private final TransferContext context;
+  private final ChunkFactory chunks;
   private final ResourceStack resources = new ResourceStack();
 
   /** Creates a data path without threads. Call {@link #checkSuspects} periodically. */
@@ -48,6 +50,7 @@ public final class Transfers implements AutoCloseable {
             environment.codingExecutors(),
             environment.timer(),
             environment.random());
+    chunks = new ChunkFactory(context);
   }
 
   /**
@@ -94,8 +97,8 @@ public final class Transfers implements AutoCloseable {
             node.metrics());
     // The lock keeps this snapshot from replacing a newer one that the listener receives.
     synchronized (transfers) {
-      view.addListener(snapshot -> transfers.updateHosts(snapshot.getHosts()));
-      transfers.updateHosts(view.getSnapshot().getHosts());
+      view.addListener(transfers::applySnapshot);
+      transfers.applySnapshot(view.getSnapshot());
     }
     return transfers;
   }
@@ -120,7 +123,7 @@ public final class Transfers implements AutoCloseable {
   }
 
   public ChunkWriter getWriter() {
-    return new DefaultChunkWriter(context);
+    return new DefaultChunkWriter(context, chunks);
   }
 
   public ChunkReader getReader() {
@@ -133,6 +136,16 @@ public final class Transfers implements AutoCloseable {
 
   public PieceVerifier getVerifier() {
     return new DefaultPieceVerifier(context);
+  }
+
+  private synchronized void applySnapshot(ClusterSnapshot snapshot) {
+    updateHosts(snapshot.getHosts());
+    setFeatureLevel(snapshot.getFeatureLevel());
+  }
+
+  /** Permits the codes of the cluster's committed level for new chunks. */
+  public void setFeatureLevel(int committedLevel) {
+    chunks.setFeatureLevel(committedLevel);
   }
 
   public synchronized void updateHosts(Collection<HostRecord> hosts) {

@@ -2,6 +2,10 @@ package io.wimbrel.transfer;
 
 import com.google.common.primitives.Ints;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.chunk.NewChunks;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
@@ -77,11 +81,7 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
 
   static ChunkRecord createRecord(NewChunk chunk) {
     ChunkRecord.Builder record =
-        ChunkRecord.newBuilder()
-            .setChunkId(chunk.getChunkId())
-            .setSalt(chunk.getSalt())
-            .setLength(chunk.getLength())
-            .addAllHostIds(Collections.nCopies(CONFIG.totalPieces(), 0));
+        NewChunks.createRecord(chunk).addAllHostIds(Collections.nCopies(CONFIG.totalPieces(), 0));
     chunk
         .getPiecesList()
         .forEach(piece -> record.setHostIds(piece.getPieceIndex(), piece.getHostId()));
@@ -91,8 +91,8 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   static ChunkRecord applyCommit(ChunkRecord record, RepairResult result) {
     ChunkRecord.Builder updated = record.toBuilder();
     for (PieceReplacement replacement : result.commit().getReplacementsList()) {
-      updated.setHostIds(
-          replacement.getPiece().getPieceIndex(), replacement.getPiece().getHostId());
+      ChunkLocations.setHostId(
+          updated, replacement.getPiece().getPieceIndex(), replacement.getPiece().getHostId());
     }
     return updated.build();
   }
@@ -132,6 +132,8 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
             .setLiveMask(liveMask & ~record.getUnreadableMask())
             .setDrainingMask(drainingMask)
             .addAllPreferredIndexes(Ints.asList(preferredIndexes))
+            .addAllSpareIndexes(
+                Ints.asList(PieceMasks.toIndexes(SpareIndexes.getMask(record) & ~liveMask)))
             .build();
     return transfers
         .getRepairer()

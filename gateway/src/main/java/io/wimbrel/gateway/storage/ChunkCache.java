@@ -20,7 +20,11 @@ final class ChunkCache {
   private static final int MIN_ENTRY_COUNT = 64;
   private static final int RECENT_ID_COUNT = 1 << 14;
 
-  private record Key(long chunkId, ByteString salt) {}
+  private record Key(long chunkId, ByteString salt, ByteString wrappedKey) {
+    Key(ChunkRecord chunk) {
+      this(chunk.getChunkId(), chunk.getSalt(), chunk.getWrappedKey());
+    }
+  }
 
   private final Cache<Key, byte[]> plaintexts;
   private final AtomicLongArray recentChunkIds = new AtomicLongArray(RECENT_ID_COUNT);
@@ -39,7 +43,7 @@ final class ChunkCache {
 
   /** Copies length bytes from offset of the chunk to output. Returns false if it is not cached. */
   boolean copyRange(ChunkRecord chunk, int offset, int length, byte[] output) {
-    byte[] plaintext = plaintexts.getIfPresent(new Key(chunk.getChunkId(), chunk.getSalt()));
+    byte[] plaintext = plaintexts.getIfPresent(new Key(chunk));
     if (plaintext != null) {
       System.arraycopy(plaintext, offset, output, 0, length);
     }
@@ -53,8 +57,7 @@ final class ChunkCache {
     long chunkId = chunk.getChunkId();
     if (chunk.getLength() <= maxChunkBytes
         && recentChunkIds.getAndSet(Math.floorMod(chunkId, RECENT_ID_COUNT), chunkId) == chunkId) {
-      plaintexts.put(
-          new Key(chunkId, chunk.getSalt()), Arrays.copyOf(plaintext, chunk.getLength()));
+      plaintexts.put(new Key(chunk), Arrays.copyOf(plaintext, chunk.getLength()));
     }
   }
 }

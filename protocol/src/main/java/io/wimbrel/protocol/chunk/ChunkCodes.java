@@ -4,7 +4,9 @@ import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureCode;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.ReedSolomon;
+import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 
@@ -15,7 +17,8 @@ public final class ChunkCodes {
   public static ErasureCode getCode(ChunkCode code, ErasureScheme scheme) {
     return switch (code) {
       case CHUNK_CODE_REED_SOLOMON -> ReedSolomon.createVectorized(scheme);
-      default -> throw createUnknownCodeException(code);
+      case CHUNK_CODE_PRODUCT_MATRIX -> ProductMatrixCode.INSTANCE;
+      case UNRECOGNIZED -> throw createUnknownCodeException(code);
     };
   }
 
@@ -24,7 +27,12 @@ public final class ChunkCodes {
       case CHUNK_CODE_REED_SOLOMON ->
           factory.createCodec(
               record.getChunkId(), record.getSalt().toByteArray(), record.getLength());
-      default -> throw createUnknownCodeException(record.getCode());
+      case CHUNK_CODE_PRODUCT_MATRIX ->
+          factory.createCodec(
+              record.getChunkId(),
+              new WrappedKey(record.getWrappedKey().toByteArray(), record.getKeyVersion()),
+              record.getLength());
+      case UNRECOGNIZED -> throw createUnknownCodeException(record.getCode());
     };
   }
 

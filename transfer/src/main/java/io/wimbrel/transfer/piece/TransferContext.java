@@ -9,7 +9,7 @@ import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
-import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 import io.wimbrel.transfer.fleet.EvidenceReporter;
 import io.wimbrel.transfer.fleet.HostTracker;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
@@ -37,7 +37,7 @@ public record TransferContext(
   /** Decoding pieces up to this size costs less than a thread handoff. */
   private static final int MAX_INLINE_PIECE_BYTES = 16 * 1024;
 
-  public ChunkCodec createCodec(ChunkRecord record) {
+  public ChunkCodec createCodec(ChunkRecordOrBuilder record) {
     return ChunkCodes.createCodec(codecs, record);
   }
 

@@ -1,0 +1,197 @@
+package io.wimbrel.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.v1.ChunkCode;
+import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.PieceReport;
+import io.wimbrel.transfer.InMemoryHosts.Fault;
+import io.wimbrel.transfer.RepairResult.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProductMatrixTransferTest {
+  private static final int PIECE_BYTES = 9 * 64 * 1024;
+  private static final byte[] PLAINTEXT = TransferFixture.createPlaintext(10 * PIECE_BYTES);
+
+  @AutoClose private final TransferFixture fixture = new TransferFixture(60);
+  private ChunkRecord record;
+
+  @BeforeEach
+  void writeChunk() {
+    fixture.transfers.setFeatureLevel(FeatureLevels.LEVEL_4);
+    fixture.hosts.load = new LinkLoad(0, 1_000_000);
+    record = fixture.writeChunk(PLAINTEXT);
+  }
+
+  @Test
+  void onlyLargeChunksAtLevel4UseTheCode() {
+    assertThat(record.getCode()).isEqualTo(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
+    assertThat(fixture.writeChunk(new byte[10 * 65_536 - 1]).getCode())
+        .isEqualTo(ChunkCode.CHUNK_CODE_REED_SOLOMON);
+
+    fixture.transfers.setFeatureLevel(FeatureLevels.LEVEL_3);
+
+    assertThat(fixture.writeChunk(PLAINTEXT).getCode())
+        .isEqualTo(ChunkCode.CHUNK_CODE_REED_SOLOMON);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void chunkAtRiskBecomesSafeFromSubBlocks(int count) {
+    fixture.takeOffline(record, 0, 10 + count);
+
+    RepairResult result = repairChunk();
+
+    assertThat(listBuiltIndexes(result))
+        .containsExactlyElementsOf(IntStream.range(40, 40 + count).boxed().toList());
+    assertDownloadedPieces(count * (19 - count) / 9.0);
+    fixture.takeOffline(record, 0, 20 + count);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @Test
+  void secondEmergencyUsesSparePiecesAsSources() {
+    fixture.takeOffline(record, 0, 12);
+    repairChunk();
+    fixture.takeOffline(record, 12, 14);
+
+    assertThat(listBuiltIndexes(repairChunk())).containsExactly(42, 43);
+
+    fixture.takeOffline(record, 14, 24);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CORRUPT", "MISSING", "TRUNCATED"})
+  void repairReusesSubBlocksAfterBadSourcesAndReplacesThemToo(Fault fault) {
+    fixture.takeOffline(record, 0, 11);
+    fixture.injectFault(record, 11, 13, fault);
+    preferSources(11, 13);
+
+    RepairResult result = repairChunk();
+
+    assertThat(result.commit().getReportsList())
+        .extracting(PieceReport::getPieceIndex)
+        .containsExactlyInAnyOrder(11, 12);
+    assertThat(listBuiltIndexes(result)).containsExactly(40, 41, 42);
+    assertThat(getDownloadedPieces()).isLessThan(3 * 16 / 9.0 + 1);
+  }
+
+  @Test
+  void repairBuildsOneMorePieceInsteadOfWaitingForStalledSources() {
+    fixture.takeOffline(record, 0, 11);
+    fixture.injectFault(record, 11, 13, Fault.STALLED);
+    fixture.hosts.timeoutsEnabled = false;
+    preferSources(11, 13);
+
+    assertThat(listBuiltIndexes(repairChunk())).containsExactly(40, 41);
+    assertThat(getDownloadedPieces()).isLessThan(2 * 17 / 9.0 + 1);
+  }
+
+  @Test
+  void repairBuildsMorePiecesToAvoidBackloggedSources() {
+    fixture.takeOffline(record, 0, 11);
+    for (int index = 11; index < 14; index++) {
+      fixture.hosts.loadsByHostId.put(record.getHostIds(index), new LinkLoad(5_000_000, 100_000));
+    }
+
+    assertThat(listBuiltIndexes(repairChunk())).containsExactly(40, 41, 42);
+    assertDownloadedPieces(3 * 16 / 9.0);
+  }
+
+  @Test
+  void chunkWithTenPiecesIsRebuiltFromWholeOnes() {
+    fixture.takeOffline(record, 0, 20);
+
+    assertThat(listBuiltIndexes(repairChunk())).hasSize(20).allMatch(index -> index < 40);
+
+    assertDownloadedPieces(10);
+    fixture.takeOffline(record, 20, 30);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @Test
+  void routineRepairLeavesSpareIndexesVacant() {
+    fixture.takeOffline(record, 0, 10);
+
+    assertThat(listBuiltIndexes(repairChunk())).hasSize(10).allMatch(index -> index < 40);
+  }
+
+  @Test
+  void chunkAtRiskOverwritesItsUnreadablePieceIfNoOtherHostRemains() {
+    fixture.changeStatus(fixture.listSpareHosts(record), status -> status.setOnline(false));
+    fixture.takeOffline(record, 1, 11);
+    record = record.toBuilder().setUnreadableMask(1).build();
+
+    assertThat(listBuiltIndexes(fixture.startRepair(record).join())).containsExactly(0);
+  }
+
+  @Test
+  void rangeOfAMissingDataPieceIsDecodedFromTheSameFramesOfOthers() {
+    fixture.takeOffline(record, 3, 4);
+    int start = 3 * PIECE_BYTES + 50_000;
+
+    assertThat(fixture.readRange(record, start, 1000))
+        .isEqualTo(Arrays.copyOfRange(PLAINTEXT, start, start + 1000));
+    assertThat(fixture.hosts.requestedBytes.get()).isLessThan(PIECE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 12, 13, 20})
+  void readsRandomRangesWhileSomeSourcesAreCorrupt(int corruptCount) {
+    var random = new Random(corruptCount);
+    fixture.injectFault(
+        random.ints(0, 30).distinct().limit(corruptCount).mapToObj(record::getHostIds).toList(),
+        Fault.CORRUPT);
+    for (int iteration = 0; iteration < 40; iteration++) {
+      int start = random.nextInt(PLAINTEXT.length);
+      int length = Math.min(PLAINTEXT.length - start, 1 + random.nextInt(1 << random.nextInt(24)));
+
+      assertThat(fixture.readRange(record, start, length))
+          .isEqualTo(Arrays.copyOfRange(PLAINTEXT, start, start + length));
+    }
+  }
+
+  private void preferSources(int firstIndex, int endIndex) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      fixture.hosts.loadsByHostId.put(record.getHostIds(index), new LinkLoad(0, 2_000_000));
+    }
+  }
+
+  private RepairResult repairChunk() {
+    fixture.hosts.requestedBytes.set(0);
+    RepairResult result = fixture.startRepair(record).join();
+    assertThat(result.outcome()).isEqualTo(Outcome.COMPLETE);
+    record = TransferFixture.applyCommit(record, result);
+    return result;
+  }
+
+  private static List<Integer> listBuiltIndexes(RepairResult result) {
+    return result.commit().getReplacementsList().stream()
+        .map(replacement -> replacement.getPiece().getPieceIndex())
+        .sorted()
+        .toList();
+  }
+
+  private double getDownloadedPieces() {
+    return (double) fixture.hosts.requestedBytes.get() / PIECE_BYTES;
+  }
+
+  private void assertDownloadedPieces(double expectedCount) {
+    assertThat(getDownloadedPieces()).isCloseTo(expectedCount, within(0.05));
+  }
+}
