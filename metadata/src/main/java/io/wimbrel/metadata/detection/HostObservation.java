@@ -11,8 +11,11 @@ final class HostObservation {
   /** Exceeds TCP's minimum retransmission timeout of 200 ms. */
   static final long SUSPICION_MARGIN_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Covers a round trip of 0.6 s, queueing included, and one retransmission. */
-  static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(1500);
+  /** Any host stays online through a stall of this length, however high its latency. */
+  static final long TOLERATED_STALL_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Covers the three round trips of a new connection, at up to 0.4 s each. */
+  static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(1200);
 
   static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   static final long MAX_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
@@ -20,8 +23,10 @@ final class HostObservation {
   /** The silence required during overload, and the time for which a late answer indicates it. */
   static final long EXTENDED_SILENCE_NANOS = SECONDS.toNanos(5);
 
+  private static final long MIN_REQUIRED_SILENCE_NANOS = MILLISECONDS.toNanos(1750);
   private static final long PEER_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long LATE_ANSWER_MARGIN_NANOS = SECONDS.toNanos(1);
+  private static final long STALL_RETENTION_NANOS = SECONDS.toNanos(600);
   private static final long LONG_SILENCE_NANOS = SECONDS.toNanos(600);
   private static final long LONG_SILENCE_PROBE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
@@ -51,19 +56,22 @@ final class HostObservation {
   private long unansweredSinceNanos;
   private @Nullable Long lateAnswerNanos;
 
+  /** The longest latency of a late answer, until none has been late for STALL_RETENTION_NANOS. */
+  private long longestStallNanos;
+
   HostObservation(int hostId, long nowNanos) {
     this.hostId = hostId;
     nextProbeNanos = nowNanos;
     confirmationSentNanos = nowNanos - MAX_PROBE_INTERVAL_NANOS;
   }
 
-  boolean isProbeDue(boolean sweep, long nowNanos) {
+  boolean isProbeDue(long nowNanos) {
     long elapsedNanos = nowNanos - probeSentNanos;
     if (expedited && elapsedNanos >= MIN_PROBE_INTERVAL_NANOS) {
       return true;
     }
     return switch (phase) {
-      case ANSWERING -> sweep || nowNanos - nextProbeNanos >= 0;
+      case ANSWERING -> nowNanos - nextProbeNanos >= 0;
       case UNANSWERED -> elapsedNanos >= getRepeatIntervalNanos(nowNanos);
       // Repeated probes keep a host online that drops requests for less than the required silence.
       case CONFIRMING, CONFIRMED_SILENT ->
@@ -88,6 +96,11 @@ final class HostObservation {
         nowNanos + intervalNanos - Math.floorMod(nowNanos + hostId * 0x9E3779B1L, intervalNanos);
   }
 
+  /** Makes a probe due now or, if one is outstanding, as soon as that is answered. */
+  void scheduleProbe(long nowNanos) {
+    nextProbeNanos = nowNanos;
+  }
+
   void expediteProbe() {
     expedited = true;
   }
@@ -95,10 +108,18 @@ final class HostObservation {
   void recordAnswer(ProbeResult result, long sentNanos, long nowNanos) {
 
     long silenceNanos = getSilenceNanos(nowNanos);
+    if (!hasAnsweredLateSince(nowNanos - STALL_RETENTION_NANOS)) {
+      longestStallNanos = 0;
+    }
     if (lastResult != null
         && silenceNanos >= latency.getMinimumNanos() + LATE_ANSWER_MARGIN_NANOS
         && silenceNanos < EXTENDED_SILENCE_NANOS) {
       lateAnswerNanos = nowNanos;
+      // Shorter delays can be retransmissions. A host that dropped the earlier probes was absent.
+      long answerLatencyNanos = Math.min(silenceNanos, nowNanos - sentNanos);
+      if (answerLatencyNanos >= latency.getPeakNanos() + CONFIRMATION_NANOS) {
+        longestStallNanos = Math.max(longestStallNanos, answerLatencyNanos);
+      }
     }
     if (!verified) {
       latency.expireSamples();
@@ -121,7 +142,11 @@ final class HostObservation {
   }
 
   boolean isSuspect(long nowNanos) {
-    return getSilenceNanos(nowNanos) >= latency.getPeakNanos() + SUSPICION_MARGIN_NANOS;
+    return isDelayed(SUSPICION_MARGIN_NANOS, nowNanos);
+  }
+
+  boolean isDelayed(long marginNanos, long nowNanos) {
+    return getSilenceNanos(nowNanos) >= latency.getPeakNanos() + marginNanos;
   }
 
   /** Limits the rate of confirmations that fail at once, or that keep finding the host online. */
@@ -134,9 +159,10 @@ final class HostObservation {
 
   /** Returns whether the silence suffices to mark the host offline, once it is confirmed. */
   boolean isOverdue(long nowNanos) {
-    return getSilenceNanos(nowNanos)
-        >= latency.getPeakNanos()
-            + Math.max(latency.getPeakNanos(), SUSPICION_MARGIN_NANOS + CONFIRMATION_NANOS);
+    return isDelayed(Math.max(latency.getPeakNanos(), TOLERATED_STALL_NANOS), nowNanos)
+        && getSilenceNanos(nowNanos)
+            >= Math.clamp(
+                longestStallNanos * 3 / 2, MIN_REQUIRED_SILENCE_NANOS, EXTENDED_SILENCE_NANOS);
   }
 
   boolean hasAnsweredLateSince(long startNanos) {

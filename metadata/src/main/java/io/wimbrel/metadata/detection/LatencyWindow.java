@@ -34,7 +34,7 @@ final class LatencyWindow {
   private boolean continuesBurst(long sentNanos, long answerNanos) {
     long gapNanos = answerNanos - lastAnswerNanos;
     return gapNanos < BURST_NANOS
-        || (lastAnswerNanos - sentNanos > HostObservation.CONFIRMATION_NANOS
+        || (lastAnswerNanos - sentNanos > HostObservation.TOLERATED_STALL_NANOS
             && gapNanos < (sentNanos - lastSentNanos) / 2);
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * It performs no I/O and reads no clock. Not thread-safe.
  */
 final class ProbeTracker {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  static final Duration TICK_INTERVAL = Duration.ofMillis(25);
 
   /** Silence is measured separately, so this only limits how slow an online host can be. */
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
@@ -58,12 +58,6 @@ final class ProbeTracker {
 
   private static final int SILENT_HOSTS_PER_LATE_HOST = 4;
 
-  /** This many new suspects indicate a correlated outage, so every host is probed at once. */
-  private static final int SWEEP_SUSPECT_COUNT = 5;
-
-  private static final double SWEEP_SUSPECT_FRACTION = 0.005;
-  private static final long SWEEP_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   /** The I/O that one tick requires. */
   record Actions(
       List<HostRecord> probes,
@@ -85,9 +79,9 @@ final class ProbeTracker {
   /** The hosts that answered last, the most recent one first. */
   private final SequencedSet<HostObservation> controls = new LinkedHashSet<>();
 
+  private final SweepTrigger sweepTrigger;
   private long lastTickNanos;
   private int featureLevel;
-  private long lastSweepNanos;
   private long lastStatisticsNanos;
   private long lastOnlineUpdateNanos;
   private long lastAnswerNanos;
@@ -95,7 +89,7 @@ final class ProbeTracker {
 
   ProbeTracker(long nowNanos) {
     lastTickNanos = nowNanos;
-    lastSweepNanos = nowNanos;
+    sweepTrigger = new SweepTrigger(nowNanos);
     lastStatisticsNanos = nowNanos;
     lastOnlineUpdateNanos = nowNanos;
     lastAnswerNanos = nowNanos;
@@ -124,7 +118,11 @@ final class ProbeTracker {
               hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet()));
     }
     collectOnlineHosts(hosts);
-    boolean sweep = startSweepIfDue(nowNanos);
+    // When few hosts survive, they must answer often enough to rule out isolation.
+    if (sweepTrigger.startSweepIfDue(onlineHosts, nowNanos)
+        || nowNanos - lastAnswerNanos >= MIN_PROBE_INTERVAL_NANOS) {
+      observations.values().forEach(host -> host.scheduleProbe(nowNanos));
+    }
     long intervalNanos =
         Math.clamp(
             SECONDS.toNanos(onlineHosts.size()) / TARGET_PROBES_PER_S,
@@ -140,7 +138,7 @@ final class ProbeTracker {
     for (HostRecord record : hosts) {
       HostObservation host = getObservation(record.getStatus().getHostId());
       addObservedChange(record, host, statisticsDue, changes);
-      if (host.isProbeDue(sweep, nowNanos)) {
+      if (host.isProbeDue(nowNanos)) {
         host.recordProbe(intervalNanos, nowNanos);
         probes.add(record);
       }
@@ -230,22 +228,6 @@ final class ProbeTracker {
   private boolean isIsolated(long nowNanos) {
     long latencyNanos = controls.isEmpty() ? 0 : controls.getFirst().latency.getPeakNanos();
     return nowNanos - lastAnswerNanos > MAX_GAP_NANOS + latencyNanos;
-  }
-
-  /** Returns whether to probe now every host that answered its last probe. */
-  private boolean startSweepIfDue(long nowNanos) {
-    long elapsedNanos = nowNanos - lastSweepNanos;
-    if (elapsedNanos >= SWEEP_INTERVAL_NANOS
-        && countOnlineHosts(host ->
-            host.isSuspect(nowNanos)
-                && !host.reachedOnlyByPeer
-                && host.getSilenceNanos(nowNanos) < elapsedNanos)
-            >= Math.max(SWEEP_SUSPECT_COUNT, SWEEP_SUSPECT_FRACTION * onlineHosts.size())) {
-      lastSweepNanos = nowNanos;
-      return true;
-    }
-    // When few hosts survive, they must answer often enough to rule out isolation.
-    return nowNanos - lastAnswerNanos >= MIN_PROBE_INTERVAL_NANOS;
   }
 
   /** Silence observed while this node was paused or isolated is no evidence about the hosts. */

@@ -87,6 +87,37 @@ class ProbeTrackerTest {
     assertThat(markedOffline).hasSize(HOST_COUNT / 12).allMatch(hostId -> hostId % 12 == 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 2", "5000, 400"})
+  void detectsOutageOnReferenceLinksWithinTwoSeconds(int hostCount, int failedCount) {
+    IntUnaryOperator reference = hostId -> hostId % 10 == 1 ? 160 : hostId % 10 > 6 ? 80 : 20;
+    latencyMs = reference;
+    replaceHosts(hostCount);
+    advanceTime(15_000);
+    latencyMs = hostId -> hostId <= failedCount ? SILENT : reference.applyAsInt(hostId);
+    advanceTime(2000);
+
+    assertThat(markedOffline).hasSize(failedCount).allMatch(hostId -> hostId <= failedCount);
+  }
+
+  @Test
+  void toleratesLongerStallOfHostThatHasStalledBefore() {
+    replaceHosts(100);
+    for (int stallMs : new int[] {1700, 2100, 2800, 2800}) {
+      long endMs = nowMs + stallMs;
+      // The queued probes are answered in their order, 1 ms apart.
+      latencyMs = hostId -> 20 + (hostId == 1 ? (int) Math.max(0, (endMs - nowMs) * 249 / 250) : 0);
+      advanceTime(30_000);
+    }
+    assertThat(markedOffline).isEmpty();
+
+    advanceTime(600_000);
+    latencyMs = hostId -> hostId == 1 ? SILENT : 20;
+    advanceTime(2100);
+
+    assertThat(markedOffline).containsExactly(1);
+  }
+
   @Test
   void shortDelayBeforeAnOutageDoesNotPostponeItsDetection() {
     latencyMs = _ -> 400;
