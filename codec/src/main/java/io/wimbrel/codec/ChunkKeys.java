@@ -3,11 +3,9 @@ package io.wimbrel.codec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import javax.crypto.Cipher;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.HKDFParameterSpec;
-import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** The keys that derive from a product-matrix chunk's key, id and length. */
@@ -30,17 +28,6 @@ record ChunkKeys(
         new SecretKeySpec(keys, KEY_BYTES, KEY_BYTES, "AES"),
         new SecretKeySpec(keys, 2 * KEY_BYTES, KEY_BYTES, "AES"),
         new SecretKeySpec(keys, 3 * KEY_BYTES, KEY_BYTES, "AES"));
-  }
-
-  /** Returns the first byteCount bytes of the fingerprint key's AES-CTR key stream. */
-  byte[] expandFingerprintKey(int byteCount) {
-    try {
-      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
-      cipher.init(Cipher.ENCRYPT_MODE, fingerprintKey, new IvParameterSpec(new byte[16]));
-      return cipher.doFinal(new byte[byteCount]);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the JDK provides no AES/CTR/NoPadding cipher", e);
-    }
   }
 
   static byte[] expandKey(byte[] key, byte[] context, int byteCount) {

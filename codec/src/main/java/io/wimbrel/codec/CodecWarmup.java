@@ -1,5 +1,6 @@
 package io.wimbrel.codec;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,12 @@ public final class CodecWarmup {
 
   /** The kernels and the cipher take different paths below 512 bytes. */
   private static final int[] PIECE_LENGTHS = {140, 1030};
+
+  /** One product-matrix chunk makes hundreds of calls. */
+  private static final int PRODUCT_MATRIX_INTERVAL = 100;
+
+  /** Its frames exceed 512 bytes, and end within a vector and a cipher block. */
+  private static final int PRODUCT_MATRIX_LENGTH = ProductMatrix.DATA_SUB_BLOCKS * 530 - 1;
 
   private static @Nullable CompletableFuture<Void> completion;
 
@@ -40,6 +47,9 @@ public final class CodecWarmup {
   private static void callCodec() {
     ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      if (iteration % PRODUCT_MATRIX_INTERVAL == 0) {
+        callProductMatrixCodec(factory, 1 + iteration / PRODUCT_MATRIX_INTERVAL % 3);
+      }
       for (int pieceBytes : PIECE_LENGTHS) {
         byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
         ReedSolomonCodec codec = factory.createCodec(0, new byte[0], plaintext.length);
@@ -49,6 +59,20 @@ public final class CodecWarmup {
           throw new IllegalStateException("a piece sealed during warm-up failed authentication");
         }
       }
+    }
+  }
+
+  private static void callProductMatrixCodec(ChunkCodecFactory factory, int missingCount) {
+    byte[] plaintext = new byte[PRODUCT_MATRIX_LENGTH];
+    ChunkCodec codec = factory.createCodec(0, factory.generateKey(), plaintext.length);
+    long pieceMask = ((1L << ProductMatrix.COLUMN_DIMENSION) - 1) << missingCount;
+    var download = new MemoryDownload(codec, codec.encodePieces(plaintext, pieceMask), pieceMask);
+    try {
+      download.readRange(0, plaintext.length, plaintext);
+      download.readRange(0, 1, plaintext);
+      download.rebuildPieces(new RepairGoal(1, List.of(40, 41, 42), missingCount));
+    } catch (ChecksumMismatchException e) {
+      throw new IllegalStateException("a piece rebuilt during warm-up failed its check", e);
     }
   }
 }

@@ -6,16 +6,16 @@ import java.nio.ByteOrder;
 /**
  * A keyed hash of sub-blocks that is linear over GF(2^8), so the code relates fingerprints as it
  * relates sub-blocks. While the key is secret, two different sub-blocks collide with a probability
- * of at most 2^-80 + 2^-128. See journal/piece-format-2.md.
+ * of at most 2^-72 + 2^-128. See journal/piece-format-2.md.
  *
- * <p>A random matrix first reduces the sub-block, cut into rows, to 10 rows. The fingerprint is the
+ * <p>A random matrix first reduces the sub-block, cut into rows, to 9 rows. The fingerprint is the
  * sum of their bytes, each times its own random vector of 16 elements.
  */
 final class Fingerprinter {
   static final int FINGERPRINT_BYTES = 2 * Long.BYTES;
 
   private static final int MAX_ROW_BYTES = 256;
-  private static final int DIGEST_ROW_COUNT = 10;
+  private static final int DIGEST_ROW_COUNT = 9;
 
   private final int subBlockBytes;
   private final int rowBytes;
@@ -25,7 +25,7 @@ final class Fingerprinter {
   /** The random vectors, as two words each. */
   private final long[] weights;
 
-  /** The key must have {@link #getKeyBytes} bytes. */
+  /** The key must have at least {@link #getKeyBytes} bytes. */
   Fingerprinter(CodingKernel kernel, byte[] key, int subBlockBytes) {
     this.subBlockBytes = subBlockBytes;
     rowBytes = Math.min(subBlockBytes, MAX_ROW_BYTES);

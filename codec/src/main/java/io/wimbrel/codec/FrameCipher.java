@@ -130,6 +130,13 @@ final class FrameCipher {
         : MessageDigest.isEqual(tag, computeStoredTag(pieceIndex, frameIndex, source, offset));
   }
 
+  /** Returns the ciphertext of byteCount zeros under the fingerprint key, and an unused tag. */
+  byte[] expandFingerprintKey(int byteCount) {
+    byte[] keyStream = new byte[byteCount + TAG_BYTES];
+    encryptBytes(keys.fingerprintKey(), 0, 0, new byte[byteCount], 0, byteCount, keyStream, 0);
+    return keyStream;
+  }
+
   /** Discards the ciphertext. The JDK encrypts faster than it authenticates associated data. */
   private byte[] computeStoredTag(int pieceIndex, int frameIndex, byte[] source, int offset) {
     byte[] buffer = STATES.get().frameBuffer;

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProductMatrixCodec implements ChunkCodec {
   private final CodingKernel kernel;
-  private final ChunkKeys keys;
   private final long chunkId;
   private final int chunkLength;
   private final SubBlockLayout layout;
@@ -31,9 +30,8 @@ final class ProductMatrixCodec implements ChunkCodec {
     this.kernel = kernel;
     this.chunkId = chunkId;
     this.chunkLength = chunkLength;
-    keys = ChunkKeys.deriveKeys(chunkKey, chunkId, chunkLength);
     layout = SubBlockLayout.forChunk(chunkLength);
-    cipher = new FrameCipher(keys, layout);
+    cipher = new FrameCipher(ChunkKeys.deriveKeys(chunkKey, chunkId, chunkLength), layout);
   }
 
   @Override
@@ -288,7 +286,9 @@ final class ProductMatrixCodec implements ChunkCodec {
   private Fingerprinter createFingerprinter() {
     int subBlockBytes = layout.getSubBlockBytes();
     return new Fingerprinter(
-        kernel, keys.expandFingerprintKey(Fingerprinter.getKeyBytes(subBlockBytes)), subBlockBytes);
+        kernel,
+        cipher.expandFingerprintKey(Fingerprinter.getKeyBytes(subBlockBytes)),
+        subBlockBytes);
   }
 
   private byte[][] allocatePieces(long pieceMask) {

@@ -1,5 +1,6 @@
 package io.wimbrel.codec;
 
+import static jdk.incubator.vector.ByteVector.fromMemorySegment;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -19,7 +20,9 @@ final class ShuffleKernel implements CodingKernel {
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
   private static final ByteOrder ORDER = ByteOrder.nativeOrder();
   private static final int LANE_COUNT = SPECIES.length();
-  private static final int STEP_BYTES = 2 * LANE_COUNT;
+  private static final int SHORT_STEP_BYTES = 2 * LANE_COUNT;
+  private static final int LONG_STEP_BYTES = 4 * LANE_COUNT;
+  private static final int TABLE_PAIR_BYTES = 2 * LANE_COUNT;
 
   /**
    * For each coefficient, its products with the low and the high nibble. Each table repeats to fill
@@ -33,110 +36,107 @@ final class ShuffleKernel implements CodingKernel {
     return (inputs, outputs, start, end) -> multiplyRows(matrix, inputs, outputs, start, end);
   }
 
+  /** Prefetches the inputs, which a single use finds in main memory. */
+  @Override
+  public void multiplyMatrix(byte[] matrix, byte[][] inputs, byte[][] outputs, int start, int end) {
+    Rows inputRows = Rows.wrapArrays(inputs);
+    Rows outputRows = Rows.wrapArrays(outputs);
+    for (int next = start; next < end && outputs.length > 0; next += RowPrefetcher.WINDOW_BYTES) {
+      int blockStart = Math.clamp(end - LONG_STEP_BYTES, start, next);
+      int blockEnd = Math.min(next + RowPrefetcher.WINDOW_BYTES, end);
+      RowPrefetcher.prefetchRange(inputRows, outputRows, blockStart, blockEnd);
+      multiplyRows(matrix, inputRows, outputRows, blockStart, blockEnd);
+    }
+  }
+
+  /** The last step of each row overlaps its predecessor. */
   static void multiplyRows(byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
-    if (end - start < STEP_BYTES || LANE_COUNT < 16 || outputs.getCount() == 0) {
+    if (end - start < SHORT_STEP_BYTES || LANE_COUNT < 16) {
       ScalarKernel.multiplyRows(matrix, inputs, outputs, start, end);
       return;
     }
-    int wholeStepEnd = end - (end - start) % STEP_BYTES;
-    for (int block = start; block < wholeStepEnd; block += RowPrefetcher.WINDOW_BYTES) {
-      int blockEnd = Math.min(block + RowPrefetcher.WINDOW_BYTES, wholeStepEnd);
-      RowPrefetcher.prefetchRange(inputs, outputs, block, blockEnd);
-      multiplyBlock(matrix, inputs, outputs, block, blockEnd);
-    }
-    if (wholeStepEnd < end) {
-      multiplyBlock(matrix, inputs, outputs, end - STEP_BYTES, end);
-    }
-  }
-
-  private static void multiplyBlock(byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
-    int row = 0;
-    for (; outputs.getCount() - row > 2; row += 4) {
-      multiplyFourRows(matrix, inputs, outputs, row, start, end);
-    }
-    if (row < outputs.getCount()) {
-      multiplyTwoRows(matrix, inputs, outputs, row, start, end);
-    }
-  }
-
-  private static void multiplyFourRows(
-      byte[] matrix, Rows inputs, Rows outputs, int row0, int start, int end) {
-    int row1 = Math.min(row0 + 1, outputs.getCount() - 1);
-    int row2 = Math.min(row0 + 2, outputs.getCount() - 1);
-    int row3 = Math.min(row0 + 3, outputs.getCount() - 1);
-    int columnCount = inputs.getCount();
-    for (int position = start; position < end; position += STEP_BYTES) {
-      ByteVector firstSum0 = ByteVector.zero(SPECIES);
-      ByteVector secondSum0 = ByteVector.zero(SPECIES);
-      ByteVector firstSum1 = ByteVector.zero(SPECIES);
-      ByteVector secondSum1 = ByteVector.zero(SPECIES);
-      ByteVector firstSum2 = ByteVector.zero(SPECIES);
-      ByteVector secondSum2 = ByteVector.zero(SPECIES);
-      ByteVector firstSum3 = ByteVector.zero(SPECIES);
-      ByteVector secondSum3 = ByteVector.zero(SPECIES);
-      for (int column = 0; column < columnCount; column++) {
-        ByteVector first =
-            ByteVector.fromArray(
-                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position);
-        ByteVector second =
-            ByteVector.fromArray(
-                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position + LANE_COUNT);
-        ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-        ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-        long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
-        ByteVector lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        ByteVector highTable =
-            ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum0 =
-            firstSum0
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum0 =
-            secondSum0
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
-        offset = (matrix[row1 * columnCount + column] & 0xffL) * STEP_BYTES;
-        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum1 =
-            firstSum1
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum1 =
-            secondSum1
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
-        offset = (matrix[row2 * columnCount + column] & 0xffL) * STEP_BYTES;
-        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum2 =
-            firstSum2
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum2 =
-            secondSum2
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
-        offset = (matrix[row3 * columnCount + column] & 0xffL) * STEP_BYTES;
-        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum3 =
-            firstSum3
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum3 =
-            secondSum3
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
+    for (int row = 0; row < outputs.getCount(); ) {
+      int remainingRows = outputs.getCount() - row;
+      if (end - start >= LONG_STEP_BYTES && (remainingRows == 3 || remainingRows > 4)) {
+        multiplyThreeRows(matrix, inputs, outputs, row, start, end);
+        row += 3;
+      } else {
+        multiplyTwoRows(matrix, inputs, outputs, row, start, end);
+        row += 2;
       }
-      firstSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position);
-      secondSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position + LANE_COUNT);
-      firstSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position);
-      secondSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position + LANE_COUNT);
-      firstSum2.intoArray(outputs.arrays()[row2], outputs.offsets()[row2] + position);
-      secondSum2.intoArray(outputs.arrays()[row2], outputs.offsets()[row2] + position + LANE_COUNT);
-      firstSum3.intoArray(outputs.arrays()[row3], outputs.offsets()[row3] + position);
-      secondSum3.intoArray(outputs.arrays()[row3], outputs.offsets()[row3] + position + LANE_COUNT);
+    }
+  }
+
+  private static void multiplyThreeRows(
+      byte[] matrix, Rows inputs, Rows outputs, int row0, int start, int end) {
+    int row1 = row0 + 1;
+    int row2 = row0 + 2;
+    int columnCount = inputs.getCount();
+    for (int next = start; next < end; next += LONG_STEP_BYTES) {
+      int position = Math.min(next, end - LONG_STEP_BYTES);
+      ByteVector sum0A = ByteVector.zero(SPECIES);
+      ByteVector sum0B = ByteVector.zero(SPECIES);
+      ByteVector sum0C = ByteVector.zero(SPECIES);
+      ByteVector sum0D = ByteVector.zero(SPECIES);
+      ByteVector sum1A = ByteVector.zero(SPECIES);
+      ByteVector sum1B = ByteVector.zero(SPECIES);
+      ByteVector sum1C = ByteVector.zero(SPECIES);
+      ByteVector sum1D = ByteVector.zero(SPECIES);
+      ByteVector sum2A = ByteVector.zero(SPECIES);
+      ByteVector sum2B = ByteVector.zero(SPECIES);
+      ByteVector sum2C = ByteVector.zero(SPECIES);
+      ByteVector sum2D = ByteVector.zero(SPECIES);
+      for (int column = 0; column < columnCount; column++) {
+        byte[] input = inputs.arrays()[column];
+        int inputStart = inputs.offsets()[column] + position;
+        ByteVector lowA = ByteVector.fromArray(SPECIES, input, inputStart);
+        ByteVector lowB = ByteVector.fromArray(SPECIES, input, inputStart + LANE_COUNT);
+        ByteVector lowC = ByteVector.fromArray(SPECIES, input, inputStart + 2 * LANE_COUNT);
+        ByteVector lowD = ByteVector.fromArray(SPECIES, input, inputStart + 3 * LANE_COUNT);
+        ByteVector highA = lowA.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector highB = lowB.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector highC = lowC.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector highD = lowD.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        long offset = (matrix[row0 * columnCount + column] & 0xffL) * TABLE_PAIR_BYTES;
+        ByteVector lows = fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        ByteVector highs = fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
+        sum0A = sum0A.lanewise(XOR, lowA.selectFrom(lows)).lanewise(XOR, highA.selectFrom(highs));
+        sum0B = sum0B.lanewise(XOR, lowB.selectFrom(lows)).lanewise(XOR, highB.selectFrom(highs));
+        sum0C = sum0C.lanewise(XOR, lowC.selectFrom(lows)).lanewise(XOR, highC.selectFrom(highs));
+        sum0D = sum0D.lanewise(XOR, lowD.selectFrom(lows)).lanewise(XOR, highD.selectFrom(highs));
+        offset = (matrix[row1 * columnCount + column] & 0xffL) * TABLE_PAIR_BYTES;
+        lows = fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highs = fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
+        sum1A = sum1A.lanewise(XOR, lowA.selectFrom(lows)).lanewise(XOR, highA.selectFrom(highs));
+        sum1B = sum1B.lanewise(XOR, lowB.selectFrom(lows)).lanewise(XOR, highB.selectFrom(highs));
+        sum1C = sum1C.lanewise(XOR, lowC.selectFrom(lows)).lanewise(XOR, highC.selectFrom(highs));
+        sum1D = sum1D.lanewise(XOR, lowD.selectFrom(lows)).lanewise(XOR, highD.selectFrom(highs));
+        offset = (matrix[row2 * columnCount + column] & 0xffL) * TABLE_PAIR_BYTES;
+        lows = fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highs = fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
+        sum2A = sum2A.lanewise(XOR, lowA.selectFrom(lows)).lanewise(XOR, highA.selectFrom(highs));
+        sum2B = sum2B.lanewise(XOR, lowB.selectFrom(lows)).lanewise(XOR, highB.selectFrom(highs));
+        sum2C = sum2C.lanewise(XOR, lowC.selectFrom(lows)).lanewise(XOR, highC.selectFrom(highs));
+        sum2D = sum2D.lanewise(XOR, lowD.selectFrom(lows)).lanewise(XOR, highD.selectFrom(highs));
+      }
+      byte[] output = outputs.arrays()[row0];
+      int outputStart = outputs.offsets()[row0] + position;
+      sum0A.intoArray(output, outputStart);
+      sum0B.intoArray(output, outputStart + LANE_COUNT);
+      sum0C.intoArray(output, outputStart + 2 * LANE_COUNT);
+      sum0D.intoArray(output, outputStart + 3 * LANE_COUNT);
+      output = outputs.arrays()[row1];
+      outputStart = outputs.offsets()[row1] + position;
+      sum1A.intoArray(output, outputStart);
+      sum1B.intoArray(output, outputStart + LANE_COUNT);
+      sum1C.intoArray(output, outputStart + 2 * LANE_COUNT);
+      sum1D.intoArray(output, outputStart + 3 * LANE_COUNT);
+      output = outputs.arrays()[row2];
+      outputStart = outputs.offsets()[row2] + position;
+      sum2A.intoArray(output, outputStart);
+      sum2B.intoArray(output, outputStart + LANE_COUNT);
+      sum2C.intoArray(output, outputStart + 2 * LANE_COUNT);
+      sum2D.intoArray(output, outputStart + 3 * LANE_COUNT);
     }
   }
 
@@ -144,53 +144,43 @@ final class ShuffleKernel implements CodingKernel {
       byte[] matrix, Rows inputs, Rows outputs, int row0, int start, int end) {
     int row1 = Math.min(row0 + 1, outputs.getCount() - 1);
     int columnCount = inputs.getCount();
-    for (int position = start; position < end; position += STEP_BYTES) {
-      ByteVector firstSum0 = ByteVector.zero(SPECIES);
-      ByteVector secondSum0 = ByteVector.zero(SPECIES);
-      ByteVector firstSum1 = ByteVector.zero(SPECIES);
-      ByteVector secondSum1 = ByteVector.zero(SPECIES);
+    for (int next = start; next < end; next += SHORT_STEP_BYTES) {
+      int position = Math.min(next, end - SHORT_STEP_BYTES);
+      ByteVector sum0A = ByteVector.zero(SPECIES);
+      ByteVector sum0B = ByteVector.zero(SPECIES);
+      ByteVector sum1A = ByteVector.zero(SPECIES);
+      ByteVector sum1B = ByteVector.zero(SPECIES);
       for (int column = 0; column < columnCount; column++) {
-        ByteVector first =
-            ByteVector.fromArray(
-                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position);
-        ByteVector second =
-            ByteVector.fromArray(
-                SPECIES, inputs.arrays()[column], inputs.offsets()[column] + position + LANE_COUNT);
-        ByteVector firstHigh = first.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-        ByteVector secondHigh = second.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-        long offset = (matrix[row0 * columnCount + column] & 0xffL) * STEP_BYTES;
-        ByteVector lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        ByteVector highTable =
-            ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum0 =
-            firstSum0
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum0 =
-            secondSum0
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
-        offset = (matrix[row1 * columnCount + column] & 0xffL) * STEP_BYTES;
-        lowTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset, ORDER);
-        highTable = ByteVector.fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
-        firstSum1 =
-            firstSum1
-                .lanewise(XOR, first.selectFrom(lowTable))
-                .lanewise(XOR, firstHigh.selectFrom(highTable));
-        secondSum1 =
-            secondSum1
-                .lanewise(XOR, second.selectFrom(lowTable))
-                .lanewise(XOR, secondHigh.selectFrom(highTable));
+        byte[] input = inputs.arrays()[column];
+        int inputStart = inputs.offsets()[column] + position;
+        ByteVector lowA = ByteVector.fromArray(SPECIES, input, inputStart);
+        ByteVector lowB = ByteVector.fromArray(SPECIES, input, inputStart + LANE_COUNT);
+        ByteVector highA = lowA.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        ByteVector highB = lowB.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+        long offset = (matrix[row0 * columnCount + column] & 0xffL) * TABLE_PAIR_BYTES;
+        ByteVector lows = fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        ByteVector highs = fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
+        sum0A = sum0A.lanewise(XOR, lowA.selectFrom(lows)).lanewise(XOR, highA.selectFrom(highs));
+        sum0B = sum0B.lanewise(XOR, lowB.selectFrom(lows)).lanewise(XOR, highB.selectFrom(highs));
+        offset = (matrix[row1 * columnCount + column] & 0xffL) * TABLE_PAIR_BYTES;
+        lows = fromMemorySegment(SPECIES, TABLES, offset, ORDER);
+        highs = fromMemorySegment(SPECIES, TABLES, offset + LANE_COUNT, ORDER);
+        sum1A = sum1A.lanewise(XOR, lowA.selectFrom(lows)).lanewise(XOR, highA.selectFrom(highs));
+        sum1B = sum1B.lanewise(XOR, lowB.selectFrom(lows)).lanewise(XOR, highB.selectFrom(highs));
       }
-      firstSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position);
-      secondSum0.intoArray(outputs.arrays()[row0], outputs.offsets()[row0] + position + LANE_COUNT);
-      firstSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position);
-      secondSum1.intoArray(outputs.arrays()[row1], outputs.offsets()[row1] + position + LANE_COUNT);
+      byte[] output = outputs.arrays()[row0];
+      int outputStart = outputs.offsets()[row0] + position;
+      sum0A.intoArray(output, outputStart);
+      sum0B.intoArray(output, outputStart + LANE_COUNT);
+      output = outputs.arrays()[row1];
+      outputStart = outputs.offsets()[row1] + position;
+      sum1A.intoArray(output, outputStart);
+      sum1B.intoArray(output, outputStart + LANE_COUNT);
     }
   }
 
   private static MemorySegment createTables() {
-    MemorySegment tables = Arena.global().allocate(256L * STEP_BYTES, 64);
+    MemorySegment tables = Arena.global().allocate(256L * TABLE_PAIR_BYTES, 64);
     long offset = 0;
     for (int coefficient = 0; coefficient < 256; coefficient++) {
       for (int shift = 0; shift <= 4; shift += 4) {

@@ -41,7 +41,7 @@ class FingerprinterTest {
     int rowBytes = Math.min(256, subBlock.length);
     int rowCount = Math.ceilDiv(subBlock.length, rowBytes);
     byte[] fingerprint = new byte[16];
-    for (int position = 0; position < 10 * rowBytes; position++) {
+    for (int position = 0; position < 9 * rowBytes; position++) {
       int sum = 0;
       for (int row = 0; row < rowCount; row++) {
         int rowStart = Math.min(row * rowBytes, subBlock.length - rowBytes);
@@ -52,7 +52,7 @@ class FingerprinterTest {
       }
       for (int element = 0; element < 16; element++) {
         fingerprint[element] ^=
-            (byte) multiplyElements(sum, key[10 * rowCount + 16 * position + element] & 0xff);
+            (byte) multiplyElements(sum, key[9 * rowCount + 16 * position + element] & 0xff);
       }
     }
     return fingerprint;

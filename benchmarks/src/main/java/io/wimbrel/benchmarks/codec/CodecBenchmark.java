@@ -1,26 +1,32 @@
 package io.wimbrel.benchmarks.codec;
 
 import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.MemoryDownload;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.ReedSolomon;
-import io.wimbrel.codec.ReedSolomonCodec;
+import io.wimbrel.codec.RepairGoal;
+import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.protocol.config.Ranges;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import jdk.incubator.vector.ByteVector;
 
-/** Single-thread throughput of Reed-Solomon coding and of the sealed piece format. */
+/**
+ * Single-thread throughput of the kernel, and of both codes' work in uploads, reads and repairs.
+ */
 public final class CodecBenchmark {
   /** Throughput in input bytes per second of CPU time. */
   public record Measurement(String name, double gbPerS, double microsecondsPerCall) {}
@@ -29,16 +35,20 @@ public final class CodecBenchmark {
   public record Result(
       int vectorBits, int pieceBytes, List<Measurement> measurements, boolean verified) {}
 
-  private static final ErasureScheme SCHEME = new ErasureScheme(10, 30);
+  private interface Call {
+    void run(int callIndex) throws ChecksumMismatchException;
+  }
+
+  private static final ErasureScheme SCHEME = ProductMatrixCode.SCHEME;
   private static final int MAX_PIECE_BYTES = 8 << 20;
 
   /** The inputs of an out-of-cache measurement exceed common last-level caches. */
   private static final int OUT_OF_CACHE_INPUT_BYTES = 200 << 20;
 
+  private static final int RANGE_BYTES = 64 << 10;
   private static final int MAX_CHUNK_COUNT = 30_000;
   private static final long MEASUREMENT_NANOS = 1_000_000_000L;
 
-  private final ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final SplittableRandom random = new SplittableRandom();
   private final List<Measurement> measurements = new ArrayList<>();
@@ -51,7 +61,8 @@ public final class CodecBenchmark {
     this.log = log;
   }
 
-  public static Result runBenchmark(int pieceBytes, Consumer<String> log) {
+  public static Result runBenchmark(int pieceBytes, Consumer<String> log)
+      throws ChecksumMismatchException {
     Ranges.checkRange("--piece-bytes", pieceBytes, 1, MAX_PIECE_BYTES);
     CodecWarmup.awaitWarmup();
     CodecBenchmark benchmark = new CodecBenchmark(pieceBytes, log);
@@ -64,7 +75,13 @@ public final class CodecBenchmark {
       benchmark.measureCoding("out of cache", code, outputCount, chunkCount);
     }
     benchmark.measureCoding("scalar", ReedSolomon.createScalar(SCHEME), 8, 1);
-    benchmark.measureSealing();
+    ChunkCodecFactory factory = new ChunkCodecFactory(SCHEME, new byte[32]);
+    int chunkLength = SCHEME.dataPieces() * pieceBytes;
+    benchmark.measureCodec(
+        "Reed-Solomon",
+        () -> factory.createCodec(1, new byte[ChunkCodecFactory.SALT_BYTES], chunkLength));
+    WrappedKey key = factory.generateKey();
+    benchmark.measureCodec("product-matrix", () -> factory.createCodec(1, key, chunkLength));
     return new Result(
         ByteVector.SPECIES_PREFERRED.vectorBitSize(),
         pieceBytes,
@@ -72,7 +89,8 @@ public final class CodecBenchmark {
         benchmark.verified);
   }
 
-  private void measureCoding(String variant, ReedSolomon code, int outputCount, int chunkCount) {
+  private void measureCoding(String variant, ReedSolomon code, int outputCount, int chunkCount)
+      throws ChecksumMismatchException {
     int dataPieces = SCHEME.dataPieces();
     // The buffers have the production layout, and so the production alignment.
     PieceFormat format = PieceFormat.forChunk(SCHEME, dataPieces * pieceBytes);
@@ -95,63 +113,57 @@ public final class CodecBenchmark {
     verified &= Arrays.deepEquals(chunks[0], expected);
   }
 
-  private void measureSealing() {
+  /** Each call does all of the codec's work for one chunk, from key derivation on. */
+  private void measureCodec(String codeName, Supplier<ChunkCodec> codecs)
+      throws ChecksumMismatchException {
     byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
     random.nextBytes(plaintext);
-    ReedSolomonCodec codec = createCodec();
-    byte[][] pieces = codec.encodePieces(plaintext);
+    long allMask = SCHEME.getAllPiecesMask();
     measureCalls(
-        "seal and open one piece",
-        pieceBytes,
-        _ -> {
-          codec.getCipher().sealPiece(0, pieces[0]);
-          pieces[0] = Objects.requireNonNull(codec.getCipher().openPiece(0, pieces[0]));
-        });
-    byte[] piece = pieces[0];
-    verified &=
-        Arrays.equals(piece, piece.length - pieceBytes, piece.length, plaintext, 0, pieceBytes);
-    measureCalls(
-        "encode, checksum and seal 30 pieces",
+        codeName + ": encode 30 pieces",
         plaintext.length,
-        _ -> codec.sealPieces(codec.encodePieces(plaintext), SCHEME.getAllPiecesMask()));
-    codec.sealPieces(pieces, SCHEME.getAllPiecesMask());
-    measureCalls("open 10 pieces, rebuild and seal 2", plaintext.length, _ -> repairChunk(pieces));
+        _ -> PieceBuffers.releasePieces(codecs.get().encodePieces(plaintext, allMask), allMask));
+
+    byte[][] pieces = codecs.get().encodePieces(plaintext, allMask);
+    for (int missingCount : new int[] {0, 1, 7}) {
+      long availableMask = allMask & (-1L << missingCount);
+      byte[] output =
+          new byte[missingCount == 1 ? Math.min(RANGE_BYTES, pieceBytes) : plaintext.length];
+      measureCalls(
+          "%s: read %d bytes, %d missing".formatted(codeName, output.length, missingCount),
+          output.length,
+          _ ->
+              new MemoryDownload(codecs.get(), pieces, availableMask)
+                  .readRange(0, output.length, output));
+      verified &= Arrays.equals(output, 0, output.length, plaintext, 0, output.length);
+    }
+
+    List<Integer> spareIndexes =
+        Arrays.stream(PieceMasks.toIndexes(codecs.get().getCode().getSpareMask())).boxed().toList();
+    for (int count : new int[] {1, 2, 5}) {
+      long missingMask = (1L << count) - 1;
+      RepairGoal goal = new RepairGoal(missingMask, spareIndexes, count);
+      measureCalls(
+          "%s: rebuild %d of 30 pieces".formatted(codeName, count),
+          plaintext.length,
+          _ ->
+              PieceBuffers.releasePieces(
+                  new MemoryDownload(codecs.get(), pieces, allMask & ~missingMask)
+                      .rebuildPieces(goal),
+                  -1L));
+    }
   }
 
-  /** Does all of the codec's work in one repair, from key derivation on. */
-  private void repairChunk(byte[][] sealedPieces) {
-    ReedSolomonCodec codec = createCodec();
-    byte[][] pieces = new byte[SCHEME.dataPieces() + 2][];
-    for (int index = 0; index < SCHEME.dataPieces(); index++) {
-      pieces[index] =
-          Objects.requireNonNull(
-              codec.getCipher().createOpener(index).finishPiece(sealedPieces[index]));
-    }
-    long targetMask = 0b11L << SCHEME.dataPieces();
-    try {
-      codec.rebuildPieces(pieces, SCHEME.getDataPiecesMask(), targetMask);
-    } catch (ChecksumMismatchException e) {
-      verified = false;
-    }
-    codec.sealPieces(pieces, targetMask);
-    for (byte[] piece : pieces) {
-      PieceBuffers.releaseBuffer(piece);
-    }
-  }
-
-  private ReedSolomonCodec createCodec() {
-    return factory.createCodec(
-        1, new byte[ChunkCodecFactory.SALT_BYTES], SCHEME.dataPieces() * pieceBytes);
-  }
-
-  private void measureCalls(String name, int inputBytes, IntConsumer call) {
+  private void measureCalls(String name, int inputBytes, Call call)
+      throws ChecksumMismatchException {
     log.accept("Measuring: " + name);
     measureNanosPerCall(inputBytes, call, MEASUREMENT_NANOS / 2);
     double nanosPerCall = measureNanosPerCall(inputBytes, call, MEASUREMENT_NANOS);
     measurements.add(new Measurement(name, inputBytes / nanosPerCall, nanosPerCall / 1000));
   }
 
-  private double measureNanosPerCall(int inputBytes, IntConsumer call, long durationNanos) {
+  private double measureNanosPerCall(int inputBytes, Call call, long durationNanos)
+      throws ChecksumMismatchException {
     // Reading the CPU clock is a system call, so small calls share one reading.
     int batchSize = Math.ceilDiv(1 << 20, inputBytes);
     long startNanos = threads.getCurrentThreadCpuTime();
@@ -159,7 +171,7 @@ public final class CodecBenchmark {
     long elapsedNanos;
     do {
       for (int index = 0; index < batchSize; index++) {
-        call.accept(callCount++);
+        call.run(callCount++);
       }
       elapsedNanos = threads.getCurrentThreadCpuTime() - startNanos;
     } while (elapsedNanos < durationNanos);

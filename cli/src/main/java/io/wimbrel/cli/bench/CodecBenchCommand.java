@@ -2,6 +2,7 @@ package io.wimbrel.cli.bench;
 
 import io.wimbrel.benchmarks.codec.CodecBenchmark;
 import io.wimbrel.cli.option.OutputOption;
+import io.wimbrel.codec.ChecksumMismatchException;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -9,7 +10,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs {@link CodecBenchmark}. */
-@Command(name = "codec", description = "Measure erasure coding and piece encryption on one core.")
+@Command(
+    name = "codec",
+    description = "Measure both erasure codes and their encryption on one core.")
 public final class CodecBenchCommand implements Callable<Integer> {
   @Mixin private OutputOption output = new OutputOption();
 
@@ -17,7 +20,7 @@ public final class CodecBenchCommand implements Callable<Integer> {
   private int pieceBytes = 640 * 1024;
 
   @Override
-  public Integer call() {
+  public Integer call() throws ChecksumMismatchException {
     CodecBenchmark.Result result = CodecBenchmark.runBenchmark(pieceBytes, output::printProgress);
     output.printResult(result, CodecBenchCommand::formatResult);
     return result.verified() ? 0 : 1;
@@ -32,7 +35,7 @@ public final class CodecBenchCommand implements Callable<Integer> {
       text.append(
           String.format(
               Locale.ROOT,
-              "%-38s %7.2f GB/s of input %10.1f us/call%n",
+              "%-46s %7.2f GB/s of input %10.1f us/call%n",
               measurement.name(),
               measurement.gbPerS(),
               measurement.microsecondsPerCall()));
