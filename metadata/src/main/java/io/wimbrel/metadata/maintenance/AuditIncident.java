@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.maintenance;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One node's evidence about a host, from a failed audit until it is cleared. Not thread-safe. */
@@ -32,20 +33,30 @@ final class AuditIncident {
   }
 
   void recordVisit(AuditVisit visit, long nowNanos) {
-    answeredCount += visit.answeredCount();
-    badCount += visit.badPieces().size();
-    if (!visit.badPieces().isEmpty()) {
-      failedPiece = visit.badPieces().getLast();
-    } else if (visit.failedPieceValid()) {
+    if (visit.failedPieceValid()) {
       failedPiece = null;
     }
+    recordSamples(visit.answeredCount(), visit.badPieces(), nowNanos);
     if (visit.isClean()) {
       cleanVisitCount++;
     } else {
-      cleanVisitCount = 0;
-      lastFailureNanos = nowNanos;
-      failureObserved = true;
+      recordFailure(nowNanos);
     }
+  }
+
+  void recordSamples(int newAnsweredCount, List<PieceLocation> badPieces, long nowNanos) {
+    answeredCount += newAnsweredCount;
+    badCount += badPieces.size();
+    if (!badPieces.isEmpty()) {
+      failedPiece = badPieces.getLast();
+      recordFailure(nowNanos);
+    }
+  }
+
+  private void recordFailure(long nowNanos) {
+    cleanVisitCount = 0;
+    lastFailureNanos = nowNanos;
+    failureObserved = true;
   }
 
   /**

@@ -6,9 +6,10 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.transfer.host.HostException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ record AuditVisit(
     List<PieceLocation> unansweredPieces,
     boolean failedPieceValid,
     boolean probeFailed) {
-  static final Duration TIMEOUT = Duration.ofSeconds(25);
+  /** Admits a frame of 64 KiB for each of five nodes at 0.11 Mbit/s. */
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
 
   /**
    * The reads of a visit.
@@ -39,37 +41,56 @@ record AuditVisit(
       boolean finalAttempt,
       @Nullable PieceLocation failedPiece) {}
 
-  /** Reads the pieces and marks the bad ones. It waits for the host for at most TIMEOUT. */
-  static AuditVisit runVisit(MaintenanceContext context, Plan plan) {
+  /**
+   * Reads the pieces one after another, each with its own timeout, so that a slow link passes, and
+   * marks the bad ones. It ends at an unanswered read, and after READ_TIMEOUT if a piece was bad.
+   */
+  static AuditVisit runVisit(MaintenanceContext context, Plan plan, LongSupplier clockNanos) {
     PieceChecker checker = context.checker();
-    var deadline = HostDeadline.startTimer(TIMEOUT);
+    Supplier<HostDeadline> timers = () -> HostDeadline.startTimer(READ_TIMEOUT, clockNanos);
+    HostDeadline firstDeadline = timers.get();
     // Only a visit that repeats an unanswered read has client priority.
     CompletableFuture<?> probe =
         plan.priority.isClient()
-            ? context.probeClient().probeHost(plan.samples.getFirst().host(), TIMEOUT)
+            ? context.probeClient().probeHost(plan.samples.getFirst().host(), READ_TIMEOUT)
             : CompletableFuture.completedFuture(true);
-    List<Verdict> verdicts =
-        PieceChecker.awaitVerdicts(
-            plan.samples, piece -> checker.checkRandomFrame(piece, plan.priority, deadline));
-    int answeredCount = verdicts.size() - Collections.frequency(verdicts, Verdict.UNKNOWN);
+    int answeredCount = 0;
     List<PieceLocation> badPieces = new ArrayList<>();
     List<PieceLocation> unansweredPieces = new ArrayList<>();
-    for (int i = 0; i < verdicts.size(); i++) {
-      PieceLocation piece = plan.samples.get(i);
-      boolean answerRequired = i == 0 && plan.finalAttempt && answeredCount > 0;
-      if (verdicts.get(i) == Verdict.UNKNOWN && !answerRequired) {
+    for (PieceLocation piece : plan.samples) {
+      Verdict verdict = Rpcs.await(checker.checkRandomFrame(piece, plan.priority, timers.get()));
+      if (verdict == Verdict.UNKNOWN) {
         unansweredPieces.add(piece);
-      } else if (verdicts.get(i) != Verdict.VALID && piece.isStillRecorded()) {
-        PieceChecker.commitReports(piece.shard(), List.of(piece.toReport(false)));
-        badPieces.add(piece);
+        if (plan.finalAttempt && answeredCount == 0 && unansweredPieces.size() == 1) {
+          continue;
+        }
+        break;
+      }
+      answeredCount++;
+      // Only the first sample of a final attempt can be unanswered here.
+      unansweredPieces.forEach(unanswered -> markPiece(unanswered, badPieces));
+      unansweredPieces.clear();
+      if (verdict.isBad()) {
+        markPiece(piece, badPieces);
+      }
+      if (!badPieces.isEmpty() && firstDeadline.hasExpired()) {
+        break;
       }
     }
     boolean failedPieceValid =
         plan.failedPiece != null
-            && Rpcs.await(checker.checkWholePiece(plan.failedPiece, deadline)) == Verdict.VALID;
-    boolean probeFailed = answeredCount == 0 && !isAnswered(probe, deadline);
+            && unansweredPieces.isEmpty()
+            && Rpcs.await(checker.checkWholePiece(plan.failedPiece, timers.get())) == Verdict.VALID;
+    boolean probeFailed = answeredCount == 0 && !isAnswered(probe, firstDeadline);
     return new AuditVisit(
         answeredCount, badPieces, unansweredPieces, failedPieceValid, probeFailed);
+  }
+
+  private static void markPiece(PieceLocation piece, List<PieceLocation> badPieces) {
+    if (piece.isStillRecorded()) {
+      PieceChecker.commitReports(piece.shard(), List.of(piece.toReport(false)));
+      badPieces.add(piece);
+    }
   }
 
   private static boolean isAnswered(CompletableFuture<?> probe, HostDeadline deadline) {

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.collect.Iterables;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
@@ -9,13 +10,17 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +42,8 @@ final class Auditor {
   private final HostRelease release;
   private final Map<Integer, HostAudit> audits = new HashMap<>();
   private final Map<Integer, CompletableFuture<AuditVisit>> openVisits = new HashMap<>();
+  private final Set<Integer> corruptHostIds = ConcurrentHashMap.newKeySet();
+  private final Queue<WorstChunkChecks.Samples> newSamples = new ConcurrentLinkedQueue<>();
   private volatile Set<Integer> clearedHostIds = Set.of();
   private volatile UnverifiedHosts unverifiedHosts = UnverifiedHosts.ALL;
   private ClusterSnapshot snapshot = ClusterSnapshot.EMPTY;
@@ -59,6 +66,7 @@ final class Auditor {
     List<HostRecord> hosts = observeHosts(nowNanos);
     Set<Integer> reconciledHostIds = applyListings(hosts, led);
     List<HostChange> changes = finishVisits(hosts, nowNanos);
+    changes.addAll(evaluateEvidence(nowNanos));
     clearedHostIds =
         reconciledHostIds.stream()
             .filter(hostId -> getAudit(hostId).isCleared(nowNanos))
@@ -74,6 +82,16 @@ final class Auditor {
     if (!changes.isEmpty()) {
       context.cluster().updateHosts(changes);
     }
+  }
+
+  /** Makes the host suspect, because a repair or client got a corrupt piece. Thread-safe. */
+  void reportCorruptHost(int hostId) {
+    corruptHostIds.add(hostId);
+  }
+
+  /** Thread-safe. */
+  void addSamples(WorstChunkChecks.Samples samples) {
+    newSamples.add(samples);
   }
 
   /**
@@ -172,11 +190,35 @@ final class Auditor {
     return changes;
   }
 
+  /** Returns the changes that the evidence from outside visits requires. */
+  private Collection<HostChange> evaluateEvidence(long nowNanos) {
+    Map<Integer, HostChange> changes = new HashMap<>();
+    for (int hostId : Iterables.consumingIterable(corruptHostIds)) {
+      HostRecord host = snapshot.findHost(hostId);
+      if (host != null && !host.getStatus().getRemoved() && !HostAudit.isSuspect(host)) {
+        LOG.warn("Host {} is suspect: it served a corrupt piece", hostId);
+        changes.put(hostId, createFailure(hostId).build());
+      }
+    }
+    for (WorstChunkChecks.Samples samples : Iterables.consumingIterable(newSamples)) {
+      int hostId = samples.hostId();
+      if (getAudit(hostId).recordSamples(samples, nowNanos)
+          && changes.put(hostId, createFailure(hostId).setQuarantined(true).build()) == null) {
+        LOG.warn("Host {} is quarantined: its pieces of the worst chunks were corrupt", hostId);
+      }
+    }
+    return changes.values();
+  }
+
+  /** Every node writes the same count, so an incident counts once. */
+  private static HostChange.Builder createFailure(int hostId) {
+    return HostChange.newBuilder().setHostId(hostId).setFailedAuditCount(1);
+  }
+
   private Optional<HostChange> evaluateVisit(HostRecord host, AuditVisit visit, long nowNanos) {
     int hostId = host.getStatus().getHostId();
     HostAudit.Outcome outcome = getAudit(hostId).finishVisit(visit, nowNanos);
-    // Every node writes the same count, so an incident counts once.
-    var change = HostChange.newBuilder().setHostId(hostId).setFailedAuditCount(1);
+    var change = createFailure(hostId);
     if (outcome == HostAudit.Outcome.NO_CHANGE || host.getStatus().getQuarantined()) {
       return Optional.empty();
     }
@@ -207,7 +249,7 @@ final class Auditor {
       openVisits.put(
           hostId,
           CompletableFuture.supplyAsync(
-              () -> AuditVisit.runVisit(context, plan), context.executor()));
+              () -> AuditVisit.runVisit(context, plan, System::nanoTime), context.executor()));
     }
   }
 

@@ -95,7 +95,7 @@ final class HostAudit {
     if (unansweredPiece != null) {
       // Even if reads fail at once, a round ends before a quarantine, and shows a fault of this
       // node.
-      return nowNanos - visitStartNanos >= AuditVisit.TIMEOUT.toNanos();
+      return nowNanos - visitStartNanos >= AuditVisit.READ_TIMEOUT.toNanos();
     }
     // More samples cannot clear a host that is quarantined for bad pieces and still serves them.
     boolean needsEvidence =
@@ -150,6 +150,15 @@ final class HostAudit {
     return lastVisitBad || unansweredCount >= FAILED_UNANSWERED_COUNT
         ? Outcome.FAILED
         : Outcome.NO_CHANGE;
+  }
+
+  /** Adds samples from outside a visit, and returns whether the host must be quarantined. */
+  boolean recordSamples(WorstChunkChecks.Samples samples, long nowNanos) {
+    if (incident == null) {
+      return false;
+    }
+    incident.recordSamples(samples.answeredCount(), samples.corruptPieces(), nowNanos);
+    return !quarantined && !samples.corruptPieces().isEmpty() && incident.requiresQuarantine();
   }
 
   /** Makes the unanswered visits so far no evidence against the host. */

@@ -10,25 +10,32 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the total duration of requests, which a host could extend by sending slowly. Thread-safe.
  */
 final class HostDeadline {
+  private final LongSupplier clockNanos;
   private final long timeNanos;
   private final Set<CompletableFuture<?>> openRequests = ConcurrentHashMap.newKeySet();
   private volatile boolean revoked;
 
-  private HostDeadline(long timeNanos) {
-    this.timeNanos = timeNanos;
+  private HostDeadline(Duration duration, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+    timeNanos = clockNanos.getAsLong() + duration.toNanos();
   }
 
   static HostDeadline startTimer(Duration duration) {
-    return new HostDeadline(System.nanoTime() + duration.toNanos());
+    return startTimer(duration, System::nanoTime);
+  }
+
+  static HostDeadline startTimer(Duration duration, LongSupplier clockNanos) {
+    return new HostDeadline(duration, clockNanos);
   }
 
   boolean hasExpired() {
-    return revoked || System.nanoTime() - timeNanos >= 0;
+    return revoked || clockNanos.getAsLong() - timeNanos >= 0;
   }
 
   /** Makes the deadline expire now, for open requests too. */
@@ -48,7 +55,7 @@ final class HostDeadline {
       if (revoked) {
         request.cancel(false);
       }
-      return request.get(timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      return request.get(timeNanos - clockNanos.getAsLong(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof HostException cause
           ? cause

@@ -34,17 +34,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.ObjLongConsumer;
 
 /** Runs the maintenance jobs of a metadata node, for whichever of its shards it leads. */
 public final class Maintenance implements AutoCloseable {
   private static final Duration STEP_DELAY = Duration.ofSeconds(1);
 
+  private record ShardJobs(
+      UnavailableSweep sweep, PieceRechecks rechecks, WorstChunkChecks worstChunks) {}
+
   private final MaintenanceContext context;
   private final ExecutorService executor;
   private final Auditor auditor;
   private final List<ShardInventory> inventories = new CopyOnWriteArrayList<>();
-  private final Map<Integer, UnavailableSweep> sweeps = new ConcurrentHashMap<>();
-  private final Map<Integer, PieceRechecks> rechecks = new ConcurrentHashMap<>();
+  private final Map<Integer, ShardJobs> jobsByShardId = new ConcurrentHashMap<>();
   private final KnownBackups backups;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
@@ -92,16 +95,20 @@ public final class Maintenance implements AutoCloseable {
     if (context.config().maintenanceEnabled()) {
       shard.addListener(inventory);
       shard.setHostVerifier(inventory::isHostChecked);
+      shard.setCorruptionListener(auditor::reportCorruptHost);
     }
     inventories.add(inventory);
-    sweeps.put(shard.getShardId(), new UnavailableSweep(context, shard, System.nanoTime()));
-    rechecks.put(shard.getShardId(), new PieceRechecks(context, shard, System.nanoTime()));
+    jobsByShardId.put(
+        shard.getShardId(),
+        new ShardJobs(
+            new UnavailableSweep(context, shard, System.nanoTime()),
+            new PieceRechecks(context, shard, System.nanoTime()),
+            new WorstChunkChecks(context, shard, auditor::addSamples)));
   }
 
   public void removeShard(Shard shard) {
     inventories.removeIf(inventory -> inventory.getShard().equals(shard));
-    sweeps.remove(shard.getShardId());
-    rechecks.remove(shard.getShardId());
+    jobsByShardId.remove(shard.getShardId());
   }
 
   /** Returns this node's alerts, and those that a shard's hosts raise before the next step. */
@@ -211,16 +218,17 @@ public final class Maintenance implements AutoCloseable {
             STEP_DELAY,
             () -> inventories.forEach(ShardInventory::collectIfDue)));
     tasks.add(PeriodicTask.start("audits", STEP_DELAY, () -> auditor.runAudits(System.nanoTime())));
+    startShardJob("piece-rechecks", (jobs, nowNanos) -> jobs.rechecks.runStep(nowNanos));
+    startShardJob("unavailable-chunks", (jobs, nowNanos) -> jobs.sweep.runStep(nowNanos));
+    startShardJob("worst-chunks", (jobs, nowNanos) -> jobs.worstChunks.runStep(nowNanos));
+  }
+
+  private void startShardJob(String name, ObjLongConsumer<ShardJobs> step) {
     tasks.add(
         PeriodicTask.start(
-            "piece-rechecks",
+            name,
             STEP_DELAY,
-            () -> rechecks.values().forEach(recheck -> recheck.runStep(System.nanoTime()))));
-    tasks.add(
-        PeriodicTask.start(
-            "unavailable-chunks",
-            STEP_DELAY,
-            () -> sweeps.values().forEach(sweep -> sweep.runStep(System.nanoTime()))));
+            () -> jobsByShardId.values().forEach(jobs -> step.accept(jobs, System.nanoTime()))));
   }
 
   private ShardInventory getInventory(int shardId) {

@@ -8,6 +8,7 @@ import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.host.HostClient;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pieces from hosts and authenticates them. Thread-safe. */
 final class PieceChecker {
+  /** For a verdict that repair waits for, and that a saturated link must therefore not delay. */
+  static final Priority URGENT_PRIORITY = new Priority(TrafficClass.URGENT_REPAIR, 0);
+
   private static final Duration RESTORE_TIMEOUT = Duration.ofSeconds(25);
 
   /** What a read showed about a piece. */

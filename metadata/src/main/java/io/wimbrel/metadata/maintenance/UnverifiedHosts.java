@@ -76,7 +76,7 @@ record UnverifiedHosts(ClusterSnapshot snapshot, Set<Integer> hostIds) {
         && hasChunkBelow(health.computeImpact(hostIds, 0).histogram(), safeHealth);
   }
 
-  private static boolean hasChunkBelow(long[] histogram, int health) {
+  static boolean hasChunkBelow(long[] histogram, int health) {
     return Arrays.stream(histogram).limit(health).anyMatch(count -> count > 0);
   }
 

@@ -16,9 +16,9 @@ import io.wimbrel.protocol.v1.StoredPiece;
  * epoch.
  *
  * <p>A replacement applies if the location that it replaces is unchanged and is not live, is
- * draining or moves to a less used provider; its target is live with the acknowledged boot id; and
- * no other piece of the chunk is recorded on the target. From feature level 3, {@link #adoptPiece}
- * decides adoptions.
+ * draining or moves to a less used provider or for rebalancing; its target is live with the
+ * acknowledged boot id; and no other piece of the chunk is recorded on the target. From feature
+ * level 3, {@link #adoptPiece} decides adoptions.
  */
 public final class ChunkRules {
   /** The shard's code and applied feature level, which are equal on all replicas. */
@@ -80,7 +80,7 @@ public final class ChunkRules {
         pieceMask |= adoptPiece(hosts, record, replacement, parameters.dataPieces());
       } else if (hostId == ChunkLocations.NO_HOST
           ? isSurplus(hosts, record, replacement, parameters)
-          : isReplaceable(hosts, record, replacement, totalPieces)) {
+          : isReplaceable(hosts, record, replacement, parameters)) {
         pieceMask |= 1L << pieceIndex;
         ChunkLocations.setHostId(record, pieceIndex, hostId);
       }
@@ -149,7 +149,7 @@ public final class ChunkRules {
       HostStatusTable hosts,
       ChunkRecord.Builder record,
       PieceReplacement replacement,
-      int totalPieces) {
+      Parameters parameters) {
     StoredPiece piece = replacement.getPiece();
     int pieceIndex = piece.getPieceIndex();
     int replacedHostId = replacement.getReplacedHostId();
@@ -159,9 +159,8 @@ public final class ChunkRules {
     if (replacedHostId != ChunkLocations.NO_HOST
         && hosts.isPieceLive(record, pieceIndex)
         && (piece.getHostId() == replacedHostId
-            || !(HostStatusTable.isDraining(hosts.getStatus(replacedHostId))
-                || new ProviderRules(hosts, totalPieces)
-                    .improvesSpread(record.build(), replacedHostId, piece.getHostId())))) {
+            || !new ProviderRules(hosts, parameters.totalPieces())
+                .permitsMove(record.build(), replacedHostId, piece.getHostId(), parameters))) {
       return false;
     }
     int heldIndex = new ChunkLocations(record).findPieceIndex(piece.getHostId());

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,9 @@ public interface Shard {
 
   /** Sets the test for a host whose pieces count as checked. Without one, every host passes. */
   void setHostVerifier(Predicate<HostStatus> verifier);
+
+  /** Sets the receiver of the host id in each corrupt report that this replica proposes. */
+  void setCorruptionListener(IntConsumer listener);
 
   /** Returns the recorded pieces that must not justify giving up another piece. Needs no lock. */
   long computeUncheckedMask(ChunkRecord record);

@@ -54,6 +54,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,7 @@ public final class ShardReplica implements Shard {
   private ClusterSnapshot hostUpdateSnapshot = ClusterSnapshot.EMPTY;
 
   private volatile Predicate<HostStatus> hostVerifier = _ -> true;
+  private volatile IntConsumer corruptionListener = _ -> {};
 
   public ShardReplica(
       ShardStateMachine stateMachine,
@@ -150,6 +152,19 @@ public final class ShardReplica implements Shard {
   @Override
   public void setHostVerifier(Predicate<HostStatus> verifier) {
     hostVerifier = verifier;
+  }
+
+  @Override
+  public void setCorruptionListener(IntConsumer listener) {
+    corruptionListener = listener;
+  }
+
+  private void announceCorruption(List<PieceReport> reports) {
+    for (PieceReport report : reports) {
+      if (report.getCorrupt()) {
+        corruptionListener.accept(report.getHostId());
+      }
+    }
   }
 
   @Override
@@ -215,6 +230,7 @@ public final class ShardReplica implements Shard {
 
   @Override
   public CompletableFuture<List<RepairResult>> commitRepairs(List<RepairCommit> commits) {
+    commits.forEach(commit -> announceCorruption(commit.getReportsList()));
     var repairs = CommitRepairs.newBuilder().addAllCommits(commits);
     if (getFeatureLevel() >= FeatureLevels.LEVEL_2) {
       repairs.setCompletedHealth(PieceCommands.computeCompletedHealth(stateMachine.getConfig()));
@@ -231,6 +247,7 @@ public final class ShardReplica implements Shard {
 
   @Override
   public CompletableFuture<Void> reportPieces(List<PieceReport> reports) {
+    announceCorruption(reports);
     return batcher
         .proposeCommand(
             ShardCommand.newBuilder()

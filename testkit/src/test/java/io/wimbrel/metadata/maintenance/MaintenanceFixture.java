@@ -266,11 +266,13 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     shard.setHostVerifier(inventory::isHostChecked);
     shard.addListener(inventory);
     auditor = new Auditor(context, List.of(inventory), timeNanos.get());
+    shard.setCorruptionListener(auditor::reportCorruptHost);
     jobs =
         List.of(
             _ -> context.inventorySlots().revokeSlots(),
             _ -> inventory.reconcileDueHosts(),
             auditor::runAudits,
+            new WorstChunkChecks(context, shard, auditor::addSamples)::runStep,
             new UnavailableSweep(context, shard, timeNanos.get())::runStep,
             new PieceRechecks(context, shard, timeNanos.get())::runStep);
     setLeading(true);
