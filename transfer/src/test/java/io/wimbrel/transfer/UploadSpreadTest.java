@@ -3,6 +3,7 @@ package io.wimbrel.transfer;
 import static io.wimbrel.transfer.TransferFixture.createPlaintext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import java.util.List;
@@ -57,6 +58,23 @@ class UploadSpreadTest {
     fixture.changeStatus(listOtherHosts(10), status -> status.setOnline(false));
 
     assertThat(uploadChunk()).filteredOn(hostId -> hostId > HOSTS_PER_PROVIDER).hasSize(10);
+  }
+
+  @Test
+  void replacesConfirmedPiecesWhoseHostsGoOfflineDuringTheUpload() {
+    addProviders(6);
+    listOtherHosts(0).forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 3000));
+    var write =
+        fixture.transfers.getWriter().writeChunk(TransferFixture.SHARD_ID, 1, new byte[500], 500);
+    await().until(() -> fixture.hosts.writeCount.get() >= 5);
+
+    fixture.changeStatus(
+        IntStream.rangeClosed(1, HOSTS_PER_PROVIDER).boxed().toList(),
+        status -> status.setOnline(false));
+
+    assertThat(write.join().getPiecesList())
+        .hasSizeGreaterThanOrEqualTo(20)
+        .allMatch(piece -> piece.getHostId() > HOSTS_PER_PROVIDER);
   }
 
   @Test

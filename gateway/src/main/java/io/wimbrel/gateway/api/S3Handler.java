@@ -116,7 +116,7 @@ public final class S3Handler extends Handler.Abstract {
   private void admitRequest(Operation operation, Exchange exchange) throws IOException {
     ClientConnection connection = exchange.requester().connection();
     boolean copies = operation == Operation.COPY_OBJECT || operation == Operation.UPLOAD_PART_COPY;
-    if (copies) {
+    if (copies || operation == Operation.COMPLETE_MULTIPART_UPLOAD) {
       connection.setKeepAlive(exchange.response()::sendKeepAliveIfDue);
     }
     slots.acquireBucketSlot(exchange.getBucket().getName(), connection::awaitResult);

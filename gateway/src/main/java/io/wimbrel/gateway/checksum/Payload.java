@@ -21,4 +21,7 @@ public interface Payload {
 
   /** Called once after the last byte, with the digest of all of them. Throws on any mismatch. */
   void verifyPayload(ContentDigest.Result digest) throws IOException;
+
+  /** Called once every chunk is on hosts, because the commit may wait for repair. */
+  default void releaseMemory() {}
 }

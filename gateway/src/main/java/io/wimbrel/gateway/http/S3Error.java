@@ -39,7 +39,10 @@ public enum S3Error {
   REQUEST_TIME_TOO_SKEWED("RequestTimeTooSkewed", 403),
   SERVICE_UNAVAILABLE("ServiceUnavailable", 503),
   SIGNATURE_DOES_NOT_MATCH("SignatureDoesNotMatch", 403),
-  SLOW_DOWN("SlowDown", 503);
+  SLOW_DOWN("SlowDown", 503),
+
+  /** Hosts went offline between their confirmation of a chunk's pieces and its commit. */
+  TOO_FEW_LIVE_PIECES("ServiceUnavailable", 503);
 
   private final String code;
   private final int httpStatus;

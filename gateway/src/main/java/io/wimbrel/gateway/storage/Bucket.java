@@ -1,5 +1,6 @@
 package io.wimbrel.gateway.storage;
 
+import com.google.common.collect.Comparators;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -32,21 +33,30 @@ import io.wimbrel.protocol.v1.UploadInfo;
 import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.protocol.v1.WriteCondition;
 import io.wimbrel.protocol.v1.WriteEpoch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** One subscriber's namespace. Every request carries that subscriber's id, and no other. */
 public final class Bucket {
+  /** Exceeds the time to safety of a mass outage. A client that gives up ends the wait earlier. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration MIN_COMPLETION_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_COMPLETION_DELAY = Duration.ofSeconds(2);
+
   private final ShardCaller shards;
   private final WriteEpochCache epochs;
   private final Subscriber subscriber;
   private final OrderedWrite write;
   private final Consumer<Subscriber> keyCheck;
+  private final ClientConnection connection;
 
   /**
    * keyCheck precedes every write that saves data, because a client can delay its body beyond a
@@ -58,6 +68,7 @@ public final class Bucket {
       Subscriber subscriber,
       Consumer<Subscriber> keyCheck,
       ClientConnection connection) {
+    this.connection = connection;
     this.epochs = epochs;
     this.keyCheck = keyCheck;
     this.shards = shards;
@@ -232,8 +243,29 @@ public final class Bucket {
             request.setUpload(createUploadRequest(header, key, uploadId)).build()));
   }
 
-  /** Returns the saved modification time. */
+  /**
+   * Returns the saved modification time. If an outage has left a chunk fewer than
+   * min_upload_pieces, waits until repair has restored them.
+   */
   public long completeUpload(
+      String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
+    long startNanos = System.nanoTime();
+    for (Duration delay = MIN_COMPLETION_DELAY;
+        true;
+        delay = Comparators.min(delay.multipliedBy(2), MAX_COMPLETION_DELAY)) {
+      try {
+        return sendCompletion(uploadId, parts, file, condition);
+      } catch (GatewayException e) {
+        if (e.getError() != S3Error.TOO_FEW_LIVE_PIECES
+            || System.nanoTime() - startNanos > REPAIR_TIMEOUT.toNanos()) {
+          throw e;
+        }
+      }
+      connection.awaitDelay(delay);
+    }
+  }
+
+  private long sendCompletion(
       String uploadId, List<PartInfo> parts, FileInfo file, WriteCondition condition) {
     return commitFile(
         file,
@@ -308,7 +340,9 @@ public final class Bucket {
 
   private static GatewayException parseRejection(String rejection) {
     String[] codeAndMessage = rejection.split(": ", 2);
-    return S3Error.findByCode(codeAndMessage[0])
+    return (codeAndMessage[0].equals("TooFewLivePieces")
+            ? Optional.of(S3Error.TOO_FEW_LIVE_PIECES)
+            : S3Error.findByCode(codeAndMessage[0]))
         .map(error -> error.createException(codeAndMessage[codeAndMessage.length - 1]))
         .orElseGet(() -> S3Error.SERVICE_UNAVAILABLE.createException(rejection));
   }

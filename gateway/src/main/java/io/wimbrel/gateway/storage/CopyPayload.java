@@ -59,13 +59,18 @@ final class CopyPayload implements Payload, AutoCloseable {
   public void yieldMemoryIfNeeded(Runnable awaitWrites) {
     if (memory.exceedsWaiter()) {
       awaitWrites.run();
-      close();
+      releaseMemory();
       memory = memoryReserver.get();
     }
   }
 
   @Override
   public void close() {
+    releaseMemory();
+  }
+
+  @Override
+  public void releaseMemory() {
     pipeline.releaseMemory();
     memory.close();
   }

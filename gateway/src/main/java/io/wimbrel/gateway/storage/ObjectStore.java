@@ -196,6 +196,7 @@ public final class ObjectStore {
     try (var pipeline =
         new WritePipeline(uploads, budget, requester, payload, target::appendChunks)) {
       WritePipeline.Result result = pipeline.storePayload();
+      payload.releaseMemory();
       var stored =
           new StoredPayload(
               length,

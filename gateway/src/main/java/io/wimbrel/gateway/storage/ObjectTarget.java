@@ -2,6 +2,7 @@ package io.wimbrel.gateway.storage;
 
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.gateway.http.GatewayException;
+import io.wimbrel.gateway.http.S3Error;
 import io.wimbrel.protocol.v1.FileInfo;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.NewFile;
@@ -12,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A whole object: one shard write when it is short, a hidden one-part upload otherwise. */
+/**
+ * A whole object: one shard write when it is short, and a hidden one-part upload when it is long or
+ * an outage has taken its pieces. Repair restores the chunks of that upload, which need no memory
+ * in the gateway.
+ */
 public final class ObjectTarget implements WriteTarget {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectTarget.class);
   private static final int PART_NUMBER = 1;
@@ -33,27 +38,38 @@ public final class ObjectTarget implements WriteTarget {
 
   @Override
   public void appendChunks(List<NewChunk> chunks) {
+    openHiddenPart().appendChunks(chunks);
+  }
+
+  private PartTarget openHiddenPart() {
     if (hiddenPart == null) {
       hiddenPart =
           new PartTarget(bucket, key, bucket.beginUpload(key, Map.of(), false), PART_NUMBER);
     }
-    hiddenPart.appendChunks(chunks);
+    return hiddenPart;
   }
 
   @Override
   public long commitPayload(List<NewChunk> finalChunks, StoredPayload payload) {
     FileInfo file = payload.toFileInfo(key, attributes);
     if (hiddenPart == null) {
-      return bucket.putFile(
-          NewFile.newBuilder()
-              .setInfo(file)
-              .addAllChunks(finalChunks)
-              .setCondition(condition)
-              .build());
+      try {
+        return bucket.putFile(
+            NewFile.newBuilder()
+                .setInfo(file)
+                .addAllChunks(finalChunks)
+                .setCondition(condition)
+                .build());
+      } catch (GatewayException e) {
+        if (e.getError() != S3Error.TOO_FEW_LIVE_PIECES) {
+          throw e;
+        }
+      }
     }
-    hiddenPart.finishHiddenPart(finalChunks, payload);
+    PartTarget part = openHiddenPart();
+    part.finishHiddenPart(finalChunks, payload);
     return bucket.completeUpload(
-        hiddenPart.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
+        part.getUploadId(), List.of(payload.toPartInfo(PART_NUMBER)), file, condition);
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class PartTarget implements WriteTarget {
     return AppendChunksRequest.newBuilder()
         .setPartNumber(partNumber)
         .setAttemptId(attemptId)
+        .setAcceptsDegraded(true)
         .addAllChunks(chunks);
   }
 }

@@ -120,7 +120,12 @@ final class UploadCommands {
           request.getAttemptId(),
           partNumber);
     }
-    List<ChunkRecord> records = chunks.createRecords(request.getChunksList());
+    List<ChunkRecord> records =
+        chunks.createRecords(
+            request.getChunksList(),
+            request.getAcceptsDegraded() && context.getFeatureLevel() >= FeatureLevels.LEVEL_4
+                ? context.counters.getDataPieces()
+                : context.minUploadPieces);
     byte[] attemptPrefix =
         ShardKeys.encodeAttemptPrefix(fileIndex, partNumber, request.getAttemptId());
     if (request.hasCompletedPart()) {

@@ -53,6 +53,28 @@ class UploadCommandsTest extends ShardFixture {
   }
 
   @Test
+  void recordsADegradedChunkButDoesNotCompleteIt(@TempDir Path level3Directory) {
+    shard.beginUpload("a", "u", true);
+    NewChunk chunk = shard.createChunk(1, 2, 3, 4);
+    shard.setOnline(false, 1);
+    var append = TestShard.createAppend("a", "u", 1, 1, chunk).setAcceptsDegraded(true);
+    append.getCompletedPartBuilder().setEtag("part").setSize(chunk.getLength());
+
+    shard.appendChunks(append);
+
+    assertThatThrownBy(() -> shard.completeUpload("a", "u", 1))
+        .hasMessageContaining("TooFewLivePieces");
+    shard.setOnline(true, 1);
+    assertThat(shard.completeUpload("a", "u", 1).getSize()).isEqualTo(chunk.getLength());
+    try (var older = TestShard.createLeader(level3Directory, FeatureLevels.LEVEL_3)) {
+      older.beginUpload("a", "u", true);
+      var degraded = TestShard.createAppend("a", "u", 1, 1, older.createChunk(1, 2, 3));
+      assertThatThrownBy(() -> older.appendChunks(degraded.setAcceptsDegraded(true)))
+          .hasMessageContaining("ServiceUnavailable: a chunk has 3 live pieces");
+    }
+  }
+
+  @Test
   void replicasDecideCompletionAlikeWhateverTheirBatches(@TempDir Path followerDirectory) {
     shard.beginUpload("a", "u", true);
     shard.uploadPart("a", "u", 1, shard.createChunk(1, 2, 3, 4));

@@ -2,12 +2,14 @@ package io.wimbrel.transfer.fleet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.cluster.UploadTargets;
+import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -55,6 +57,9 @@ public final class Placement {
 
   private final Int2ObjectMap<TrackedHost> overwriteHosts = new Int2ObjectArrayMap<>();
 
+  /** By piece index, the host that holds a piece that moves. */
+  private final Int2ObjectMap<TrackedHost> sourceHosts = new Int2ObjectArrayMap<>();
+
   /** The providers of the choices that a later choice has superseded. */
   private final IntSet failedProviderIds = new IntArraySet();
 
@@ -62,7 +67,13 @@ public final class Placement {
   private @Nullable SlidingWindow window;
   private long overwritableMask;
   private long deferredMask;
+
+  /** The pieces that may go only to a host within the caps. */
   private long misplacedMask;
+
+  /** The pieces that leave a source of rebalancing. */
+  private long balancedMask;
+
   private long divertedMask;
 
   /** The pieces that may go to hosts that defer routine repair. */
@@ -165,14 +176,32 @@ public final class Placement {
   }
 
   /**
-   * Marks a live piece, which gets a host last because its move does not raise health. Unless
-   * source is draining, the move only serves the provider cap.
+   * Marks a live piece, which gets a host last because its move does not raise health. The move
+   * serves a drain or rebalancing if the status of source says so, and otherwise the provider cap.
    */
   public void movePiece(int pieceIndex, TrackedHost source) {
     deferredMask |= 1L << pieceIndex;
-    if (!source.getRecord().getStatus().getDraining()) {
+    sourceHosts.put(pieceIndex, source);
+    HostStatus status = source.getRecord().getStatus();
+    if (status.getDraining()) {
+      return;
+    }
+    if (HostStatuses.isBalanceSource(status)) {
+      balancedMask |= 1L << pieceIndex;
+    } else {
       misplacedMask |= 1L << pieceIndex;
     }
+  }
+
+  /**
+   * Stops counting a confirmed piece on host, which gets another host.
+   *
+   * @param withinCap whether the piece is rather kept than placed above the caps
+   */
+  public void replacePiece(int pieceIndex, TrackedHost host, boolean withinCap) {
+    removeProviderPiece(host);
+    misplacedMask =
+        withinCap ? misplacedMask | 1L << pieceIndex : misplacedMask & ~(1L << pieceIndex);
   }
 
   /**
@@ -227,16 +256,23 @@ public final class Placement {
     if (!choices.isEmpty()) {
       failedProviderIds.add(choices.getLast().getProviderId());
     }
-    boolean misplaced = PieceMasks.containsIndex(misplacedMask, pieceIndex);
-    Predicate<TrackedHost> hasSpace = createSpaceFilter(isRoutinePiece(pieceIndex));
+    TrackedHost source = sourceHosts.get(pieceIndex);
+    if (source != null && PieceMasks.containsIndex(balancedMask, pieceIndex)) {
+      checkBalancedPiece(pieceIndex, source, nowNanos);
+    }
+    boolean misplaced = PieceMasks.containsIndex(misplacedMask | balancedMask, pieceIndex);
+    Predicate<TrackedHost> filter = createSpaceFilter(isRoutinePiece(pieceIndex));
+    if (source != null) {
+      filter = filter.and(createMoveFilter(pieceIndex, source));
+    }
     TrackedHost host =
         !misplaced && PieceMasks.containsIndex(divertedMask, pieceIndex)
-            ? findHostOfOtherProvider(hasSpace, choices, nowNanos)
-            : findHost(hasSpace, nowNanos);
+            ? findHostOfOtherProvider(filter, choices, nowNanos)
+            : findHost(filter, nowNanos);
     if (host != null && !isBelowCap(host)) {
       TrackedHost trial =
           strict && !trialHosts.containsKey(pieceIndex)
-              ? scanProviders(hasSpace.and(this::isBelowCap))
+              ? scanProviders(filter.and(this::isBelowCap))
               : null;
       if (trial != null) {
         trialHosts.put(pieceIndex, trial);
@@ -256,6 +292,41 @@ public final class Placement {
       choices.add(host);
     }
     return host;
+  }
+
+  /** A piece that exceeds the cap at a source of rebalancing moves also if no target takes it. */
+  private void checkBalancedPiece(int pieceIndex, TrackedHost source, long nowNanos) {
+    if (countProviderPieces(source) >= pool.getCaps().providerCap()
+        && findHost(this::isBalanceTarget, nowNanos) == null) {
+      balancedMask &= ~(1L << pieceIndex);
+      misplacedMask |= 1L << pieceIndex;
+    }
+  }
+
+  private boolean isBalanceTarget(TrackedHost host) {
+    HostStatus status = host.getRecord().getStatus();
+    return HostStatuses.isBalanceTarget(status)
+        && countProviderPieces(host) < status.getBalance().getProviderCap();
+  }
+
+  /** No move makes a chunk depend on one provider. A drain rather waits for other hosts. */
+  private Predicate<TrackedHost> createMoveFilter(int pieceIndex, TrackedHost source) {
+    if (PieceMasks.containsIndex(balancedMask, pieceIndex)) {
+      return this::isBalanceTarget;
+    }
+    List<TrackedHost> holders = new ArrayList<>(countedHosts);
+    sourceHosts.forEach((index, host) -> {
+      if (index == pieceIndex || !choicesByPiece.containsKey(index)) {
+        holders.add(host);
+      }
+    });
+    if (!getUploadTargets().isSpreadRequired() || !survivesProviderLoss(holders)) {
+      return _ -> true;
+    }
+    holders.remove(source);
+    return host ->
+        survivesProviderLoss(
+            ImmutableList.<TrackedHost>builder().addAll(holders).add(host).build());
   }
 
   /** Returns whether the piece's request to a chosen host is awaited before another is sent. */

@@ -33,6 +33,7 @@ final class PlacementPool {
    * The most pieces of a chunk in one group of hosts.
    *
    * @param providerCap max_pieces_per_provider, raised as little as lets a whole chunk be placed
+   *     and the stored data fit
    * @param machineCap for one address, whatever providers its hosts claim: as many as a chunk can
    *     lose and stay safe, raised as little as lets a whole chunk be placed without any address
    *     exceeding providerCap. It is never below providerCap, so it has no effect while each
@@ -124,8 +125,11 @@ final class PlacementPool {
 
   private static Caps computeCaps(List<TrackedHost> hosts, ClusterConfig config) {
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
-    int providerCap =
-        computeAttainableCap(countProviderHosts(hosts), config.maxPiecesPerProvider(), pieceCount);
+    int minProviderCap =
+        Math.max(
+            config.maxPiecesPerProvider(),
+            HostStatuses.computeSpaceCap(hosts.stream().map(host -> host.getRecord().getStatus())));
+    int providerCap = computeAttainableCap(countProviderHosts(hosts), minProviderCap, pieceCount);
     int[] machineLimits =
         groupHosts(hosts, TrackedHost::getMachineId).stream()
             .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))

@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.piece;
 
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -194,6 +195,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
       rankCandidates(nowNanos);
     }
 
+    reopenPiecesOfOfflineHosts();
     sendPieces(nowNanos);
     if (laterMask != 0
         && (storedPieces.size() >= stagePieceCount
@@ -227,6 +229,29 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   }
 
   /**
+   * A piece on a host that has gone offline does not count at the commit. A client's upload still
+   * holds its bytes, and sends them to another host. No host is chosen twice, so this ends.
+   */
+  private void reopenPiecesOfOfflineHosts() {
+    if (!priority.isClient()) {
+      return;
+    }
+    for (int position = storedPieces.size() - 1; position >= 0; position--) {
+      int index = storedPieces.get(position).getPieceIndex();
+      TrackedHost host = holdersByPiece.get(index);
+      if (host != null && !HostStatuses.isLive(host.getRecord().getStatus())) {
+        storedPieces.remove(position);
+        holdersByPiece.remove(index);
+        placement.replacePiece(index, host, /* withinCap= */ false);
+        remainingMask |= 1L << index;
+        exhaustedMask &= ~(1L << index);
+        // confirmPiece must still see that the piece has had other requests.
+        requestCounts[index] = 1;
+      }
+    }
+  }
+
+  /**
    * A shard drops a piece whose boot id differs from the host's. So a client's upload offers each
    * such piece to other hosts within the cap, after all other pieces have a host. A repair may
    * already have committed the piece, and is repeated anyway if the shard drops it.
@@ -242,8 +267,7 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
           && host.contradictsBootId(piece.getBootId())
           && !PieceMasks.containsIndex(remainingMask, piece.getPieceIndex())
           && requestCounts[piece.getPieceIndex()] < MAX_REQUESTS_WITHIN_CAP) {
-        placement.removeProviderPiece(host);
-        placement.movePiece(piece.getPieceIndex(), host);
+        placement.replacePiece(piece.getPieceIndex(), host, /* withinCap= */ true);
         reopenedMask |= 1L << piece.getPieceIndex();
       }
     }
