@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.repair;
 
 import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.balance.MoveSelector;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.ProviderRules;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -8,8 +9,9 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import java.time.Duration;
 
 /**
- * Selects the pieces that move to a less used provider, and postpones the moves that fail. A chunk
- * whose pieces cannot move is not waiting, so it holds no worker's slot and blocks no other chunk.
+ * Selects the pieces that move to a less used provider or for rebalancing, and postpones the moves
+ * that fail. A chunk whose pieces cannot move is not waiting, so it holds no worker's slot and
+ * blocks no other chunk.
  */
 final class ProviderMoves {
   /**
@@ -25,6 +27,10 @@ final class ProviderMoves {
   private long failureCount;
   private long commitCount;
   private long firstFailureNanos;
+
+  /** The last failure was that of a requested move, and no repair has committed since. */
+  private boolean rebalancingFailed;
+
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
   ProviderMoves(ClusterConfig config) {
@@ -40,10 +46,7 @@ final class ProviderMoves {
         : new ProviderRules(hosts, config.totalPieces()).selectExcessPieces(record, cap);
   }
 
-  /**
-   * Returns the pieces beyond cap, or else those of requestedMask. A request is ignored if hosts
-   * have returned since, because a chunk with a surplus would release its pieces without a copy.
-   */
+  /** Returns the pieces beyond cap, or else those of requestedMask that rebalancing may move. */
   static long selectPieces(
       ClusterConfig config,
       HostStatusTable hosts,
@@ -51,14 +54,11 @@ final class ProviderMoves {
       int cap,
       long requestedMask) {
     long excessMask = selectPieces(config, hosts, record, cap);
-    return excessMask == 0 && requestedMask != 0 && isMovable(config, hosts.computeHealth(record))
+    return excessMask == 0
+            && requestedMask != 0
+            && MoveSelector.isMovable(config, hosts.computeHealth(record))
         ? requestedMask
         : excessMask;
-  }
-
-  /** Returns whether rebalancing may move pieces of a chunk with this health. */
-  static boolean isMovable(ClusterConfig config, int health) {
-    return health > config.repairThreshold() && health <= config.totalPieces();
   }
 
   /**
@@ -79,6 +79,7 @@ final class ProviderMoves {
         || !health.postponeMove(chunkIndex)) {
       return false;
     }
+    rebalancingFailed = !health.isMisplaced(chunkIndex);
     if (failureCount++ == 0) {
       firstFailureNanos = nowNanos;
       commitCount = 0;
@@ -91,6 +92,7 @@ final class ProviderMoves {
 
   void recordCommit() {
     commitCount++;
+    rebalancingFailed = false;
   }
 
   /** Resumes the postponed moves when the retry delay has passed. */
@@ -99,6 +101,7 @@ final class ProviderMoves {
       retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
       resumeMoves(health);
     } else if (retryDelayNanos > MIN_RETRY_DELAY_NANOS
+        && !rebalancingFailed
         && health.getProviderSpread().misplacedCount() == 0) {
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
     }

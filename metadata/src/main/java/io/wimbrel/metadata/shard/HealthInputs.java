@@ -9,10 +9,10 @@ import java.util.Collection;
 import java.util.List;
 
 /** Converts stored rows to the inputs of {@link ShardHealth}. */
-final class HealthInputs {
+public final class HealthInputs {
   private HealthInputs() {}
 
-  static ChunkPieces toChunkPieces(ChunkRecord record) {
+  public static ChunkPieces toChunkPieces(ChunkRecord record) {
     return new ChunkPieces(
         new ChunkLocations(record).toHostIds(),
         record.getUnreadableMask(),

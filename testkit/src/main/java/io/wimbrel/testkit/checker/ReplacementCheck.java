@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
@@ -142,6 +143,7 @@ final class ReplacementCheck implements EventHandler {
     if (oldLocation != null
         && chunk.isRecordedLive(piece)
         && !oldLocation.status.getDraining()
+        && !HostStatuses.isBalanceSource(oldLocation.status)
         && !movesToLessUsedProvider(chunk, newHostIds, oldLocation, hostId)) {
       findings.addViolation(
           Rule.SAFE_REPLACEMENT,

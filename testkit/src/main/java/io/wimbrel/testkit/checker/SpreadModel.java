@@ -24,7 +24,8 @@ public record SpreadModel(int cap, int totalPieces) {
     Multiset<Integer> registered = countProviders(hosts.stream());
     Multiset<Integer> accepting =
         countProviders(hosts.stream().filter(HostStatuses::acceptsPieces));
-    return IntStream.range(configuredCap, totalPieces)
+    int minCap = Math.max(configuredCap, HostStatuses.computeSpaceCap(hosts.stream()));
+    return IntStream.range(minCap, totalPieces)
         .mapToObj(candidate -> new SpreadModel(candidate, totalPieces))
         .filter(model -> !registered.isEmpty() && model.hasTargets(registered, accepting))
         .findFirst()
