@@ -10,6 +10,7 @@ import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.node.ResourceStack;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.EvidenceReporter;
 import io.wimbrel.transfer.fleet.HostConnector;
 import io.wimbrel.transfer.fleet.HostTracker;
@@ -124,6 +125,11 @@ public final class Transfers implements AutoCloseable {
 
   public ChunkWriter getWriter() {
     return new DefaultChunkWriter(context, chunks);
+  }
+
+  /** Draws the id, code and key of a chunk, for a loader that stores the pieces itself. */
+  public NewChunk.Builder createChunk(long epoch, int length) {
+    return chunks.createChunk(epoch, length);
   }
 
   public ChunkReader getReader() {

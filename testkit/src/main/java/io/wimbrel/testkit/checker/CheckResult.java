@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxInversionS the longest that a less healthy waiting chunk had been known at a start
  * @param repairP99S from grant to commit
  * @param metadataReads store reads by purpose, over all replicas
+ * @param chunksByCode at the end
  * @param repairedChunks committed repairs, partial ones included
  * @param repairCommits the stages of those repairs
  * @param lostChunks unrecoverableChunks, except those that an event of the scenario file itself
@@ -49,6 +50,7 @@ public record CheckResult(
     int maxQueuedChunks,
     double metadataReadsPerRepair,
     Map<String, Long> metadataReads,
+    Map<String, Long> chunksByCode,
     long repairedChunks,
     long repairCommits,
     long lostChunks,

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,6 +93,15 @@ final class ClusterModel {
 
   Stream<ChunkModel> listCommittedChunks() {
     return listShards().stream().flatMap(shard -> shard.chunksByIndex.values().stream());
+  }
+
+  Map<String, Long> countChunksByCode() {
+    return listCommittedChunks()
+        .collect(
+            Collectors.groupingBy(
+                chunk -> chunk.code.name().replace("CHUNK_CODE_", "").toLowerCase(Locale.ROOT),
+                TreeMap::new,
+                Collectors.counting()));
   }
 
   /** Runs mutation, which changes chunk, and updates everything that derives from the chunk. */

@@ -177,6 +177,7 @@ public final class HistoryChecker {
         queue.getMaxQueuedCount(),
         readCounts.getReadsPerRepair(),
         readCounts.getReadsByPurpose(),
+        model.countChunksByCode(),
         repairs.getRepairCount(),
         repairs.getCommitCount(),
         model.lostChunks.size(),

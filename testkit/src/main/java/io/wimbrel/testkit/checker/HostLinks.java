@@ -194,8 +194,8 @@ final class HostLinks implements EventHandler {
     for (int index = 0; index < sample.getHostPortsCount(); index++) {
       Link link = linksByAddress.get(new Address(process, sample.getHostPorts(index)));
       if (link != null) {
-        link.sentBytes.addInterval(from, lastTime, sample.getHostSentBytes(index));
-        link.receivedBytes.addInterval(from, lastTime, sample.getHostReceivedBytes(index));
+        link.sentBytes.addInterval(from, lastTime, (double) sample.getHostSentBytes(index));
+        link.receivedBytes.addInterval(from, lastTime, (double) sample.getHostReceivedBytes(index));
       }
     }
   }

@@ -9,7 +9,6 @@ import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
-import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.util.FileTrees;
 import io.wimbrel.testkit.util.Resources;
@@ -20,9 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,15 +29,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows worst-first repair after an outage of 8% of the hosts, on a temporary local cluster. */
 public final class Demo {
-  private static final int OFFLINE_PERCENT = 8;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
   private static final double ROW_INTERVAL_SECONDS = 1;
   private static final double STALL_TIMEOUT_SECONDS = 120;
 
   /** The table's first column counts the chunks with this health or less. */
-  private static final int LOWEST_COLUMN_HEALTH = 18;
+  private static final int LOWEST_COLUMN_HEALTH = 17;
 
-  /** Describes the hosts and the older backups, whose health is that of a long-running cluster. */
+  /**
+   * Describes the hosts, the outage and the older backups, whose health is that of a long-running
+   * cluster.
+   */
   private final Scenario scenario =
       Json.MAPPER.readValue(Resources.readText("/demo-scenario.json"), Scenario.class);
 
@@ -60,13 +61,17 @@ public final class Demo {
     var options =
         new ClusterOptions()
             .withShortLifetime()
-            .withConfig("repair_threshold", scenario.getRepairThreshold())
             .withHosts(new HostPlanner(scenario.hosts()).planHosts(scenario.createRandom("hosts")));
     printLine(
         "Starting 3 metadata nodes, 2 schedulers, 2 workers, 1 gateway and %d hosts in %s",
         scenario.hosts().count(), directory);
     try (var cluster = LocalCluster.startTemporary(directory, options)) {
       printLine("Dashboard: %s", cluster.describeDashboard());
+      var loader =
+          new NamespaceLoader(
+              cluster.getClient(), scenario.getChunkBytes(), EventSink.DISABLED, output);
+      loader.awaitFeatureLevel();
+      Set<Integer> offlineIds = FaultSchedule.selectOutageHosts(scenario, cluster);
       List<StoredFile> files =
           new ArrayList<>(
               inputDirectory == null
@@ -77,17 +82,18 @@ public final class Demo {
           "%nUploaded %,d files (%.1f MiB) over S3. Each chunk has 30 pieces; any 10 rebuild it.",
           files.size(), files.stream().mapToLong(StoredFile::sizeBytes).sum() / 1048576.0);
       printLine(
-          "Adding %,d older files, whose %,d chunks have 26 to 30 pieces left.",
-          scenario.namespace().files(), scenario.namespace().chunks());
-      var loader =
-          new NamespaceLoader(
-              cluster.getClient(), scenario.getChunkBytes(), EventSink.DISABLED, output);
+          "Adding %,d older files, whose %,d chunks have 28 to 30 pieces left.%nThe coming outage puts one chunk in %,.0f at risk, so %,d of them are drawn from those.",
+          scenario.namespace().files(),
+          scenario.namespace().chunks(),
+          1 / scenario.createOutageSample().getEndangeredFraction(),
+          scenario.namespace().endangeredChunks());
       files.addAll(
           loader.loadFiles(
               loader.createSubscribers("subscriber", scenario.namespace().subscribers()),
-              NamespacePlanner.planFiles(scenario)));
+              NamespacePlanner.planFiles(scenario),
+              offlineIds));
       cluster.getHosts().setShaping(true);
-      showOutage(cluster);
+      showOutage(cluster, offlineIds);
       cluster.getHosts().setShaping(false);
       DemoFiles.verifyFiles(cluster, files, output);
       printLine(
@@ -103,21 +109,14 @@ public final class Demo {
     FileTrees.deleteTree(directory);
   }
 
-  private void showOutage(LocalCluster cluster) {
+  private void showOutage(LocalCluster cluster, Set<Integer> offlineIds) {
     ClusterClient client = cluster.getClient();
-    var hosts = new ArrayList<>(cluster.getHosts().listHosts());
-    Collections.shuffle(hosts, scenario.createRandom("outage"));
-    List<Integer> offlineIds =
-        hosts.stream().limit(hosts.size() * OFFLINE_PERCENT / 100).map(LocalHost::hostId).toList();
     printLine(
-        "%nTaking %d of %d hosts offline. Repair empties the leftmost column first.",
-        offlineIds.size(), hosts.size());
-    printLine(
-        "Repair is paused until every outage is detected, so that the table shows the whole backlog.%n");
-    client.setRepairPaused(true);
+        "%nTaking %d of %d hosts offline. Repair empties the leftmost column first.%n",
+        offlineIds.size(), scenario.hosts().count());
     printHeader(client.getConfig());
     long startNanos = System.nanoTime();
-    cluster.getHosts().injectFault(offlineIds, HostFault.Action.OFFLINE);
+    cluster.getHosts().injectFault(List.copyOf(offlineIds), HostFault.Action.OFFLINE);
     double detectionTime = Double.NaN;
     double safetyTime = Double.NaN;
     double rowTime = 0;
@@ -130,7 +129,6 @@ public final class Demo {
       String note = "";
       if (detected && Double.isNaN(detectionTime)) {
         detectionTime = time;
-        client.setRepairPaused(false);
         note = "  outage detected";
       }
       if (detected && summary.unsafeChunks() == 0 && Double.isNaN(safetyTime)) {

@@ -2,6 +2,7 @@ package io.wimbrel.testkit.scenario;
 
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ControlledCluster;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Applies and records one kind of scenario event. */
@@ -9,6 +10,7 @@ abstract sealed class FaultInjector permits HostFaultInjector, ProcessFaultInjec
   /**
    * The state that the injectors of one run share.
    *
+   * @param outageHostIds the hosts of the replayed outage, or none
    * @param injectionLock holding it keeps processes from being killed or paused
    */
   record Context(
@@ -16,6 +18,7 @@ abstract sealed class FaultInjector permits HostFaultInjector, ProcessFaultInjec
       ControlledCluster cluster,
       Timeline timeline,
       EventSink events,
+      Set<Integer> outageHostIds,
       Object injectionLock) {}
 
   final Scenario scenario;

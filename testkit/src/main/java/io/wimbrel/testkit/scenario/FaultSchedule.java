@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
 import io.wimbrel.testkit.cluster.ControlledCluster;
+import io.wimbrel.testkit.cluster.LocalHost;
 import io.wimbrel.testkit.util.ConcurrentCalls;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Starts a scenario's events in time order, and its churn. */
@@ -18,6 +21,21 @@ final class FaultSchedule {
   private static final int ORDERING_TIMEOUT_SECONDS = 2;
 
   private FaultSchedule() {}
+
+  /** Selects the hosts of the replayed outage before loading; none if there is no such outage. */
+  static Set<Integer> selectOutageHosts(Scenario scenario, ControlledCluster cluster) {
+    if (scenario.namespace().endangeredChunks() == 0) {
+      return Set.of();
+    }
+    return new HostSelector(cluster.getClient(), scenario.createRandom("replayed outage"))
+            .selectHosts(
+                scenario.events().get(scenario.findReplayedOutage()),
+                cluster.getHosts().listHosts())
+            .hosts()
+            .stream()
+            .map(LocalHost::hostId)
+            .collect(Collectors.toSet());
+  }
 
   /** Saves the disks that events restore, and enables the latency and bandwidth limits. */
   static void prepareCluster(Scenario scenario, ControlledCluster cluster) {
@@ -52,8 +70,13 @@ final class FaultSchedule {
   }
 
   static void startFaults(
-      Scenario scenario, ControlledCluster cluster, Timeline timeline, EventSink events) {
-    var context = new FaultInjector.Context(scenario, cluster, timeline, events, new Object());
+      Scenario scenario,
+      ControlledCluster cluster,
+      Timeline timeline,
+      EventSink events,
+      Set<Integer> outageHostIds) {
+    var context =
+        new FaultInjector.Context(scenario, cluster, timeline, events, outageHostIds, new Object());
     var hostFaults = new HostFaultInjector(context);
     var processFaults = new ProcessFaultInjector(context);
     if (scenario.churn() != null) {

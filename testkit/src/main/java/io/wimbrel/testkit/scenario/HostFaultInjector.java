@@ -25,9 +25,11 @@ final class HostFaultInjector extends FaultInjector {
   private static final double ENDING_MARGIN_SECONDS = 0.05;
 
   private final HostPlanner planner;
+  private final Set<Integer> outageHostIds;
 
   HostFaultInjector(Context context) {
     super(context);
+    outageHostIds = context.outageHostIds();
     planner = new HostPlanner(scenario.hosts());
   }
 
@@ -37,6 +39,12 @@ final class HostFaultInjector extends FaultInjector {
     if (event.action() == FaultAction.HOSTS_JOIN) {
       timeline.reportFault(event, event.count() + " hosts", timeline.getTimeSeconds());
       joinHosts(Stream.generate(() -> planner.drawHost(random)).limit(event.count()).toList());
+      return;
+    }
+    if (!outageHostIds.isEmpty() && eventIndex == scenario.findReplayedOutage()) {
+      List<LocalHost> hosts =
+          listHosts().stream().filter(host -> outageHostIds.contains(host.hostId())).toList();
+      applyEvent(eventIndex, new HostSelector.Selection(hosts, 0), random.nextLong());
       return;
     }
     while (true) {

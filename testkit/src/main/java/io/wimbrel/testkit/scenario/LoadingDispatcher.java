@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +29,7 @@ final class LoadingDispatcher {
 
   private final RemoteProcesses processes;
   private final List<Subscriber> subscribers;
+  private final Set<Integer> outageHostIds;
   private final List<NodeSpec> workers;
 
   /** Holds a worker once for each further call that it may receive. */
@@ -35,7 +37,9 @@ final class LoadingDispatcher {
 
   private record Batch(LoadFilesRequest.Builder request, List<StoredFile> storedFiles) {}
 
-  LoadingDispatcher(RemoteProcesses processes, List<Subscriber> subscribers) {
+  LoadingDispatcher(
+      RemoteProcesses processes, List<Subscriber> subscribers, Set<Integer> outageHostIds) {
+    this.outageHostIds = outageHostIds;
     this.processes = processes;
     this.subscribers = subscribers;
     workers = processes.listNodes(Role.WORKER);
@@ -64,7 +68,10 @@ final class LoadingDispatcher {
       if (freeChunkCount <= 0) {
         batches.add(
             new Batch(
-                LoadFilesRequest.newBuilder().addAllSubscribers(subscribers), new ArrayList<>()));
+                LoadFilesRequest.newBuilder()
+                    .addAllSubscribers(subscribers)
+                    .addAllOutageHostIds(outageHostIds),
+                new ArrayList<>()));
         freeChunkCount = batchChunkCount;
       }
       freeChunkCount -= file.chunkHealths().size();
@@ -75,6 +82,7 @@ final class LoadingDispatcher {
           .setSubscriberIndex(file.subscriberIndex())
           .setKey(file.key())
           .setChunkHealths(file.chunkHealths())
+          .setChunkLosses(file.chunkLosses())
           .setContentSeed(file.contentSeed())
           .setOmittedBytes(file.omittedBytes());
     }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterAccess;
-import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.security.Secrets;
@@ -23,11 +23,11 @@ import io.wimbrel.protocol.v1.UploadRequest;
 import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.util.Waits;
 import io.wimbrel.transfer.ChunkWriter;
-import io.wimbrel.transfer.Transfers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +44,6 @@ public final class NamespaceLoader {
   private static final int MAX_WRITE_ATTEMPTS = 5;
 
   private final ClusterClient client;
-  private final ClusterConfig config;
   private final EventSink events;
   private final Consumer<String> log;
   private final int chunkBytes;
@@ -72,8 +71,19 @@ public final class NamespaceLoader {
     this.chunkBytes = chunkBytes;
     this.events = events;
     this.log = log;
-    config = client.getConfig();
     this.batchChunkCount = batchChunkCount;
+  }
+
+  /**
+   * Waits until a new cluster permits every code, so that all loaded chunks get the configured one.
+   */
+  public void awaitFeatureLevel() {
+    int level = FeatureLevels.getSupportedLevel();
+    Waits.waitUntil(
+        "the cluster has feature level " + level,
+        Duration.ofMinutes(2),
+        () -> client.refreshSnapshot().getFeatureLevel() >= level);
+    client.awaitShards();
   }
 
   /** Creates the subscribers PREFIX-0, PREFIX-1 and so on. */
@@ -103,18 +113,33 @@ public final class NamespaceLoader {
 
   /** Saves files and returns them in the same order. Pause repair first to keep their health. */
   public List<StoredFile> loadFiles(List<Subscriber> subscribers, List<PlannedFile> files) {
-    try (Transfers transfers = Transfers.open(client.getContext(), client.getView())) {
-      return loadFiles(subscribers, files, transfers.getWriter());
+    return loadFiles(subscribers, files, Set.of());
+  }
+
+  /** Saves files whose chunkLosses refer to outageHostIds. */
+  List<StoredFile> loadFiles(
+      List<Subscriber> subscribers, List<PlannedFile> files, Set<Integer> outageHostIds) {
+    try (var store = new HostChunkStore(client, outageHostIds)) {
+      return storeFiles(subscribers, files, store);
     }
   }
 
   /** Saves files whose pieces writer stores. */
   public List<StoredFile> loadFiles(
       List<Subscriber> subscribers, List<PlannedFile> files, ChunkWriter writer) {
+    return storeFiles(
+        subscribers,
+        files,
+        (shardId, epoch, plaintext, pieceCount, _) ->
+            writer.loadChunk(shardId, epoch, plaintext, plaintext.length, pieceCount));
+  }
+
+  List<StoredFile> storeFiles(
+      List<Subscriber> subscribers, List<PlannedFile> files, ChunkStore store) {
     var batches = new ArrayList<FileBatch>();
     for (PlannedFile file : files) {
       if (batches.isEmpty() || !batches.getLast().acceptsFile(file)) {
-        batches.add(new FileBatch(subscribers.get(file.subscriberIndex()), writer));
+        batches.add(new FileBatch(subscribers.get(file.subscriberIndex()), store));
       }
       batches.getLast().addFile(file);
     }
@@ -130,15 +155,15 @@ public final class NamespaceLoader {
   /** Small files of one subscriber that one request saves, or one large file. */
   private final class FileBatch {
     private final Subscriber subscriber;
-    private final ChunkWriter writer;
+    private final ChunkStore store;
     private final List<PlannedFile> files = new ArrayList<>();
     private final List<StoredFile> storedFiles = new ArrayList<>();
     private final PlaceholderPieces placeholders;
     private int chunkCount;
 
-    FileBatch(Subscriber subscriber, ChunkWriter writer) {
+    FileBatch(Subscriber subscriber, ChunkStore store) {
       this.subscriber = subscriber;
-      this.writer = writer;
+      this.store = store;
       placeholders = new PlaceholderPieces(client, subscriber, chunkBytes);
     }
 
@@ -189,8 +214,9 @@ public final class NamespaceLoader {
         var hash = new ContentHash();
         writesByFile.add(
             writeChunks(
-                file.chunkHealths(),
-                file.omittedBytes(),
+                file,
+                0,
+                file.chunkHealths().size(),
                 epoch,
                 new SplittableRandom(file.contentSeed()),
                 hash));
@@ -262,12 +288,7 @@ public final class NamespaceLoader {
       for (int start = 0; start < chunkCount; start += batchChunkCount) {
         int end = Math.min(chunkCount, start + batchChunkCount);
         var request = AppendChunksRequest.newBuilder().setPartNumber(1).setAttemptId(1);
-        writeChunks(
-                file.chunkHealths().substring(start, end),
-                end == chunkCount ? file.omittedBytes() : 0,
-                getWriteEpoch(),
-                content,
-                hash)
+        writeChunks(file, start, end, getWriteEpoch(), content, hash)
             .forEach(write -> request.addChunks(Rpcs.await(write)));
         if (end == chunkCount) {
           FileInfo info = finishFile(file, hash);
@@ -317,35 +338,39 @@ public final class NamespaceLoader {
     }
 
     private List<CompletableFuture<NewChunk>> writeChunks(
-        ByteString healths,
-        int omittedBytes,
+        PlannedFile file,
+        int start,
+        int end,
         long epoch,
         RandomGenerator content,
         ContentHash hash) {
       var writes = new ArrayList<CompletableFuture<NewChunk>>();
-      for (int index = 0; index < healths.size(); index++) {
-        int health = healths.byteAt(index);
-        byte[] plaintext = new byte[chunkBytes - (index == healths.size() - 1 ? omittedBytes : 0)];
+      ByteString healths = file.chunkHealths();
+      for (int index = start; index < end; index++) {
+        byte[] plaintext =
+            new byte[chunkBytes - (index == healths.size() - 1 ? file.omittedBytes() : 0)];
         content.nextBytes(plaintext);
         hash.addBytes(plaintext);
-        writes.add(writeChunk(plaintext, health, epoch, 1));
+        writes.add(
+            writeChunk(
+                plaintext, healths.byteAt(index), file.chunkLosses().byteAt(index), epoch, 1));
       }
       return writes;
     }
 
     private CompletableFuture<NewChunk> writeChunk(
-        byte[] plaintext, int health, long epoch, int attemptNumber) {
+        byte[] plaintext, int health, int lostCount, long epoch, int attemptNumber) {
       CompletableFuture<NewChunk> write =
-          writer
-              .loadChunk(
-                  subscriber.getShardId(), epoch, plaintext, plaintext.length, Math.max(1, health))
+          store
+              .storeChunk(subscriber.getShardId(), epoch, plaintext, Math.max(1, health), lostCount)
               .thenApply(chunk -> health == 0 ? chunk.toBuilder().clearPieces().build() : chunk);
       return attemptNumber == MAX_WRITE_ATTEMPTS
           ? write
           : write.exceptionallyCompose(_ ->
               CompletableFuture.runAsync(
                       () -> {}, CompletableFuture.delayedExecutor(attemptNumber, TimeUnit.SECONDS))
-                  .thenCompose(_ -> writeChunk(plaintext, health, epoch, attemptNumber + 1)));
+                  .thenCompose(
+                      _ -> writeChunk(plaintext, health, lostCount, epoch, attemptNumber + 1)));
     }
 
     private long getWriteEpoch() {

@@ -28,10 +28,15 @@ public final class NamespacePlanner {
         scenario
             .initialHealth()
             .drawHealths(
-                namespace.chunks(),
+                namespace.chunks() - namespace.endangeredChunks(),
                 scenario.erasure().totalPieces(),
                 scenario.getRepairThreshold(),
                 random);
+    healths = Arrays.copyOf(healths, namespace.chunks());
+    byte[] losses = new byte[namespace.chunks()];
+    if (namespace.endangeredChunks() > 0) {
+      addEndangeredChunks(scenario, healths, losses);
+    }
     int largeFileCount = requireNonNullElse(namespace.largestDirectoryFiles(), 0);
     int[] fileCounts =
         Distribution.createZipf(namespace.subscribers(), namespace.subscriberZipf())
@@ -52,12 +57,29 @@ public final class NamespacePlanner {
                 subscriberIndex,
                 prefix + "file-" + files.size(),
                 ByteString.copyFrom(healths, chunkOffset, chunkCount),
+                ByteString.copyFrom(losses, chunkOffset, chunkCount),
                 random.nextLong(),
                 drawOmittedBytes(scenario, random)));
         chunkOffset += chunkCount;
       }
     }
     return files;
+  }
+
+  /** Fills the end of both arrays, and swaps each new chunk with a random earlier one. */
+  private static void addEndangeredChunks(Scenario scenario, byte[] healths, byte[] losses) {
+    OutageSample sample = scenario.createOutageSample();
+    RandomGenerator random = scenario.createRandom("endangered chunks");
+    for (int index = healths.length - scenario.namespace().endangeredChunks();
+        index < healths.length;
+        index++) {
+      int otherIndex = random.nextInt(index + 1);
+      healths[index] = healths[otherIndex];
+      losses[index] = losses[otherIndex];
+      OutageSample.Draw draw = sample.drawChunk(random);
+      healths[otherIndex] = (byte) draw.health();
+      losses[otherIndex] = (byte) draw.lostCount();
+    }
   }
 
   /** The length of a file's last chunk is log-uniform. */

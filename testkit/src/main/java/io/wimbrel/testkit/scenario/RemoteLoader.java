@@ -8,8 +8,8 @@ import io.wimbrel.testkit.cluster.ClusterClient;
 import io.wimbrel.testkit.distributed.v1.FileLoaderServiceGrpc;
 import io.wimbrel.testkit.distributed.v1.LoadFilesRequest;
 import io.wimbrel.testkit.distributed.v1.LoadFilesResponse;
-import io.wimbrel.transfer.Transfers;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +20,7 @@ public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceI
   private static final Logger LOGGER = LoggerFactory.getLogger(RemoteLoader.class);
 
   /** The connections that all calls share, because a cluster has thousands of hosts. */
-  private record Connections(ClusterClient client, Transfers transfers) {}
+  private record Connections(ClusterClient client, HostChunkStore store) {}
 
   private final ClusterConfig config;
   private final EventSink events;
@@ -48,30 +48,31 @@ public final class RemoteLoader extends FileLoaderServiceGrpc.FileLoaderServiceI
                     file.getSubscriberIndex(),
                     file.getKey(),
                     file.getChunkHealths(),
+                    file.getChunkLosses(),
                     file.getContentSeed(),
                     file.getOmittedBytes()))
             .toList();
     var response = LoadFilesResponse.newBuilder();
-    Connections current = openConnections();
+    Connections current = openConnections(request.getOutageHostIdsList());
     new NamespaceLoader(
             current.client(), config.dataPieces() * config.pieceBytes(), events, LOGGER::debug)
-        .loadFiles(request.getSubscribersList(), files, current.transfers().getWriter())
+        .storeFiles(request.getSubscribersList(), files, current.store())
         .forEach(file -> response.addSizes(file.sizeBytes()).addContentHashes(file.contentHash()));
     return response.build();
   }
 
-  private synchronized Connections openConnections() {
+  private synchronized Connections openConnections(List<Integer> outageHostIds) {
     if (connections == null) {
       var client = new ClusterClient(config);
       client.refreshSnapshot();
-      connections = new Connections(client, Transfers.open(client.getContext(), client.getView()));
+      connections = new Connections(client, new HostChunkStore(client, Set.copyOf(outageHostIds)));
     }
     return connections;
   }
 
   private synchronized void closeConnections() {
     if (connections != null) {
-      connections.transfers().close();
+      connections.store().close();
       connections.client().close();
       connections = null;
     }

@@ -12,10 +12,12 @@ import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -141,7 +143,8 @@ public record Scenario(
       Integer maxDepth,
       @Nullable Integer largestDirectoryFiles,
       @Nullable Integer largestFileChunks,
-      @Nullable Integer smallestChunkBytes) {
+      @Nullable Integer smallestChunkBytes,
+      Integer endangeredChunks) {
     public Namespace {
       checkRange("smallest_chunk_bytes", smallestChunkBytes, 1, Integer.MAX_VALUE);
       subscribers = requireRange("subscribers", requireNonNullElse(subscribers, 1), 1, 1_000_000);
@@ -150,6 +153,8 @@ public record Scenario(
       chunks =
           requireRange(
               "chunks", requireNonNullElse(chunks, files), 0, files == 0 ? 0 : MAX_ENTRY_COUNT);
+      endangeredChunks =
+          requireRange("endangered_chunks", requireNonNullElse(endangeredChunks, 0), 0, chunks);
       subscriberZipf =
           requireRange(
               "subscriber_zipf", requireNonNullElse(subscriberZipf, 0.0), 0, MAX_ZIPF_EXPONENT);
@@ -245,7 +250,11 @@ public record Scenario(
           "repair_threshold", repairThreshold, erasure.dataPieces(), erasure.totalPieces() - 1);
     }
 
-    initialHealth.checkGroups(erasure.totalPieces(), namespace.chunks());
+    initialHealth.checkGroups(
+        erasure.totalPieces(), namespace.chunks() - namespace.endangeredChunks());
+    if (namespace.endangeredChunks() > 0) {
+      checkRange("hosts.count", hosts.count(), erasure.totalPieces(), MAX_HOST_COUNT);
+    }
     checkRange(
         "hosts.count",
         hosts.count(),
@@ -278,7 +287,11 @@ public record Scenario(
 
   static Scenario parseScenario(ObjectNode content) {
     Checks.requireKnownKeys(content, Scenario.class, "");
-    return Json.convertValue(content, Scenario.class);
+    Scenario scenario = Json.convertValue(content, Scenario.class);
+    if (scenario.namespace.endangeredChunks() > 0) {
+      var _ = scenario.createOutageSample();
+    }
+    return scenario;
   }
 
   int getRepairThreshold() {
@@ -309,6 +322,23 @@ public record Scenario(
         durationS,
         readBackChunks,
         startDelayS);
+  }
+
+  /** Returns the index of the event whose chunks at risk namespace.endangered_chunks loads. */
+  int findReplayedOutage() {
+    return IntStream.range(0, events.size())
+        .boxed()
+        .filter(index -> events.get(index).action() == FaultAction.HOSTS_OFFLINE)
+        .min(Comparator.comparing(index -> events.get(index).atS()))
+        .filter(index -> events.get(index).select().equals("random"))
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "namespace.endangered_chunks needs a first hosts_offline event with select 'random'"));
+  }
+
+  OutageSample createOutageSample() {
+    return new OutageSample(
+        erasure, getRepairThreshold(), hosts.count(), events.get(findReplayedOutage()).count());
   }
 
   int getProcessCount(Role role) {

@@ -24,6 +24,8 @@ import tools.jackson.databind.node.ObjectNode;
  *   <li>peak_rss_mib: by role, the peak of its largest process, loading included.
  *   <li>fsck_mismatch_count, read_back: the results of the verification, which runs with repair
  *       paused, without host limits, and after temporary faults have ended.
+ *   <li>represented_chunks: the size of a cluster in which the replayed outage puts
+ *       namespace.endangered_chunks at risk.
  *   <li>faults, loading_s: the events as injected, and the duration of loading.
  *   <li>errors: processes that exited by themselves, events that could not be injected, fsck
  *       mismatches, and reads of content that was never written.

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -70,14 +71,26 @@ final class ScenarioRun {
             .formatted(scenario.namespace().files(), scenario.namespace().chunks()));
     client.setRepairPaused(true);
     var loader = new NamespaceLoader(client, scenario.getChunkBytes(), events, log);
+    Set<Integer> outageHostIds = Set.of();
+    if (cluster != null) {
+      loader.awaitFeatureLevel();
+      outageHostIds = FaultSchedule.selectOutageHosts(scenario, cluster);
+    }
+    if (!outageHostIds.isEmpty()) {
+      figures.put(
+          "represented_chunks",
+          Math.round(
+              scenario.namespace().endangeredChunks()
+                  / scenario.createOutageSample().getEndangeredFraction()));
+    }
     List<Subscriber> subscribers =
         loader.createSubscribers(subscriberPrefix, scenario.namespace().subscribers());
     List<PlannedFile> plannedFiles = NamespacePlanner.planFiles(scenario);
     List<StoredFile> files =
         cluster instanceof DistributedCluster distributedCluster
-            ? new LoadingDispatcher(distributedCluster.getProcesses(), subscribers)
+            ? new LoadingDispatcher(distributedCluster.getProcesses(), subscribers, outageHostIds)
                 .loadFiles(plannedFiles, log)
-            : loader.loadFiles(subscribers, plannedFiles);
+            : loader.loadFiles(subscribers, plannedFiles, outageHostIds);
     figures.put(
         "loading_s", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - loadingStartNanos) / 1e3);
     if (scenario.startDelayS() > 0) {
@@ -86,7 +99,7 @@ final class ScenarioRun {
     }
     try (var s3Client = new RecordingClient(client, gateways, events)) {
       var traffic = new TrafficGenerator(scenario, s3Client, subscribers, files);
-      runTimeline(traffic);
+      runTimeline(traffic, outageHostIds);
       try {
         verifyCluster(traffic);
       } catch (RuntimeException e) {
@@ -108,7 +121,7 @@ final class ScenarioRun {
     return figures;
   }
 
-  private void runTimeline(TrafficGenerator traffic) {
+  private void runTimeline(TrafficGenerator traffic, Set<Integer> outageHostIds) {
     if (cluster != null) {
       FaultSchedule.prepareCluster(scenario, cluster);
     }
@@ -117,7 +130,7 @@ final class ScenarioRun {
     var timeline = new Timeline(scenario.durationS(), log, errors);
     timeline.logMessage("loading ended");
     if (cluster != null) {
-      FaultSchedule.startFaults(scenario, cluster, timeline, events);
+      FaultSchedule.startFaults(scenario, cluster, timeline, events, outageHostIds);
     }
     timeline.startTask("resuming repair", () -> client.setRepairPaused(false));
     traffic.startTraffic(timeline);

@@ -88,6 +88,11 @@ public final class ScenarioRunner {
       Consumer<String> log) {
     Scenario scenario = requestedScenario.withDefaultThreshold(config.repairThreshold());
     checkConfig(scenario, config);
+    checkRange(
+        "namespace.endangered_chunks of an external cluster",
+        scenario.namespace().endangeredChunks(),
+        0,
+        0);
     if (!scenario.events().isEmpty() || scenario.churn() != null) {
       log.accept(
           "The scenario's events and churn are not injected into an external cluster; inject them after 'loading ended'");
