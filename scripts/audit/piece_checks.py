@@ -28,7 +28,7 @@ def read_from_hosts(cluster, workload, key, host_ids):
 
 
 def complete_chunk(cluster, workload):
-    """A repair that begins after the whole outage is known takes a chunk from 10 pieces to 30, in 40 locations."""
+    """A repair that begins after the whole outage is known takes a chunk from 10 pieces to 30, within its indexes."""
     key = "saved/completed"
     with pause_repair(cluster):
         get_chunk = store_chunk(cluster, workload, key)
@@ -37,7 +37,8 @@ def complete_chunk(cluster, workload):
         cluster.run_command("repair", "resume")
         wait_until(f"{key} has 30 pieces", lambda: len(set(get_chunk()["hosts"]) - set(holders[:-10])) == 30)
         cluster.run_command("repair", "pause")
-        require_at_most("the count of locations", len(get_chunk()["piece_hosts"]), 40)
+        index_count = {"reed_solomon": 40, "product_matrix": 49}[get_chunk()["code"]]
+        require_at_most("the count of locations", len(get_chunk()["piece_hosts"]), index_count)
         read_from_hosts(cluster, workload, key, [host for host in get_chunk()["hosts"] if host not in holders][-10:])
 
 

@@ -65,7 +65,7 @@ class AdoptionIT {
     }
   }
 
-  private static void restoreBackup(LocalCluster cluster, Path backups) {
+  static void restoreBackup(LocalCluster cluster, Path backups) {
     ClusterProcesses processes = cluster.getProcesses();
     List<NodeSpec> nodes = processes.listNodes(Role.METADATA);
     processes.killNodes(nodes);
@@ -84,12 +84,12 @@ class AdoptionIT {
         .toList();
   }
 
-  private static void stopHosts(LocalCluster cluster, List<Integer> hostIds) {
+  static void stopHosts(LocalCluster cluster, List<Integer> hostIds) {
     cluster.getHosts().injectFault(hostIds, HostFault.Action.OFFLINE);
     awaitOutage(cluster, hostIds);
   }
 
-  private static void awaitOutage(LocalCluster cluster, List<Integer> hostIds) {
+  static void awaitOutage(LocalCluster cluster, List<Integer> hostIds) {
     Waits.waitUntil(
         "the outage is applied", TIMEOUT, () -> cluster.getClient().hasAppliedOutage(hostIds));
   }

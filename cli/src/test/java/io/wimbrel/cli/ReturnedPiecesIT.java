@@ -2,7 +2,7 @@ package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.codec.PieceFormat;
+import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.FileChunk;
@@ -50,7 +50,7 @@ class ReturnedPiecesIT {
       assertThat(chunk.get("surplus").asInt()).isEqualTo(10);
       assertThat(runCommand(cluster, "status", "--json").get("surplus_pieces").asInt())
           .isEqualTo(10);
-      assertSurplusBelongsTo(cluster, absentHostIds, content.length);
+      assertSurplusBelongsTo(cluster, absentHostIds);
       assertThat(
               runCommand(cluster, "gc", "--grace-s=0", "--json").get("referenced_pieces").asInt())
           .isEqualTo(40);
@@ -66,11 +66,10 @@ class ReturnedPiecesIT {
     }
   }
 
-  private static void assertSurplusBelongsTo(
-      LocalCluster cluster, List<Integer> hostIds, int chunkLength) {
+  private static void assertSurplusBelongsTo(LocalCluster cluster, List<Integer> hostIds) {
     int pieceBytes =
-        PieceFormat.forChunk(cluster.getClient().getConfig().toErasureScheme(), chunkLength)
-            .getSealedBytes();
+        ChunkCodes.getSealedBytes(
+            getChunk(cluster).getRecord(), cluster.getClient().getConfig().toErasureScheme());
     JsonNode capacity = runCommand(cluster, "capacity", "--json");
     assertThat(capacity.get("surplus_estimated").asBoolean()).isFalse();
     assertThat(capacity.at("/total/surplus_bytes").asInt()).isEqualTo(hostIds.size() * pieceBytes);

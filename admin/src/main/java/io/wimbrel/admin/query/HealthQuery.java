@@ -5,7 +5,9 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.grpc.Status;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.FileChunk;
@@ -38,6 +40,7 @@ public final class HealthQuery {
   public record Chunk(
       long offset,
       int chunkIndex,
+      ErasureCodeName code,
       int health,
       int surplus,
       List<Integer> hosts,
@@ -197,6 +200,9 @@ public final class HealthQuery {
     return new Chunk(
         chunk.getFileOffset(),
         chunk.getChunkIndex(),
+        record.getCode() == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX
+            ? ErasureCodeName.PRODUCT_MATRIX
+            : ErasureCodeName.REED_SOLOMON,
         Math.min(chunk.getHealth(), totalPieces),
         Math.max(0, chunk.getHealth() - totalPieces),
         liveHosts,

@@ -58,6 +58,7 @@ final class InventoryPass {
   final PieceBudget trashBudget;
   final PieceBudget deletionBudget;
   final AdoptableChunks adoptableChunks;
+  final SpareRelease spareRelease;
   final @Nullable EarlyExpiry earlyExpiry;
   private final ReconciliationSchedule schedule;
   private final Supplier<Long> committedFence;
@@ -91,6 +92,7 @@ final class InventoryPass {
     trashBudget = new PieceBudget(options.maxPieces, hosts.size());
     deletionBudget = new PieceBudget(options.maxPieces, hosts.size());
     committedFence = Suppliers.memoize(() -> Rpcs.await(shard.fenceEpochs(0)))::get;
+    spareRelease = new SpareRelease(shard, context.config().totalPieces());
     adoptableChunks = new AdoptableChunks(shard, context.config());
     adoptableChunks.addUnavailableChunks();
     // A trash request names the boot id that the shard had applied before the references were read.
@@ -114,7 +116,14 @@ final class InventoryPass {
    * be read or this replica stops leading.
    */
   CompletableFuture<InventoryReport> startScanningPass() {
-    return startBatch(hosts);
+    // The release comes last, because it relies on listed hosts.
+    return startBatch(hosts)
+        .thenApplyAsync(
+            report -> {
+              spareRelease.releasePieces();
+              return report;
+            },
+            context.executor());
   }
 
   /** Hosts whose references do not fit on the disk follow in further batches, on the executor. */

@@ -3,6 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,8 +55,12 @@ final class ReferenceBatch implements AutoCloseable {
                 batch.removeLastHost();
               }
             }
+            long liveMask = statuses.computeLiveMask(record);
             pass.adoptableChunks.offerChunk(
-                chunkIndex, record.getChunkId(), statuses.computeHealth(record));
+                chunkIndex, record.getChunkId(), Long.bitCount(liveMask));
+            if (pass.options.mode() == Mode.COLLECT) {
+              pass.spareRelease.offerChunk(chunkIndex, record, liveMask);
+            }
             if (earlyExpiry != null) {
               earlyExpiry.addChunk(record);
             }

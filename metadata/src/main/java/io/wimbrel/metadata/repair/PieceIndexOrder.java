@@ -55,7 +55,7 @@ public record PieceIndexOrder(
   /** Returns the spare indexes that are not live, best first. The vacant ones lead. */
   public List<Integer> listSpareIndexes(BegunRepairOrBuilder repair) {
     long usableMask = SpareIndexes.getMask(repair.getRecord()) & ~repair.getLiveMask();
-    long recordedMask = new ChunkLocations(repair.getRecord()).selectPieces(_ -> true);
+    long recordedMask = SpareIndexes.selectRecorded(repair.getRecord());
     return Ints.asList(
         Ints.concat(
             PieceMasks.toIndexes(usableMask & ~recordedMask),

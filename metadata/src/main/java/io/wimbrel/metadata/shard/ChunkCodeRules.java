@@ -2,6 +2,8 @@ package io.wimbrel.metadata.shard;
 
 import static io.wimbrel.metadata.shard.RejectedRequestException.requireRange;
 
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.NewChunk;
@@ -10,8 +12,6 @@ import io.wimbrel.protocol.v1.NewChunk;
 final class ChunkCodeRules {
   private static final int MAX_SALT_BYTES = 64;
   private static final int WRAPPED_KEY_BYTES = 40;
-  private static final int PRODUCT_MATRIX_DATA_PIECES = 10;
-  private static final int PRODUCT_MATRIX_TOTAL_PIECES = 30;
 
   private ChunkCodeRules() {}
 
@@ -55,12 +55,13 @@ final class ChunkCodeRules {
   }
 
   private static void requireProductMatrixScheme(int dataPieces, int totalPieces) {
-    if (dataPieces != PRODUCT_MATRIX_DATA_PIECES || totalPieces != PRODUCT_MATRIX_TOTAL_PIECES) {
+    ErasureScheme scheme = ProductMatrixCode.SCHEME;
+    if (dataPieces != scheme.dataPieces() || totalPieces != scheme.totalPieces()) {
       throw new RejectedRequestException(
           "InvalidArgument",
           "the product-matrix code needs %d of %d pieces, but the shard has %d of %d",
-          PRODUCT_MATRIX_DATA_PIECES,
-          PRODUCT_MATRIX_TOTAL_PIECES,
+          scheme.dataPieces(),
+          scheme.totalPieces(),
           dataPieces,
           totalPieces);
     }

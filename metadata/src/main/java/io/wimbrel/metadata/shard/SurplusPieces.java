@@ -1,16 +1,19 @@
 package io.wimbrel.metadata.shard;
 
+import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.health.HealthView;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Removes pieces from the records of chunks that have more than totalPieces live pieces. */
@@ -21,7 +24,21 @@ public record SurplusPieces(Shard shard, int totalPieces) {
    * Reads only records that have a surplus.
    */
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
-    int[] candidates = selectChunks(chunkIndexes);
+    return releaseSelected(
+        selectChunks(chunkIndexes),
+        record -> new ChunkLocations(record).selectPieces(holderId -> holderId == hostId));
+  }
+
+  /**
+   * Releases, on the same conditions, the chunks' spare pieces, so that the next emergency can use
+   * their indexes. Returns their count.
+   */
+  public CompletableFuture<Integer> releaseSparePieces(int[] chunkIndexes) {
+    return releaseSelected(chunkIndexes, SpareIndexes::selectRecorded);
+  }
+
+  private CompletableFuture<Integer> releaseSelected(
+      int[] candidates, ToLongFunction<ChunkRecord> selector) {
     if (candidates.length == 0) {
       return CompletableFuture.completedFuture(0);
     }
@@ -36,12 +53,18 @@ public record SurplusPieces(Shard shard, int totalPieces) {
       if (record == null) {
         continue;
       }
-      long pieceMask = new ChunkLocations(record).selectPieces(holderId -> holderId == hostId);
-      long keptMask =
-          hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record) & ~pieceMask;
       long uncheckedMask = shard.computeUncheckedMask(record);
-      if (Long.bitCount(keptMask & ~uncheckedMask) >= totalPieces
-          && providers.keepsSpreadWithout(record, pieceMask, cap)) {
+      long keptMask =
+          hosts.computeLiveMask(record) & ~hosts.computeDrainingMask(record) & ~uncheckedMask;
+      long pieceMask = 0;
+      for (int pieceIndex : PieceMasks.toIndexes(selector.applyAsLong(record))) {
+        long releasedMask = pieceMask | 1L << pieceIndex;
+        if (Long.bitCount(keptMask & ~releasedMask) >= totalPieces
+            && providers.keepsSpreadWithout(record, releasedMask, cap)) {
+          pieceMask = releasedMask;
+        }
+      }
+      if (pieceMask != 0) {
         commits.add(
             RepairCommit.newBuilder()
                 .setAdoption(true)

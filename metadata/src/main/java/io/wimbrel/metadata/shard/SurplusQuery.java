@@ -1,9 +1,10 @@
 package io.wimbrel.metadata.shard;
 
 import io.wimbrel.codec.ErasureScheme;
-import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.chunk.ChunkCodes;
+import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.Surplus;
 import io.wimbrel.protocol.v1.SurplusRequest;
@@ -13,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Sums the bytes of surplus pieces by provider. It reads only records that have a surplus, in
- * batches and without the shard's lock. A chunk's surplus pieces are first those that a repair
- * replaced before their hosts returned, and then those of the highest indexes.
+ * batches and without the shard's lock. A chunk's surplus pieces are first its spare pieces, then
+ * those that a repair replaced before their hosts returned, and then those of the highest indexes.
  */
 final class SurplusQuery {
   private static final int BATCH_CHUNKS = 4096;
@@ -64,11 +65,11 @@ final class SurplusQuery {
 
   private void addChunk(ChunkRecord record, long weight) {
     HostStatusTable hosts = stateMachine.getHostTable();
-    long pieceBytes = weight * PieceFormat.forChunk(scheme, record.getLength()).getSealedBytes();
+    long pieceBytes = weight * ChunkCodes.getSealedBytes(record, scheme);
     long liveMask = hosts.computeLiveMask(record);
     while (Long.bitCount(liveMask) > scheme.totalPieces()) {
-      long returnedMask = liveMask & record.getSupersededMask();
-      long pieceBit = Long.highestOneBit(returnedMask != 0 ? returnedMask : liveMask);
+      long firstMask = liveMask & (record.getSupersededMask() | SpareIndexes.getMask(record));
+      long pieceBit = Long.highestOneBit(firstMask != 0 ? firstMask : liveMask);
       int hostId = record.getHostIds(Long.numberOfTrailingZeros(pieceBit));
       bytesByProviderId.addTo(hosts.getStatus(hostId).getProviderId(), pieceBytes);
       liveMask &= ~pieceBit;

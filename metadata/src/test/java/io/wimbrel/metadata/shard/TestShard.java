@@ -71,10 +71,14 @@ final class TestShard implements AutoCloseable {
 
   /** Opens the replica in directory, and applies nothing. */
   TestShard(Path directory) {
+    this(directory, CONFIG);
+  }
+
+  TestShard(Path directory, ClusterConfig config) {
     stateMachine =
         new ShardStateMachine(
             0,
-            CONFIG,
+            config,
             directory,
             event -> {
               if (event.get() instanceof ShardEntryApplied entry) {

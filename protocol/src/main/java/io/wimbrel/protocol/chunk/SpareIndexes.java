@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.chunk;
 
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 
@@ -8,12 +9,18 @@ import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
  * to build, so they are reserved for chunks at risk.
  */
 public final class SpareIndexes {
-  private static final long PRODUCT_MATRIX_MASK = (1L << 49) - (1L << 40);
-
   private SpareIndexes() {}
 
   public static long getMask(ChunkRecordOrBuilder record) {
-    return record.getCode() == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX ? PRODUCT_MATRIX_MASK : 0;
+    return record.getCode() == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX
+        ? ProductMatrixCode.INSTANCE.getSpareMask()
+        : 0;
+  }
+
+  /** Returns the spare indexes that have a host. */
+  public static long selectRecorded(ChunkRecordOrBuilder record) {
+    long mask = getMask(record);
+    return mask == 0 ? 0 : mask & new ChunkLocations(record).selectPieces(_ -> true);
   }
 
   /**
