@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
 import io.wimbrel.protocol.v1.ReplicaStatus;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,13 +25,17 @@ record NodeStatuses(
   /** Asks the nodes in parallel. */
   static NodeStatuses queryNodes(
       RpcTransport transport, Collection<Endpoint> nodes, RaftStatusRequest request) {
+    return queryNodes(transport, nodes, request, GroupSurvey.RPC_TIMEOUT);
+  }
+
+  static NodeStatuses queryNodes(
+      RpcTransport transport,
+      Collection<Endpoint> nodes,
+      RaftStatusRequest request,
+      Duration timeout) {
     var answers =
         NodeResponses.callNodes(
-            transport,
-            nodes,
-            RaftServiceGrpc.getGetRaftStatusMethod(),
-            request,
-            GroupSurvey.RPC_TIMEOUT);
+            transport, nodes, RaftServiceGrpc.getGetRaftStatusMethod(), request, timeout);
     return new NodeStatuses(answers.responses(), answers.timedOutNodes(), answers.refusingNodes());
   }
 

@@ -1,6 +1,7 @@
 package io.wimbrel.raft;
 
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import io.grpc.Channel;
@@ -8,6 +9,7 @@ import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.RaftMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ final class PeerStreams {
   private final Map<String, PeerStream> streamsByAddress = new ConcurrentHashMap<>();
   private final AtomicInteger snapshotTransferCount = new AtomicInteger();
   private final ReplicationWatchdog watchdog = new ReplicationWatchdog();
+  private final LeaderActivity leaderActivity = new LeaderActivity();
   private volatile Supplier<RaftFence> fenceSource = RaftFence::getDefaultInstance;
   private volatile boolean enabled;
 
@@ -33,6 +36,10 @@ final class PeerStreams {
   void enableStreams(Supplier<RaftFence> newFenceSource) {
     fenceSource = newFenceSource;
     enabled = true;
+  }
+
+  LeaderActivity getLeaderActivity() {
+    return leaderActivity;
   }
 
   boolean isEnabled() {
@@ -68,7 +75,7 @@ final class PeerStreams {
     var response = new CompletableFuture<RaftMessage>();
     watchdog.recordRequest(request, response, System.nanoTime());
     var _ =
-        response
+        trackLeaderActivity(request, response)
             .thenApply(RaftMessages::parseResponse)
             .whenComplete((message, error) -> {
               snapshotTransferCount.addAndGet(-transferCount);
@@ -81,6 +88,24 @@ final class PeerStreams {
             (_, stream) -> stream == null || stream.isClosed() ? openStream(address) : stream)
         .sendRequest(
             RaftMessages.wrapMessage(request).setGroupIndex(group.index()), timeoutMs, response);
+  }
+
+  /** Returns a future that completes once leaderActivity has recorded the response. */
+  private CompletableFuture<RaftMessage> trackLeaderActivity(
+      Message request, CompletableFuture<RaftMessage> response) {
+    if (request instanceof AppendEntriesRequest append) {
+      leaderActivity.recordAppend(append.getTerm(), System.nanoTime());
+    } else if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      leaderActivity.recordCandidacy(vote.getTerm());
+      return response.thenApply(answer -> {
+        if (answer.getType() == RaftMessage.Type.REQUEST_VOTE) {
+          leaderActivity.recordVote(
+              vote.getTerm(), Duration.ofMillis(answer.getAppendSilenceMs()), System.nanoTime());
+        }
+        return answer;
+      });
+    }
+    return response;
   }
 
   private boolean isVoteBelowFence(Message request) {

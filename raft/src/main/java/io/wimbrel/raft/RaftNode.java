@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
@@ -134,6 +135,10 @@ final class RaftNode<R> {
     return node.isLeader(false)
         ? Duration.ZERO
         : Duration.ofNanos(System.nanoTime() - lastLeaderMessageNanos);
+  }
+
+  LeaderActivity getLeaderActivity() {
+    return streams.getLeaderActivity();
   }
 
   boolean hasLeader() {
@@ -321,6 +326,9 @@ final class RaftNode<R> {
     }
     if (!(request instanceof RequestVoteRequest vote && vote.getPreVote())) {
       lastLeaderMessageNanos = System.nanoTime();
+    }
+    if (request instanceof AppendEntriesRequest append) {
+      getLeaderActivity().recordAppend(append.getTerm(), System.nanoTime());
     }
     new FencedRequest(node, replicaFile.getRecord(), responder).handleRequest(request);
   }

@@ -6,7 +6,6 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import java.time.Duration;
-import java.util.List;
 
 /** SOFAJRaft's settings. They also carry the replica's streams to {@link GrpcRaftRpcFactory}. */
 final class RaftNodeOptions extends NodeOptions {
@@ -17,28 +16,6 @@ final class RaftNodeOptions extends NodeOptions {
   static final int MAX_PENDING_COMMANDS = 4096;
 
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
-
-  private static final int SNAPSHOT_BLOCK_BYTES = 8 << 20;
-
-  static {
-    // The library grows a snapshot read buffer by this size, copying it each time; its default is 1
-    // KiB.
-    System.getProperties()
-        .putIfAbsent("jraft.byte_buf.size", Integer.toString(SNAPSHOT_BLOCK_BYTES));
-    // These pools are shared by all groups; by default each keeps a thread or more per core.
-    for (String pool :
-        List.of(
-            "timer.global_election_timer_workers",
-            "timer.global_vote_timer_workers",
-            "timer.global_step_down_timer_workers",
-            "timer.global_scheduler_workers",
-            "closure.threadpool.size.min",
-            "internal.closure.threadpool.size.min",
-            "rpc.closure.threadpool.size.min",
-            "append.entries.threads.send")) {
-      System.getProperties().putIfAbsent("jraft." + pool, "2");
-    }
-  }
 
   private final PeerStreams streams;
   private final RaftLogStorage logStorage;
@@ -72,7 +49,7 @@ final class RaftNodeOptions extends NodeOptions {
     options.setDisruptorBufferSize(MAX_PENDING_COMMANDS);
     options.setMaxReplicatorInflightMsgs(16);
     options.setMaxAppendBufferSize(4 << 20);
-    options.setMaxByteCountPerRpc(SNAPSHOT_BLOCK_BYTES);
+    options.setMaxByteCountPerRpc(LibraryProperties.SNAPSHOT_BLOCK_BYTES);
     // A follower filled by uncommitted entries would refuse the entry that commits them.
     options.setMaxLogsInMemoryBytes(2L * MAX_PENDING_BYTES);
 

@@ -79,6 +79,19 @@ final class RaftReplica<R> implements ReplicatedLog<R> {
     return current != null && current.isLeader();
   }
 
+  @Override
+  public long getPredecessorEndNanos(long term) {
+    return getActiveNode().getLeaderActivity().getPredecessorEndNanos(term, System.nanoTime());
+  }
+
+  /** Returns what this replica reports with a vote. */
+  Duration getAppendSilence() {
+    RaftNode<R> current = node;
+    return current == null
+        ? Duration.ZERO
+        : current.getLeaderActivity().getAppendSilence(System.nanoTime());
+  }
+
   RaftGroup getGroup() {
     return group;
   }

@@ -27,6 +27,11 @@ import java.util.concurrent.Executors;
 
 /** The Raft replicas of one metadata node. Thread-safe. */
 public final class RaftRuntime implements AutoCloseable {
+  static {
+    // Every path into the library starts in this class.
+    LibraryProperties.setProperties();
+  }
+
   private final NodeContext context;
   private final AlertRegistry alerts;
   private final RaftSettings settings;

@@ -1,6 +1,5 @@
 package io.wimbrel.raft;
 
-import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -163,18 +162,24 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
     private void handleRequest(RaftMessage request) {
       long requestId = request.getRequestId();
       try {
-        runtime
-            .getReplica(request.getGroupIndex())
-            .handleRequest(
-                RaftMessages.parseRequest(request), response -> sendResponse(requestId, response));
+        RaftReplica<?> replica = runtime.getReplica(request.getGroupIndex());
+        replica.handleRequest(
+            RaftMessages.parseRequest(request),
+            response -> {
+              RaftMessage.Builder envelope = RaftMessages.wrapMessage(response);
+              if (envelope.getType() == RaftMessage.Type.REQUEST_VOTE) {
+                envelope.setAppendSilenceMs(replica.getAppendSilence().toMillis());
+              }
+              sendResponse(requestId, envelope);
+            });
       } catch (RuntimeException e) {
-        sendResponse(requestId, RaftMessages.createError(e.toString()));
+        sendResponse(requestId, RaftMessages.wrapMessage(RaftMessages.createError(e.toString())));
       }
     }
 
-    private synchronized void sendResponse(long requestId, Message response) {
+    private synchronized void sendResponse(long requestId, RaftMessage.Builder envelope) {
       if (!closed) {
-        responses.onNext(RaftMessages.wrapMessage(response).setRequestId(requestId).build());
+        responses.onNext(envelope.setRequestId(requestId).build());
       }
     }
   }

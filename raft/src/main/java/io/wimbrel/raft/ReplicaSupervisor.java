@@ -51,7 +51,7 @@ final class ReplicaSupervisor<R> {
   private final Thread thread;
   private CompletableFuture<Void> snapshotResult = CompletableFuture.completedFuture(null);
   private long lastLeaderNanos = System.nanoTime();
-  private boolean earlyElectionAllowed;
+  private EarlyElection earlyElection;
   private boolean stateMachineFailed;
 
   /** The last status of a sole voter whose log turned out to be outdated. */
@@ -72,6 +72,7 @@ final class ReplicaSupervisor<R> {
     file = replica.getFile();
     membership = new MembershipManager(group);
     startupCheck = new StartupCheck(replica);
+    earlyElection = new EarlyElection(group, file.getRecord().getReplicaId());
     rebuildResumed = file.getRecord().hasPendingRebuild();
     thread = Thread.ofPlatform().name("raft-" + group.name()).daemon().start(this::runLoop);
   }
@@ -192,7 +193,7 @@ final class ReplicaSupervisor<R> {
     Files.deleteIfExists(group.getPaths().seedIndexFloor());
     DurableFiles.deleteTree(group.getPaths().verification());
     var node = new RaftNode<>(group, file, new StateMachineDriver<>(group, stateMachine));
-    earlyElectionAllowed = true;
+    earlyElection = new EarlyElection(group, record.getReplicaId());
     replica.setNode(node);
     replica.setFailed(false);
     boolean rebuiltNow = record.hasPendingRebuild() && !rebuildResumed;
@@ -310,29 +311,9 @@ final class ReplicaSupervisor<R> {
       snapshotResult = node.saveSnapshot();
     }
     startupCheck.limitSuspensions();
-    startEarlyElection(node);
+    earlyElection.startElectionIfDue(node);
     node.restartStalledReplicators();
     membership.maintainGroup(node);
-  }
-
-  /**
-   * Skips the election timeout after a start or a leader's crash. It skips the pre-vote too, so it
-   * runs once per lost leader.
-   */
-  private void startEarlyElection(RaftNode<R> node) {
-    Duration minSilence = getEarlyElectionSilence();
-    if (node.getLeaderSilence().compareTo(minSilence) < 0) {
-      earlyElectionAllowed |= node.hasLeader();
-    } else if (earlyElectionAllowed
-        && StartupRules.chooseEarlyCandidate(queryVoters(node), node.listVoterIds(), minSilence)
-            .equals(Optional.of(file.getRecord().getReplicaId()))) {
-      earlyElectionAllowed = false;
-      node.startElection();
-    }
-  }
-
-  private Duration getEarlyElectionSilence() {
-    return group.settings().electionTimeout().dividedBy(5);
   }
 
   /**
@@ -341,7 +322,7 @@ final class ReplicaSupervisor<R> {
   private Duration computeActiveDelay(RaftNode<R> node) {
     return membership.isChangingVoters()
         ? STEP_INTERVAL
-        : Comparators.max(STEP_INTERVAL, getEarlyElectionSilence().minus(node.getLeaderSilence()));
+        : Comparators.max(STEP_INTERVAL, earlyElection.computeIdleTime(node));
   }
 
   private void clearAlerts() {

@@ -19,4 +19,12 @@ public interface ReplicatedLog<R> {
   CompletableFuture<Void> awaitReadIndex();
 
   boolean isLeader();
+
+  /**
+   * On the leader of term, returns a System.nanoTime such that no proposal or ReadIndex that began
+   * later succeeded in an earlier term. The current time is always such a bound.
+   */
+  default long getPredecessorEndNanos(long term) {
+    return System.nanoTime();
+  }
 }

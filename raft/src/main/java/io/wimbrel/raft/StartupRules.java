@@ -6,7 +6,6 @@ import io.wimbrel.protocol.v1.LogPosition;
 import io.wimbrel.protocol.v1.RaftFence;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -188,26 +187,6 @@ final class StartupRules {
                 peer.getVoterIdsCount() > 0
                     && !peer.getVoterIdsList().equals(replica.getVoterIdsList())
                     && peer.getLastPosition().getIndex() >= lastIndex);
-  }
-
-  /**
-   * Returns the replica that should start an election before the election timeout, if it is already
-   * certain that no voter leads: each one either refuses connections or hears from no leader.
-   */
-  static Optional<String> chooseEarlyCandidate(
-      GroupSurvey survey, List<String> voterIds, Duration minSilence) {
-    List<ReplicaStatus> voters =
-        survey.replicas().values().stream()
-            .filter(replica -> voterIds.contains(replica.getReplicaId()))
-            .toList();
-    boolean leaderless =
-        voters.stream()
-            .allMatch(voter ->
-                voter.getPhase() == Phase.ACTIVE
-                    && voter.getLeaderSilenceMs() >= minSilence.toMillis());
-    return leaderless && survey.timedOutNodes().isEmpty() && 2 * voters.size() > voterIds.size()
-        ? ReplicaStatuses.findMostAdvanced(voters).map(ReplicaStatus::getReplicaId)
-        : Optional.empty();
   }
 
   /** Returns whether the placed replicas all agree that they are the only voters, and one leads. */

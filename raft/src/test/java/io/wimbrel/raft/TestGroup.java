@@ -3,6 +3,7 @@ package io.wimbrel.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -72,6 +73,8 @@ final class TestGroup implements AutoCloseable {
   private final List<Endpoint> addresses = new ArrayList<>();
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Set<Integer> isolatedNodes = ConcurrentHashMap.newKeySet();
+  private volatile int silentNode = -1;
+  private volatile boolean preVotesDropped;
   private volatile Set<Integer> disconnectedPair = Set.of();
   private List<Integer> configuredNodes = List.of(0, 1, 2);
   private volatile Runnable rebuildAction = () -> {};
@@ -154,6 +157,16 @@ final class TestGroup implements AutoCloseable {
   /** Drops the node's Raft messages. Status and fence requests still pass. */
   void isolateNode(int index) {
     isolatedNodes.add(index);
+  }
+
+  /** As {@link #isolateNode}, but no other request to the node is answered either. */
+  void silenceNode(int index) {
+    isolateNode(index);
+    silentNode = index;
+  }
+
+  void dropPreVotes() {
+    preVotesDropped = true;
   }
 
   /** Rejects new calls of any type between the two nodes, and no longer between earlier ones. */
@@ -272,6 +285,9 @@ final class TestGroup implements AutoCloseable {
         call.close(Status.UNAVAILABLE, new Metadata());
         return new ServerCall.Listener<>() {};
       }
+      if (nodeIndex == silentNode) {
+        return new ServerCall.Listener<>() {};
+      }
       return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
         @Override
         public void onMessage(Q message) {
@@ -282,8 +298,12 @@ final class TestGroup implements AutoCloseable {
               && request.getType() == RaftMessage.Type.REQUEST_VOTE) {
             candidateNodes.add(senderIndex);
           }
-          if (message instanceof RaftMessage
-              && (isolatedNodes.contains(senderIndex) || isolatedNodes.contains(nodeIndex))) {
+          if (message instanceof RaftMessage request
+              && (isolatedNodes.contains(senderIndex)
+                  || isolatedNodes.contains(nodeIndex)
+                  || (preVotesDropped
+                      && RaftMessages.parseRequest(request) instanceof RequestVoteRequest vote
+                      && vote.getPreVote()))) {
             call.request(1);
           } else {
             super.onMessage(message);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scheduler {
   private static final long STEP_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-  private static final long LEASE_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LEASE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** How long a standby must reach more shards than the leader before the leader yields. */
   private static final long YIELD_DELAY_NANOS = Duration.ofSeconds(3).toNanos();

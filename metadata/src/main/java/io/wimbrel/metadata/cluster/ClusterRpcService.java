@@ -7,6 +7,7 @@ import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.CreateSubscriber;
 import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
@@ -41,7 +42,9 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
   private final FeatureLevelUpdater featureLevels;
   private final Runnable firstRegistrationCheck;
   private final Consumer<Subscriber> revocationRecorder;
-  private LeaseArbiter arbiter = new LeaseArbiter(System.nanoTime());
+  private final HolderProbe holderProbe = new HolderProbe();
+  private LeaseArbiter arbiter =
+      new LeaseArbiter(System.nanoTime(), System.nanoTime(), FeatureLevels.LEVEL_1);
   private long arbiterRaftTerm;
 
   public ClusterRpcService(
@@ -162,13 +165,20 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
     }
     ClusterStateMachine.Leadership leadership = stateMachine.getLeadership();
     if (leadership.term() != arbiterRaftTerm) {
+      arbiter =
+          new LeaseArbiter(
+              leadership.startNanos(),
+              log.getPredecessorEndNanos(leadership.term()),
+              stateMachine.getFeatureLevel());
       arbiterRaftTerm = leadership.term();
-      arbiter = new LeaseArbiter(leadership.startNanos());
     }
     long nowNanos = System.nanoTime();
     SchedulerLease current = stateMachine.getLease();
 
     LeaseArbiter.Decision decision = arbiter.decideRequest(current, request, nowNanos);
+    if (current.getHolderId() != 0 && arbiter.isRenewalOverdue(nowNanos)) {
+      holderProbe.startProbe(current, this::recordStoppedHolder);
+    }
     SchedulerLease next = decision.computeNextLease(current, request);
     boolean accepted = decision.isGranted();
     var response =
@@ -182,6 +192,10 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
                 ClusterCommand.newBuilder().setReplaceLease(next), SchedulerLease.class);
     return confirmed.thenApply(lease ->
         response.setLease(lease).setGranted(accepted && lease.getHolderId() == holderId).build());
+  }
+
+  private synchronized void recordStoppedHolder(long term) {
+    arbiter.recordStoppedHolder(term);
   }
 
   /** Blocks until command is committed, and recorded where a restore finds it. */

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.cluster;
 
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.LeaseRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import java.time.Duration;
@@ -8,15 +9,20 @@ import java.util.Map;
 
 /**
  * Decides lease requests on the cluster leader's monotonic clock. Renewals are not replicated, so a
- * new leader assumes that the lease was renewed at the moment it began to lead. Not thread-safe.
+ * new leader assumes that the lease was renewed when its predecessor last reached a majority. Not
+ * thread-safe.
  */
 public final class LeaseArbiter {
-  public static final Duration LEASE_DURATION = Duration.ofSeconds(4);
+  public static final Duration LEASE_DURATION = Duration.ofSeconds(3);
 
-  /** Added before a takeover, for clocks that run at different rates. */
-  private static final Duration DRIFT_MARGIN = Duration.ofMillis(400);
+  /** Includes a tenth more, for clocks that run at different rates. */
+  private static final long TAKEOVER_NANOS = LEASE_DURATION.toNanos() * 11 / 10;
 
-  private static final long TAKEOVER_NANOS = LEASE_DURATION.plus(DRIFT_MARGIN).toNanos();
+  /** Below feature level 4, the predecessor may be a build that granted leases of 4 s. */
+  private static final long LEVEL_3_TAKEOVER_NANOS = Duration.ofMillis(4400).toNanos();
+
+  /** The time in which a running holder finds a new leader, or sends its next renewal. */
+  private static final long RENEWAL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** The answer to a lease request. */
   public enum Decision {
@@ -60,11 +66,32 @@ public final class LeaseArbiter {
   private final Map<Long, Standby> standbys = new HashMap<>();
   private long renewedNanos;
 
+  /** No lease expires before this time, because the holder may rely on an inherited one. */
+  private final long inheritedExpiryNanos;
+
+  /** The term whose holder's process has ended. */
+  private long stoppedTerm = -1;
+
   /** The term whose replacement was proposed. It can no longer be renewed. */
   private long endedTerm = -1;
 
-  public LeaseArbiter(long leadershipStartNanos) {
-    renewedNanos = leadershipStartNanos;
+  /** No renewal that began after predecessorEndNanos has succeeded on an earlier leader. */
+  public LeaseArbiter(long leadershipStartNanos, long predecessorEndNanos, int featureLevel) {
+    long leaderlessNanos = Math.max(0, leadershipStartNanos - predecessorEndNanos);
+    long takeoverNanos =
+        featureLevel >= FeatureLevels.LEVEL_4 ? TAKEOVER_NANOS : LEVEL_3_TAKEOVER_NANOS;
+    renewedNanos = leadershipStartNanos - leaderlessNanos;
+    inheritedExpiryNanos =
+        leadershipStartNanos + Math.max(RENEWAL_TIMEOUT_NANOS, takeoverNanos - leaderlessNanos);
+  }
+
+  boolean isRenewalOverdue(long nowNanos) {
+    return nowNanos - renewedNanos >= RENEWAL_TIMEOUT_NANOS;
+  }
+
+  /** Lets the lease of term expire at once, because its holder's process has ended. */
+  void recordStoppedHolder(long term) {
+    stoppedTerm = term;
   }
 
   public Decision decideRequest(SchedulerLease current, LeaseRequest request, long nowNanos) {
@@ -76,8 +103,10 @@ public final class LeaseArbiter {
       standbys.put(
           candidate.getHolderId(), new Standby(candidate.getReachableShardCount(), nowNanos));
     }
-    boolean expired = nowNanos - renewedNanos >= TAKEOVER_NANOS;
     boolean ended = current.getTerm() == endedTerm;
+    boolean expired =
+        (nowNanos - renewedNanos >= TAKEOVER_NANOS && nowNanos - inheritedExpiryNanos >= 0)
+            || (current.getTerm() == stoppedTerm && !ended && isRenewalOverdue(nowNanos));
     if (holder && !ended && !request.getRelease()) {
       renewedNanos = nowNanos;
       return Decision.RENEW;

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class LeaderWatch {
   /** Longer than a long poll, and shorter than the election timeout. */
-  private static final Duration WATCH_DELAY = Duration.ofMillis(1500);
+  private static final Duration MAX_WATCH_DELAY = Duration.ofMillis(1500);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(250);
 
@@ -39,10 +39,11 @@ final class LeaderWatch {
 
   /**
    * Until attempt completes, passes leaderConsumer another node that leads, or node itself if it
-   * needs another relay than nextHop.
+   * needs another relay than nextHop. The watch starts within a third of callTimeout.
    */
   void watchAttempt(
       CompletableFuture<?> attempt,
+      Duration callTimeout,
       int groupIndex,
       Endpoint node,
       Endpoint nextHop,
@@ -50,7 +51,9 @@ final class LeaderWatch {
     var _ =
         attempt
             .copy()
-            .orTimeout(WATCH_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .orTimeout(
+                Math.min(MAX_WATCH_DELAY.toMillis(), callTimeout.toMillis() / 3),
+                TimeUnit.MILLISECONDS)
             .whenComplete((_, _) ->
                 continueWatch(attempt, new Suspect(groupIndex, node, nextHop), leaderConsumer));
   }

@@ -161,6 +161,7 @@ public final class MetadataClient {
           routes.callNode(node, nextHop, method, request, Duration.ofNanos(attemptNanos), options);
       leaderWatch.watchAttempt(
           attempt,
+          timeout,
           groupIndex,
           node,
           nextHop,

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.simulation;
 
 import io.wimbrel.metadata.cluster.LeaseArbiter;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.LeaseRequest;
 import io.wimbrel.protocol.v1.LeaseResponse;
 import io.wimbrel.protocol.v1.SchedulerLease;
@@ -19,7 +20,7 @@ final class SimulatedClusterGroup extends SimulatedProcess {
   private final SimulatedCluster cluster;
   private final Map<SimulatedProcess, Long> deliveredVersions = new HashMap<>();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
-  private LeaseArbiter arbiter = new LeaseArbiter(0);
+  private LeaseArbiter arbiter = new LeaseArbiter(0, 0, FeatureLevels.getSupportedLevel());
   private long version;
   private long broadcastNanos = -BROADCAST_INTERVAL_NANOS;
 
@@ -30,7 +31,7 @@ final class SimulatedClusterGroup extends SimulatedProcess {
 
   @Override
   void resetState() {
-    arbiter = new LeaseArbiter(getClockNanos());
+    arbiter = new LeaseArbiter(getClockNanos(), getClockNanos(), FeatureLevels.getSupportedLevel());
   }
 
   @Override
