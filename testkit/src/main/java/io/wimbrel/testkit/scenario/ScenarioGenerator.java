@@ -57,10 +57,15 @@ public final class ScenarioGenerator {
     hostCount = random.nextInt(100, 301);
   }
 
-  /** Returns the content of a scenario file. */
+  /** Returns the content of a scenario file. Every fourth seed is a wide-area emergency. */
   public static ObjectNode generateScenario(long seed, int durationS) {
     checkRange("duration_s", durationS, MIN_DURATION_S, Checks.MAX_SECONDS);
-    return new ScenarioGenerator(seed).drawScenario(seed, durationS);
+    ObjectNode scenario = new ScenarioGenerator(seed).drawScenario(seed, durationS);
+    // The uploads of a longer wide-area scenario would fill the disk.
+    if (seed % 4 == 0 && durationS <= ROUND_S) {
+      WideAreaGenerator.convertScenario(scenario, new SplittableRandom(~seed));
+    }
+    return scenario;
   }
 
   private ObjectNode drawScenario(long seed, int durationS) {
@@ -175,7 +180,7 @@ public final class ScenarioGenerator {
     addEvent(events, timeS, FaultAction.HOSTS_OFFLINE).put("count", lostHostCount);
   }
 
-  private static ObjectNode addEvent(ArrayNode events, int timeS, FaultAction action) {
+  static ObjectNode addEvent(ArrayNode events, int timeS, FaultAction action) {
     return events.addObject().put("at_s", timeS).put("action", action.toString());
   }
 

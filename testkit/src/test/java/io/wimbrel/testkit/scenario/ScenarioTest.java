@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -191,6 +192,29 @@ class ScenarioTest {
         .anyMatch(event ->
             event.action() == FaultAction.HOSTS_DROP_PIECES
                 && Objects.equals(event.fraction(), 1.0));
+  }
+
+  @Test
+  void generatesEmergenciesWithBothCodesOnUnevenLinks() {
+    var kinds = new HashSet<String>();
+    for (int seed = 0; seed < 2000; seed += 4) {
+      Scenario scenario = Scenario.parseScenario(ScenarioGenerator.generateScenario(seed, 30));
+      assertThat(scenario.pieceBytes()).isGreaterThanOrEqualTo(64 << 10);
+      assertThat(scenario.namespace().smallestChunkBytes()).isLessThan(10 * (64 << 10));
+      assertThat(scenario.hosts().classes())
+          .map(Scenario.HostClass::bandwidthMbit)
+          .hasSize(3)
+          .doesNotHaveDuplicates();
+      assertThat(scenario.traffic().uploadsPerS()).isPositive();
+      scenario.events().forEach(event -> kinds.add(event.action() + " " + event.select()));
+    }
+    assertThat(kinds)
+        .contains(
+            "hosts_offline provider",
+            "hosts_offline random",
+            "hosts_slow random",
+            "hosts_corrupt worst_chunk",
+            "process_kill leader");
   }
 
   @Test
