@@ -30,6 +30,12 @@ final class Dispatcher {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int RATE_SAMPLE_COUNT = 5;
 
+  /** An emergency ends this long after its last grant, so a stuck repair cannot stop all others. */
+  private static final long EMERGENCY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Chunks at risk that could fill this fraction of the workers' slots are an emergency. */
+  private static final double EMERGENCY_SLOT_FRACTION = 0.25;
+
   private record RateSample(long timeNanos, long repairedCount) {}
 
   private final SchedulerEnvironment environment;
@@ -45,6 +51,7 @@ final class Dispatcher {
   private Settings settings;
   private long latestHostEventSequence;
   private boolean leaseValid = true;
+  private long emergencyEndNanos;
 
   Dispatcher(
       SchedulerEnvironment environment,
@@ -70,6 +77,7 @@ final class Dispatcher {
     requiredHostEvent = new DelayedSequence(hostEventSequence, TrackedShard.MAX_STALENESS_NANOS);
     overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);
     rateSamples.add(new RateSample(nowNanos, 0));
+    emergencyEndNanos = nowNanos;
     applySettings();
   }
 
@@ -108,8 +116,7 @@ final class Dispatcher {
   }
 
   /**
-   * Adds the state from which a worker decides how to stage its repairs, and which failed or slow
-   * ones to return.
+   * Adds the state from which a worker decides how to stage its repairs, and whose leases expire.
    */
   private PollGrantsResponse addBacklogState(
       PollGrantsResponse response, PollGrantsRequest request) {
@@ -120,31 +127,27 @@ final class Dispatcher {
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
-    builder.setUrgentBacklog(hasUrgentBacklog(request.getSafeHealth()));
+    builder.setUrgentBacklog(countUrgentChunks() > 2L * workers.getWorkerCount());
     long nowNanos = environment.getTimeNanos();
     // A chunk that must wait for bandwidth gains nothing by returning, unless others would take it.
     if (heap.getQueuedCount() > 0 || budget.getAllowedGrantCount(nowNanos) > 0) {
       workers
-          .computeTransferTimeout(request.getWorkerId(), nowNanos)
-          .ifPresent(timeout -> builder.setTransferTimeoutMs(timeout.toMillis()));
+          .computeLeaseTimeout(request.getWorkerId(), nowNanos)
+          .ifPresent(timeout -> builder.setLeaseTimeoutMs(timeout.toMillis()));
     }
     return builder.build();
   }
 
-  /** The heap can be empty between two refills, so the shards' reports count too. */
-  private boolean hasUrgentBacklog(int safeHealth) {
-    long chunkCount = heap.countChunksBelow(safeHealth);
-    for (TrackedShard shard : shards) {
-      chunkCount +=
-          shard.getReport().getSchedulableMinimum() < safeHealth ? shard.getRefillWeight() : 0;
-    }
-    return chunkCount > 2L * workers.getWorkerCount();
+  private long countUrgentChunks() {
+    return shards.stream().mapToLong(TrackedShard::getUrgentChunkCount).sum();
   }
 
   void runStep(long leaseDeadlineNanos) {
     long nowNanos = environment.getTimeNanos();
     leaseValid = leaseDeadlineNanos - nowNanos > 0;
     workers.handleTimeouts(nowNanos);
+    int workerCount = workers.countPollingWorkers(nowNanos);
+    shards.forEach(shard -> shard.setWorkerCount(workerCount));
     if (leaseValid && !settings.getRepairPaused()) {
       grantChunks(nowNanos, leaseDeadlineNanos);
       poller.sendRefills(nowNanos);
@@ -164,8 +167,23 @@ final class Dispatcher {
     }
   }
 
+  /**
+   * In an emergency no safe chunk starts, because it would take link time from the last ones at
+   * risk.
+   */
   private void grantChunks(long nowNanos, long leaseDeadlineNanos) {
     int dispatchLimit = computeDispatchLimit(nowNanos);
+    int maxUrgentHealth = environment.config().minUploadPieces() - 1;
+    long urgentCount = countUrgentChunks();
+    if (heap.hasChunkAtOrBelow(maxUrgentHealth)
+        && urgentCount > EMERGENCY_SLOT_FRACTION * workers.countSlots()) {
+      emergencyEndNanos = nowNanos + EMERGENCY_TIMEOUT_NANOS;
+    } else if (urgentCount == 0) {
+      emergencyEndNanos = nowNanos;
+    }
+    if (emergencyEndNanos - nowNanos > 0) {
+      dispatchLimit = Math.min(dispatchLimit, maxUrgentHealth);
+    }
     boolean granted = true;
     // The clock is read before each batch, because the process can be paused at any point.
     while (granted && leaseDeadlineNanos - environment.getTimeNanos() > 0) {

@@ -59,7 +59,9 @@ final class TrackedShard {
   private int failureCount;
   private int refillSize = MIN_REFILL_SIZE;
   private long worstChunkCount;
+  private long urgentChunkCount;
   private boolean excluded;
+  private int workerCount;
 
   TrackedShard(int shardId, int inheritedMinimum, long nowNanos) {
     this.shardId = shardId;
@@ -94,6 +96,11 @@ final class TrackedShard {
     return Math.max(1, worstChunkCount);
   }
 
+  /** Returns the number of chunks at risk, queued and started ones included. */
+  long getUrgentChunkCount() {
+    return excluded || isSilent() ? 0 : urgentChunkCount;
+  }
+
   boolean isSilent() {
     return failureCount >= SILENT_FAILURE_COUNT;
   }
@@ -109,6 +116,10 @@ final class TrackedShard {
 
   void setExcluded(boolean excluded) {
     this.excluded = excluded;
+  }
+
+  void setWorkerCount(int workerCount) {
+    this.workerCount = workerCount;
   }
 
   boolean isPollPending() {
@@ -186,6 +197,7 @@ final class TrackedShard {
             .setShardId(shardId)
             .setSequence(++sequence)
             .setAcceptedSequence(acceptedSequence)
+            .setWorkerCount(workerCount)
             .setSession(session);
     for (int i = 0; i < releasedMarkIds.size(); i++) {
       request.addReleasedMarkIds(releasedMarkIds.getLong(i));
@@ -211,9 +223,15 @@ final class TrackedShard {
             || response.getReport().getHostEventSequence() != report.getHostEventSequence();
     report = response.getReport();
     worstChunkCount = response.getWorstChunkCount();
+    urgentChunkCount = response.getUrgentChunkCount();
     updateGatingMinimum(report.getSchedulableMinimum(), gatesAtOnce ? 0 : sentMinimum);
     int receivedCount = response.getRefill().getMarkIdsCount();
-    if (receivedCount < request.getRefillCount()) {
+    if (receivedCount == 0
+        && request.getRefillCount() > 0
+        && report.getSchedulableMinimum() <= request.getRefillMaxHealth()) {
+      // The shard's read gate withholds its chunks, so the next refill waits for a heartbeat.
+      refillSize = 0;
+    } else if (refillSize == 0 || receivedCount < request.getRefillCount()) {
       refillSize = Math.max(MIN_REFILL_SIZE, receivedCount);
     } else {
       refillSize = Math.clamp(2L * receivedCount, refillSize, UploadHeap.CAPACITY);

@@ -1,11 +1,9 @@
 package io.wimbrel.scheduler;
 
-import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
-import io.wimbrel.protocol.v1.ReturnedRecord;
 import io.wimbrel.protocol.v1.SchedulerStatus;
 import io.wimbrel.protocol.v1.WorkerStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -45,11 +43,14 @@ final class WorkerPool {
   /** The longest that a worker is passed over while a chunk on which it failed awaits another. */
   private static final long REASSIGNMENT_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private record StartedChunk(
-      SelectedChunk chunk, long chargedBytes, long grantedNanos, int timeoutCount) {}
+  private record StartedChunk(SelectedChunk chunk, long chargedBytes, long grantedNanos) {}
 
   /** A chunk that a worker returned, so that another one makes the next attempt. */
-  private record Reassignment(SelectedChunk chunk, int health, long timeNanos) {}
+  private record Reassignment(SelectedChunk chunk, long timeNanos) {
+    boolean matchesChunk(SelectedChunk other) {
+      return chunk.shardId() == other.shardId() && chunk.chunkIndex() == other.chunkIndex();
+    }
+  }
 
   private static final class PolledWorker {
     final Long2ObjectLinkedOpenHashMap<StartedChunk> startedChunks =
@@ -61,6 +62,7 @@ final class WorkerPool {
     /** The time of its last grant of chunks at risk, or null. */
     @Nullable Long urgentGrantNanos;
 
+    /** Null once that chunk is granted again, or REASSIGNMENT_TIMEOUT_NANOS has passed. */
     @Nullable Reassignment lastReassignment;
 
     /** Orders the workers by their last reassignment; 0 without one. */
@@ -68,12 +70,6 @@ final class WorkerPool {
 
     /** The grants in the response to request. */
     List<SelectedChunk> unconfirmedGrants = List.of();
-
-    /** The records that go to other workers if this one expires. */
-    List<ReturnedRecord> runningRecords = List.of();
-
-    /** Its last running_records were empty. Older builds send none. */
-    boolean reportedIdle;
   }
 
   private final Map<Long, PolledWorker> workers = new LinkedHashMap<>();
@@ -82,7 +78,6 @@ final class WorkerPool {
   private final LinkedHashMap<PolledWorker, Consumer<PollGrantsResponse>> responders =
       new LinkedHashMap<>();
 
-  private final ReturnedRecords returnedRecords = new ReturnedRecords();
   private final TermTrace trace;
   private final List<TrackedShard> shards;
   private final BandwidthBudget budget;
@@ -118,21 +113,19 @@ final class WorkerPool {
     }
 
     sendResponse(worker, emptyResponse);
-    if (!worker.startedChunks.isEmpty() || !worker.runningRecords.isEmpty()) {
-      // A grant that awaits another worker's claim says nothing about this worker's speed.
-      worker.speed.addBusyTime(worker.reportedIdle ? 0 : nowNanos - worker.polledNanos, nowNanos);
+    // A grant in its backoff says nothing about this worker's speed. Older builds send no count.
+    if (request.hasRunningCount()
+        ? request.getRunningCount() + worker.request.getRunningCount() > 0
+            || hasCommittedResult(request)
+        : !worker.startedChunks.isEmpty()) {
+      worker.speed.addBusyTime(nowNanos - worker.polledNanos, nowNanos);
     }
-    request.getResultsList().forEach(result -> acceptReturnedRecord(worker, result, nowNanos));
     endGrants(worker, request.getResultsList(), nowNanos);
     if (request.getAcceptedSequence() != worker.request.getSequence()) {
       revokeGrants(
           worker, worker.unconfirmedGrants.stream(), GrantOutcome.GRANT_OUTCOME_LOST, nowNanos);
     }
     worker.unconfirmedGrants = List.of();
-    if (request.hasRunningRecords()) {
-      worker.runningRecords = request.getRunningRecords().getRecordsList();
-      worker.reportedIdle = worker.runningRecords.isEmpty();
-    }
     worker.request = request.toBuilder().clearResults().build();
     worker.polledNanos = nowNanos;
     if (request.getFreeSlots() > 0) {
@@ -142,18 +135,13 @@ final class WorkerPool {
     }
   }
 
-  /** Also accepts the records of other terms' grants, and of expired ones. */
-  private void acceptReturnedRecord(PolledWorker worker, GrantResult result, long nowNanos) {
-    if (!result.hasReturnedRecord()) {
-      return;
-    }
-    returnedRecords.addRecord(result.getReturnedRecord());
-    StartedChunk started =
-        result.getTerm() == trace.getTerm() ? worker.startedChunks.get(result.getGrantId()) : null;
-    if (started != null && result.getReturnedRecord().getReassign()) {
-      worker.lastReassignment = new Reassignment(started.chunk(), result.getHealth(), nowNanos);
-      worker.reassignmentNumber = ++reassignmentCount;
-    }
+  private static boolean hasCommittedResult(PollGrantsRequest request) {
+    return request.getResultsList().stream().anyMatch(WorkerPool::isCommitted);
+  }
+
+  private static boolean isCommitted(GrantResult result) {
+    return result.getOutcome() == GrantOutcome.GRANT_OUTCOME_REPAIRED
+        || result.getOutcome() == GrantOutcome.GRANT_OUTCOME_PARTIAL;
   }
 
   /** Grants one batch with health at most maxHealth. Returns false when it cannot. */
@@ -177,20 +165,20 @@ final class WorkerPool {
     trace.recordGranted(worker.request.getWorkerName(), chunks);
     PollGrantsResponse.Builder response = emptyResponse.toBuilder();
     for (SelectedChunk chunk : chunks) {
-      Grant.Builder grant =
-          response
-              .addGrantsBuilder()
-              .setGrantId(chunk.arrivalNumber())
-              .setShardId(chunk.shardId())
-              .setChunkIndex(chunk.chunkIndex())
-              .setHealth(chunk.health());
-      ReturnedRecord returned = returnedRecords.removeRecord(chunk);
-      if (returned != null) {
-        grant.setRecord(returned.getRecord()).setTimeoutCount(returned.getTimeoutCount());
-      }
+      response
+          .addGrantsBuilder()
+          .setGrantId(chunk.arrivalNumber())
+          .setShardId(chunk.shardId())
+          .setChunkIndex(chunk.chunkIndex())
+          .setHealth(chunk.health());
       worker.startedChunks.put(
-          chunk.arrivalNumber(),
-          new StartedChunk(chunk, budget.chargeGrant(), nowNanos, grant.getTimeoutCount()));
+          chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant(), nowNanos));
+    }
+    for (PolledWorker other : workers.values()) {
+      Reassignment last = other.lastReassignment;
+      if (last != null && chunks.stream().anyMatch(last::matchesChunk)) {
+        other.lastReassignment = null;
+      }
     }
     worker.unconfirmedGrants = chunks;
     startedCount += chunks.size();
@@ -205,7 +193,7 @@ final class WorkerPool {
    * because the waiting ones failed on it or are slow.
    */
   private @Nullable PolledWorker chooseWorker(int health, long nowNanos) {
-    Predicate<PolledWorker> passedOver = worker -> isPassedOver(worker, health, nowNanos);
+    Predicate<PolledWorker> passedOver = worker -> isPassedOver(worker, health);
     Optional<Long> fastestNanos = estimateFastestRepairNanos(passedOver.negate(), nowNanos);
     return responders.keySet().stream()
         .filter(worker ->
@@ -217,12 +205,10 @@ final class WorkerPool {
         .orElse(null);
   }
 
-  /**
-   * Returns the transfer_timeout_ms for workerId, or nothing if no other worker could take over.
-   */
-  Optional<Duration> computeTransferTimeout(long workerId, long nowNanos) {
+  /** Returns the lease_timeout_ms for workerId, or nothing if no other worker could take over. */
+  Optional<Duration> computeLeaseTimeout(long workerId, long nowNanos) {
     return estimateFastestRepairNanos(worker -> worker.request.getWorkerId() != workerId, nowNanos)
-        .map(WorkerSpeed::computeTransferTimeout);
+        .map(WorkerSpeed::computeLeaseTimeout);
   }
 
   /** Returns the least repair duration among the workers that match filter and are not failing. */
@@ -234,12 +220,9 @@ final class WorkerPool {
   }
 
   /** Returns whether the next chunk, which has this health, may be the one that worker returned. */
-  private boolean isPassedOver(PolledWorker worker, int health, long nowNanos) {
+  private static boolean isPassedOver(PolledWorker worker, int health) {
     Reassignment last = worker.lastReassignment;
-    return last != null
-        && nowNanos - last.timeNanos() < REASSIGNMENT_TIMEOUT_NANOS
-        && health >= last.health()
-        && returnedRecords.containsRecord(last.chunk());
+    return last != null && health >= last.chunk().health();
   }
 
   /**
@@ -286,8 +269,11 @@ final class WorkerPool {
           >= Math.min(MAX_WAIT_MS, worker.request.getMaxWaitMs())) {
         sendResponse(worker, emptyResponse);
       }
+      if (worker.lastReassignment != null
+          && nowNanos - worker.lastReassignment.timeNanos() >= REASSIGNMENT_TIMEOUT_NANOS) {
+        worker.lastReassignment = null;
+      }
       if (elapsedNanos >= WORKER_TIMEOUT_NANOS) {
-        worker.runningRecords.forEach(returnedRecords::addRecord);
         revokeGrants(
             worker, streamStartedChunks(worker), GrantOutcome.GRANT_OUTCOME_EXPIRED, nowNanos);
         iterator.remove();
@@ -305,6 +291,21 @@ final class WorkerPool {
 
   int getWorkerCount() {
     return workers.size();
+  }
+
+  /** Omits workers that have probably crashed, and have not expired yet. */
+  int countPollingWorkers(long nowNanos) {
+    return (int)
+        workers.values().stream()
+            .filter(worker ->
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - worker.polledNanos) < MAX_WAIT_MS)
+            .count();
+  }
+
+  long countSlots() {
+    return workers.values().stream()
+        .mapToLong(worker -> worker.request.getConcurrencyLimit())
+        .sum();
   }
 
   long getRepairedCount() {
@@ -364,12 +365,15 @@ final class WorkerPool {
           started.chunk(), result.hasHealth() ? result.getHealth() : shard.getOverallMinimum());
       budget.settleGrant(started.chargedBytes(), result.getTransferredBytes());
       startedCount--;
-      if (result.getOutcome() == GrantOutcome.GRANT_OUTCOME_REPAIRED
-          || result.getOutcome() == GrantOutcome.GRANT_OUTCOME_PARTIAL) {
+      if (isCommitted(result)) {
         repairedCount++;
         worker.speed.recordRepair(nowNanos - started.grantedNanos());
-      } else if (result.getReturnedRecord().getTimeoutCount() > started.timeoutCount()) {
+      } else if (result.getOutcome() == GrantOutcome.GRANT_OUTCOME_EXPIRED) {
         worker.speed.recordTimeout(nowNanos - started.grantedNanos(), nowNanos);
+      }
+      if (result.getReassign()) {
+        worker.lastReassignment = new Reassignment(started.chunk(), nowNanos);
+        worker.reassignmentNumber = ++reassignmentCount;
       }
       endedResults.add(result);
     }

@@ -5,8 +5,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long one worker's repairs take. A worker is slow only in comparison with another, so no
- * transfer is cancelled while all of them are equally slow.
+ * How long one worker's repairs take. A worker is slow only in comparison with another, so no lease
+ * expires while all of them are equally slow.
  */
 final class WorkerSpeed {
   private static final int TIMEOUT_FACTOR = 3;
@@ -24,8 +24,8 @@ final class WorkerSpeed {
   private long lastBusyNanos;
   private @Nullable Long lastTimeoutNanos;
 
-  /** Returns the transfer timeout of a worker if another needs fastestNanos per repair. */
-  static Duration computeTransferTimeout(long fastestNanos) {
+  /** Returns the lease timeout of a worker if another needs fastestNanos per repair. */
+  static Duration computeLeaseTimeout(long fastestNanos) {
     return Duration.ofNanos(TIMEOUT_FACTOR * fastestNanos);
   }
 
@@ -45,7 +45,7 @@ final class WorkerSpeed {
     busySinceRepairNanos = 0;
   }
 
-  /** Records a grant whose transfer was cancelled after durationNanos. */
+  /** Records a grant whose lease expired after durationNanos. */
   void recordTimeout(long durationNanos, long nowNanos) {
     meanRepairNanos = Math.max(meanRepairNanos, (double) durationNanos);
     lastTimeoutNanos = nowNanos;

@@ -328,7 +328,7 @@ class SchedulerTest {
   }
 
   @Test
-  void transferTimeoutIsAbsentWhileTheBandwidthLimitWouldDelayTheNextGrant() {
+  void leaseTimeoutIsAbsentWhileTheBandwidthLimitWouldDelayTheNextGrant() {
     fixture.scheduler.updateCluster(0, Settings.newBuilder().setRepairLimitBytesPerS(1000).build());
     first.addChunks(1, 15);
     fixture.advanceTime(1000);
@@ -340,7 +340,7 @@ class SchedulerTest {
     fixture.scheduler.pollGrants(request.setSequence(2).build(), responses::add);
 
     assertThat(responses)
-        .extracting(PollGrantsResponse::hasTransferTimeoutMs)
+        .extracting(PollGrantsResponse::hasLeaseTimeoutMs)
         .containsExactly(false, true);
   }
 

@@ -10,8 +10,8 @@ public interface ChunkRepairer {
    * Runs one repair attempt in bounded time. Host failures are outcomes, not exceptions. Cancelling
    * the future withdraws the host requests.
    *
-   * @param stageListener receives, at most once, confirmed pieces to commit before the attempt
-   *     ends; the result repeats them. It must not block.
+   * @param stageListener receives all pieces confirmed so far while others are pending, once the
+   *     chunk is safe or they have waited for seconds. The result repeats them. It must not block.
    */
   CompletableFuture<RepairResult> repairChunk(
       RepairRequest request, Consumer<RepairCommit> stageListener);
@@ -20,12 +20,18 @@ public interface ChunkRepairer {
    * Returns the most memory that the download or the upload of a repair holds. Sources and rebuilt
    * pieces coexist only during coding, which handles one chunk per processor.
    */
-  long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount);
+  default long estimateRepairMemoryBytes(RepairRequest request) {
+    return estimateMaxRepairMemoryBytes();
+  }
+
+  /** Returns the greatest {@link #estimateRepairMemoryBytes} of any request. */
+  long estimateMaxRepairMemoryBytes();
 
   /**
-   * Returns how long recent sources took to send a piece on an idle link, by their reports, or 0.
+   * Returns the sum of the times that the sources of one recent repair needed on idle links, by
+   * their reports, or 0 if that is unknown.
    */
-  default long getPieceTransferNanos() {
+  default long estimateDownloadNanos() {
     return 0;
   }
 }

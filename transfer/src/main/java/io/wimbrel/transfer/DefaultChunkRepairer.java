@@ -1,5 +1,7 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.protocol.chunk.RepairTargets;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.piece.TransferContext;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +26,28 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   }
 
   @Override
-  public long getPieceTransferNanos() {
-    return context.hosts().getReportedReadNanos();
+  public long estimateDownloadNanos() {
+    return context.scheme().dataPieces() * context.hosts().getReportedReadNanos();
   }
 
   @Override
-  public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+  public long estimateRepairMemoryBytes(RepairRequest request) {
+    long targetMask =
+        RepairTargets.selectIndexes(
+            request.admission(),
+            RepairAttempt.chooseTargetHealth(context.config(), request),
+            request.liveMask(),
+            request.record().getUnreadableMask());
+    return estimateMemoryBytes(request.record().getLength(), Long.bitCount(targetMask));
+  }
+
+  @Override
+  public long estimateMaxRepairMemoryBytes() {
+    ClusterConfig config = context.config();
+    return estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
+  }
+
+  private long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
     return context.estimateMemoryBytes(
         chunkLength,
         Math.max(context.scheme().dataPieces(), rebuiltPieceCount) + SPARE_PIECE_COUNT);

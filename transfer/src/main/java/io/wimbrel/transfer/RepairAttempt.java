@@ -9,6 +9,7 @@ import io.wimbrel.codec.RepairGoal;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
@@ -36,6 +37,11 @@ import org.slf4j.LoggerFactory;
 final class RepairAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairAttempt.class);
 
+  /** The margin above safety is this fraction of the pieces that a safe chunk may lack. */
+  private static final int MARGIN_DIVISOR = 5;
+
+  private static final long SLOW_READ_NANOS = 5_000_000_000L;
+
   private final TransferContext context;
   private final RepairRequest request;
   private final Consumer<RepairCommit> stageListener;
@@ -43,7 +49,7 @@ final class RepairAttempt {
   private final StoredChunk chunk;
   private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
-  private Staging staging = Staging.COMPLETE;
+  private int reportedPieceCount;
   private List<Integer> spareIndexes = List.of();
   private long targetMask;
   private long liveMask;
@@ -72,11 +78,16 @@ final class RepairAttempt {
             request.record(),
             context.createCodec(request.record()),
             liveMask);
-    commit =
-        RepairCommit.newBuilder()
-            .setChunkIndex(request.chunkIndex())
-            .setChunkId(request.record().getChunkId())
-            .setEpoch(request.epoch());
+    commit = request.createCommit();
+  }
+
+  /** Returns the health at which the repair ends: the requested one with a margin. */
+  static int chooseTargetHealth(ClusterConfig config, RepairRequest request) {
+    int health =
+        request.targetHealth()
+            + Math.ceilDiv(config.totalPieces() - request.targetHealth(), MARGIN_DIVISOR);
+    // No repair would complete a chunk that is above the threshold.
+    return health <= config.repairThreshold() ? health : config.totalPieces();
   }
 
   CompletableFuture<RepairResult> startRepair() {
@@ -104,8 +115,7 @@ final class RepairAttempt {
       return new RepairGoal(ordinaryMask);
     }
     int health = Long.bitCount(liveMask & ~badMask & ~getOfflineMask());
-    return new RepairGoal(
-        ordinaryMask, spareIndexes, Math.max(1, context.config().minUploadPieces() - health));
+    return new RepairGoal(ordinaryMask, spareIndexes, Math.max(1, request.safeHealth() - health));
   }
 
   /**
@@ -117,7 +127,7 @@ final class RepairAttempt {
     List<Integer> indexes = request.admission().getSpareIndexesList();
     int health = Long.bitCount(liveMask & ~getOfflineMask());
     if (indexes.isEmpty()
-        || health >= context.config().minUploadPieces()
+        || health >= request.safeHealth()
         || !createPlacement(1L << indexes.getFirst()).hasEligibleHost(context.getTimeNanos())) {
       return List.of();
     }
@@ -131,8 +141,8 @@ final class RepairAttempt {
 
   private Priority computePriority() {
     int health = Long.bitCount(liveMask & ~getOfflineMask());
-    // Within their class, chunks at risk still come first, because their health is lower.
-    return request.stalled().getAsBoolean()
+    // On such links, the share of routine repair would commit nothing for a minute.
+    return context.hosts().getReportedReadNanos() >= SLOW_READ_NANOS
         ? new Priority(TrafficClass.URGENT_REPAIR, health)
         : Priority.ofRepair(health, context.config().minUploadPieces());
   }
@@ -147,7 +157,7 @@ final class RepairAttempt {
     if (downloadPlan == null) {
       return finishRepair(Outcome.TOO_FEW_SOURCES);
     }
-    staging = request.staging().get();
+
     if (Long.bitCount(downloadPlan.sourceMask()) == context.scheme().dataPieces()) {
       // Whole pieces determine any targets, so the latest evidence chooses them.
       downloadPlan =
@@ -193,29 +203,20 @@ final class RepairAttempt {
         .thenCompose(this::finishUpload);
   }
 
-  /** Chooses the pieces that may be committed before the upload ends. */
+  /** Sends the pieces that make the chunk safe first, and reports them before the upload ends. */
   private PieceUpload addFirstStage(PieceUpload upload) {
     int missingCount = context.config().minUploadPieces() - Long.bitCount(liveMask);
-    boolean grantedAsSafe = Long.bitCount(request.liveMask()) >= context.config().minUploadPieces();
-    boolean planned = missingCount > 0 && (staging == Staging.EARLY_COMMIT || grantedAsSafe);
-    int pieceCount;
-    if (missingCount > 0) {
-      pieceCount = planned || staging == Staging.COMPLETE ? missingCount : Integer.MAX_VALUE;
-    } else {
-      pieceCount = request.stalled().getAsBoolean() ? 1 : Integer.MAX_VALUE;
-    }
     return upload.reportStage(
-        pieceCount,
-        planned,
-        storedPieces -> tryCommitStage(storedPieces, planned && storedPieces.size() >= pieceCount));
+        Math.max(1, missingCount), missingCount > 0, this::reportConfirmedPieces);
   }
 
-  private boolean tryCommitStage(List<StoredPiece> storedPieces, boolean planned) {
-    boolean permitted = planned || request.partialCommitPermit().getAsBoolean();
-    if (permitted) {
+  /** Returns false, so that the upload also offers the pieces that it confirms later. */
+  private boolean reportConfirmedPieces(List<StoredPiece> storedPieces) {
+    if (storedPieces.size() > reportedPieceCount) {
+      reportedPieceCount = storedPieces.size();
       stageListener.accept(addReplacements(commit.clone(), storedPieces).build());
     }
-    return permitted;
+    return false;
   }
 
   /** Updates the masks as the shard will when it applies the reports. */
@@ -260,7 +261,7 @@ final class RepairAttempt {
   private long selectTargets(long livePieces, long unreadablePieces) {
     return RepairTargets.selectIndexes(
         request.admission(),
-        staging.getTargetHealth(context.config()),
+        chooseTargetHealth(context.config(), request),
         livePieces,
         unreadablePieces);
   }

@@ -2,40 +2,23 @@ package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import io.wimbrel.protocol.v1.RepairCommit;
 
 /**
  * A chunk to repair.
  *
  * @param admission the shard's answer, with the record and its masks
- * @param staging asked once the sources are downloaded, on any thread
- * @param partialCommitPermit asked before confirmed pieces are committed only because others are
- *     slow
- * @param stalled asked on any thread; while it is true, transfers get the share of chunks at risk
- * @param retry an earlier attempt failed, so this one also waits for hosts that are marked offline
+ * @param safeHealth the health from which the chunk is no longer at risk
+ * @param targetHealth the least health at which the repair may end. Below total_pieces, a later
+ *     repair completes the chunk.
  */
 public record RepairRequest(
     int shardId,
     int chunkIndex,
     BegunRepair admission,
     long epoch,
-    Supplier<Staging> staging,
-    BooleanSupplier partialCommitPermit,
-    BooleanSupplier stalled,
-    boolean retry) {
-  /** Creates a request that never counts as stalled. */
-  public RepairRequest(
-      int shardId,
-      int chunkIndex,
-      BegunRepair admission,
-      long epoch,
-      Supplier<Staging> staging,
-      BooleanSupplier partialCommitPermit,
-      boolean retry) {
-    this(shardId, chunkIndex, admission, epoch, staging, partialCommitPermit, () -> false, retry);
-  }
-
+    int safeHealth,
+    int targetHealth) {
   public ChunkRecord record() {
     return admission.getRecord();
   }
@@ -48,5 +31,18 @@ public record RepairRequest(
   /** Bit i is set when piece i must leave its host. */
   public long drainingMask() {
     return admission.getDrainingMask();
+  }
+
+  /** An earlier attempt failed, so this one also waits for hosts that are marked offline. */
+  public boolean retry() {
+    return admission.getFailureCount() > 0;
+  }
+
+  /** Returns a commit for this chunk, without replacements or reports. */
+  public RepairCommit.Builder createCommit() {
+    return RepairCommit.newBuilder()
+        .setChunkIndex(chunkIndex)
+        .setChunkId(record().getChunkId())
+        .setEpoch(epoch);
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -107,13 +106,13 @@ class ChunkRepairerTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void everyStagingMakesAChunkSafeOnHostsThatDeferRoutineRepair(Staging staging) {
+  @ValueSource(ints = {20, 30})
+  void everyTargetHealthMakesAChunkSafeOnHostsThatDeferRoutineRepair(int targetHealth) {
     fixture.takeOffline(record, 0, 18);
     fixture.changeStatus(spareHosts, status -> status.setDefersRoutineRepair(true));
 
     RepairResult result =
-        fixture.startRepair(record, staging, false, IntStream.range(30, 40).toArray()).join();
+        fixture.startRepair(record, targetHealth, false, IntStream.range(30, 40).toArray()).join();
 
     assertThat(result.commit().getReplacementsList()).hasSize(8);
   }
@@ -261,15 +260,14 @@ class ChunkRepairerTest {
     fixture.hosts.delaysMs.put(record.getHostIds(0), 1500);
     fixture.injectFault(record, 20, 21, Fault.UNREACHABLE);
 
-    assertThat(fixture.startRepair(record, Staging.COMPLETE, true).join().outcome())
-        .isEqualTo(Outcome.COMPLETE);
+    assertThat(fixture.startRepair(record, 30, true).join().outcome()).isEqualTo(Outcome.COMPLETE);
   }
 
   @Test
   void safeOnlyRepairEndsBetweenSafetyAndTheThreshold() {
     fixture.takeOffline(record, 0, 15);
 
-    RepairResult result = fixture.startRepair(record, Staging.SAFE_ONLY, false).join();
+    RepairResult result = fixture.startRepair(record, 20, false).join();
 
     assertThat(15 + result.commit().getReplacementsCount())
         .isGreaterThan(TransferFixture.CONFIG.minUploadPieces())
@@ -283,10 +281,13 @@ class ChunkRepairerTest {
     ChunkRecord chunk = fixture.writeChunk(createPlaintext(200_000));
     fixture.takeOffline(chunk, 0, 13);
 
-    RepairResult result = fixture.startRepair(chunk, Staging.EARLY_COMMIT, false).join();
+    RepairResult result = fixture.startRepair(chunk, 30, false).join();
 
     assertThat(result.commit().getReplacementsList()).hasSize(13);
-    assertThat(fixture.stages).hasSize(1);
+    assertThat(fixture.stages)
+        .map(stage -> stage.getReplacementsCount())
+        .isSorted()
+        .doesNotHaveDuplicates();
     assertThat(fixture.stages.getFirst().getReplacementsList())
         .hasSize(3)
         .isSubsetOf(result.commit().getReplacementsList());

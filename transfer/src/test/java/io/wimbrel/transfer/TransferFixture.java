@@ -111,11 +111,11 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
   }
 
   CompletableFuture<RepairResult> startRepair(ChunkRecord record) {
-    return startRepair(record, Staging.COMPLETE, false);
+    return startRepair(record, CONFIG.totalPieces(), false);
   }
 
   CompletableFuture<RepairResult> startRepair(
-      ChunkRecord record, Staging staging, boolean retry, int... preferredIndexes) {
+      ChunkRecord record, int targetHealth, boolean retry, int... preferredIndexes) {
     long liveMask = 0;
     long drainingMask = 0;
     for (int index = 0; index < record.getHostIdsCount(); index++) {
@@ -131,6 +131,7 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
             .setRecord(record)
             .setLiveMask(liveMask & ~record.getUnreadableMask())
             .setDrainingMask(drainingMask)
+            .setFailureCount(retry ? 1 : 0)
             .addAllPreferredIndexes(Ints.asList(preferredIndexes))
             .addAllSpareIndexes(
                 Ints.asList(PieceMasks.toIndexes(SpareIndexes.getMask(record) & ~liveMask)))
@@ -138,7 +139,7 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
     return transfers
         .getRepairer()
         .repairChunk(
-            new RepairRequest(SHARD_ID, 0, admission, 1, () -> staging, () -> true, retry),
+            new RepairRequest(SHARD_ID, 0, admission, 1, CONFIG.minUploadPieces(), targetHealth),
             stages::add);
   }
 

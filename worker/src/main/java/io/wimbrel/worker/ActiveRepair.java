@@ -1,118 +1,87 @@
 package io.wimbrel.worker;
 
-import io.wimbrel.protocol.v1.BegunRepair;
+import static java.util.Objects.requireNonNull;
+
 import io.wimbrel.protocol.v1.Grant;
+import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.ReturnedRecord;
-import io.wimbrel.transfer.RepairResult;
-import io.wimbrel.transfer.Staging;
-import java.time.Duration;
+import io.wimbrel.transfer.RepairRequest;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** A grant from its receipt to its outcome: begin, then attempts of a transfer and a commit. */
+/** One grant, from its receipt to the state FINISHED. Confined to the worker's thread. */
 final class ActiveRepair {
-  /** Failure detection marks a silent host offline within this time. */
-  private static final long DETECTION_NANOS = Duration.ofSeconds(8).toNanos();
-
-  private static final long MIN_TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
-  final long term;
-  final Grant grant;
-  final long grantedNanos;
+  long term;
+  Grant grant;
 
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
 
-  /** Null until the first download has ended. Set by the {@link StagingPolicy}. */
-  volatile @Nullable Staging staging;
+  /** When the poll that received the grant was sent. */
+  final long requestedNanos;
 
-  /** When the last request to begin was sent. */
-  volatile long begunNanos;
-
-  /** When the current download or upload began. */
-  volatile long phaseStartNanos;
-
-  /** The running transfer. Null after its early commit, when a restart would cost more reads. */
-  @Nullable Future<?> cancellableTransfer;
-
-  /** {@link #applyTransferTimeout} has cancelled the transfer. */
-  boolean timedOut;
-
-  /** It occupies a concurrency slot. A repair that retries or awaits a claim holds only memory. */
-  boolean running;
-
-  /** See {@link StagingPolicy#isStalled}, which guards it. */
-  boolean stalled;
-
-  /** The write epoch of the current attempt. */
-  long epoch;
-
+  GrantResult.Builder result;
   long reservedBytes;
-  long transferredBytes;
-  int failedAttemptCount;
 
-  /** How often the shard has answered that another repair may claim the chunk. */
-  int claimedAnswerCount;
+  /** When the transfer began. */
+  long begunNanos;
 
-  /** A transfer has sent some of its pieces to the shard before it ended. */
-  boolean committedEarly;
+  /** When the transfer began or last sent a commit. The lease expires a timeout later. */
+  long progressNanos;
 
-  /** A commit has added this repair to the {@link ReadBudget}. */
-  boolean readsEarned;
+  /** How many leases of this chunk had expired when this one began. */
+  int expiryCount;
 
-  /** The {@link ReadBudget} holds a read for the commit that follows an early one. */
-  boolean finalReadCharged;
+  long backoffEndNanos;
 
-  /** The early commit, once the shard has applied all its replacements. */
-  RepairCommit appliedCommit = RepairCommit.getDefaultInstance();
+  /** False if the shard's build has no lease table, and reads the record for every commit. */
+  boolean leased;
 
-  /** The shard's answer that admitted the current attempt. */
-  BegunRepair admission = BegunRepair.getDefaultInstance();
+  /** Confirmed pieces that the running transfer has reported, and no commit has carried. */
+  @Nullable RepairCommit unsentCommit;
 
-  /** The last transfer's result; null if it ended with an exception. */
-  @Nullable RepairResult transferResult;
+  /** The pieces of the last commit that was sent during the transfer. */
+  int sentPieceCount;
 
-  ActiveRepair(long term, Grant grant, boolean urgent, long grantedNanos) {
+  /** The shard has recorded a piece of this grant. */
+  boolean committed;
+
+  @Nullable RepairRequest request;
+  @Nullable Future<?> transfer;
+
+  private RepairState state = RepairState.BEGINNING;
+
+  ActiveRepair(long term, Grant grant, boolean urgent, long requestedNanos) {
     this.term = term;
     this.grant = grant;
     this.urgent = urgent;
-    this.grantedNanos = grantedNanos;
-    begunNanos = grantedNanos;
+    this.requestedNanos = requestedNanos;
+    result = GrantResult.newBuilder().setTerm(term).setGrantId(grant.getGrantId());
   }
 
-  /** Returns the latest record for the scheduler. The admission or the grant must have one. */
-  ReturnedRecord createReturnedRecord() {
-    return ReturnedRecord.newBuilder()
-        .setShardId(grant.getShardId())
-        .setChunkIndex(grant.getChunkIndex())
-        .setRecord(admission.hasRecord() ? admission.getRecord() : grant.getRecord())
-        .setTimeoutCount(grant.getTimeoutCount() + (timedOut ? 1 : 0))
-        .build();
+  /** Continues this repair's transfer under the grant of successor. */
+  void takeGrant(ActiveRepair successor) {
+    term = successor.term;
+    grant = successor.grant;
+    result = successor.result;
+    committed = false;
   }
 
-  /**
-   * Cancels a download or upload that has taken timeoutNanos. The minimum timeout doubles with each
-   * cancellation, so a chunk that is slow on every worker is still repaired.
-   */
-  void applyTransferTimeout(long timeoutNanos, long nowNanos) {
-    double minNanos = Math.scalb((double) MIN_TRANSFER_TIMEOUT_NANOS, grant.getTimeoutCount());
-    if (cancellableTransfer != null
-        && nowNanos - phaseStartNanos >= Math.max(timeoutNanos, (long) minNanos)) {
-      timedOut |= cancellableTransfer.cancel(false);
+  RepairState getState() {
+    return state;
+  }
+
+  void changeState(RepairState next) {
+    if (!state.allowsTransition(next)) {
+      throw new IllegalStateException(
+          "grant %d of term %d cannot change from %s to %s"
+              .formatted(grant.getGrantId(), term, state, next));
     }
+    state = next;
   }
 
-  void recordTransferEnd(@Nullable RepairResult result) {
-    cancellableTransfer = null;
-    transferResult = result;
-    if (result != null) {
-      transferredBytes += result.downloadedBytes() + result.uploadedBytes();
-    }
-  }
-
-  /** Returns whether a failure at this time is not explained by an outage that awaits detection. */
-  boolean isOverdue(long nowNanos) {
-    return nowNanos - begunNanos >= DETECTION_NANOS;
+  /** The transfer must have begun. */
+  RepairRequest getRequest() {
+    return requireNonNull(request);
   }
 }

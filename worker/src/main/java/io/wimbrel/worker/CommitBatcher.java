@@ -1,8 +1,8 @@
 package io.wimbrel.worker;
 
 import io.wimbrel.protocol.repair.ResultCallback;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
-import io.wimbrel.protocol.v1.RepairAttempt;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class CommitBatcher {
   private static final int MIN_UNSENT_LIMIT = 128;
 
   /** The shard's answer to one attempt. */
-  record CommitResult(int replacedPieceCount, int health) {}
+  record CommitResult(int replacedPieceCount, int health, boolean blocked) {}
 
   private record Batch(
       long createdNanos,
@@ -40,7 +40,7 @@ final class CommitBatcher {
   }
 
   void addAttempt(
-      int shardId, RepairAttempt attempt, ResultCallback<CommitResult> callback, long nowNanos) {
+      int shardId, AttemptReport attempt, ResultCallback<CommitResult> callback, long nowNanos) {
     Batch batch =
         batchesByShard.computeIfAbsent(
             shardId,
@@ -95,7 +95,9 @@ final class CommitBatcher {
                     response == null
                         ? null
                         : new CommitResult(
-                            response.getReplacedPieceCounts(i), response.getHealths(i)));
+                            response.getReplacedPieceCounts(i),
+                            response.getHealths(i),
+                            i < response.getBlockedCount() && response.getBlocked(i)));
           }
         });
   }

@@ -2,6 +2,7 @@ package io.wimbrel.worker;
 
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Detects that this worker, and not the chunks, causes its failures. It then runs only trials. */
 final class FailureTracker {
@@ -28,17 +29,12 @@ final class FailureTracker {
     }
   }
 
-  void recordTransfer(ActiveRepair repair, long nowNanos) {
-    RepairResult result = repair.transferResult;
+  /** The result is null if the transfer ended with an exception. */
+  void recordTransfer(@Nullable RepairResult result, long nowNanos) {
     if (result == null
         || (result.commit().getReplacementsCount() == 0
             && result.failedRequestCount() > result.succeededRequestCount())) {
-      if (repair.failedAttemptCount == 0) {
-        recordFailure(nowNanos);
-      } else if (repair.isOverdue(nowNanos)) {
-        // Retries do not postpone the next trial, which is of another chunk.
-        raiseFailureFraction();
-      }
+      recordFailure(nowNanos);
     } else if (result.succeededRequestCount() > 0 || result.commit().getReplacementsCount() > 0) {
       // One successful trial ends the failing state; a few more failures restore it.
       failureFraction = Math.min(0.4, failureFraction * (1 - FAILURE_WEIGHT));
@@ -46,11 +42,7 @@ final class FailureTracker {
   }
 
   void recordFailure(long nowNanos) {
-    raiseFailureFraction();
-    lastFailureNanos = nowNanos;
-  }
-
-  private void raiseFailureFraction() {
     failureFraction += (1 - failureFraction) * FAILURE_WEIGHT;
+    lastFailureNanos = nowNanos;
   }
 }

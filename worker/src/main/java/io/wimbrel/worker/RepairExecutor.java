@@ -1,277 +1,189 @@
 package io.wimbrel.worker;
 
-import static java.util.Objects.requireNonNull;
-
-import io.wimbrel.protocol.chunk.RepairTargets;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.repair.ResultCallback;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.BegunRepair;
-import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
-import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
-import io.wimbrel.protocol.v1.RunningRecords;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
-import io.wimbrel.transfer.Staging;
+import io.wimbrel.worker.CommitBatcher.CommitResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each grant through begin, transfer, commit and retries, and produces its result. */
-final class RepairExecutor implements RepairRetries.Listener {
-  private static final long CLAIM_POLL_NANOS = Duration.ofMillis(500).toNanos();
+/** Takes each grant through the transitions of {@link RepairState}, and produces its result. */
+final class RepairExecutor {
+  /** The scheduler expires the grants of a worker that has not polled for this long. */
+  private static final long MAX_GRANT_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
-   * A grant keeps its slot for this many answers that its chunk is claimed. A new leader gives that
-   * answer for every chunk for 1.5 s, after which all grants that waited begin at once.
+   * The longest that confirmed pieces wait, counted from the repair's start or its previous commit.
    */
-  private static final int SLOT_HOLDING_ANSWER_COUNT = 4;
+  private static final long COMMIT_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * Doubles with each expiry, so that few attempts run for a chunk that is slow on every worker.
+   */
+  private static final long MIN_LEASE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+  private static final long HELD_LEASE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long TIMER_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final WorkerEnvironment environment;
-  private final long workerId;
-  private final int stagedHealth;
   private final RepairSlots slots;
-  private final RepairBudget budget;
+  private final ConcurrencyLimit limit;
   private final FailureTracker failures;
-  private final ReadBudget reads;
-  private final StagingPolicy stagingPolicy;
-  private final RepairClaims claims;
+  private final LeaseRenewer renewer;
   private final CommitBatcher commits;
-  private final RepairRetries retries;
   private final Consumer<GrantResult> resultHandler;
 
-  /** Grants that wait for the end of another repair of their chunk. */
-  private final List<ActiveRepair> awaitingClaims = new ArrayList<>();
+  /** Every repair that is not FINISHED. */
+  private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
 
-  private long claimPollNanos;
-  private long schedulerTerm;
-  private int activeCount;
+  /** The EXPIRED repairs by chunk id. A second transfer on this worker would be as slow. */
+  private final Map<Long, ActiveRepair> expiredRepairs = new HashMap<>();
+
+  private PollGrantsResponse lastPoll = PollGrantsResponse.getDefaultInstance();
+  private long timersCheckedNanos;
 
   RepairExecutor(
       WorkerEnvironment environment,
       long workerId,
       RepairSlots slots,
-      RepairBudget budget,
-      ReadBudget reads,
+      ConcurrencyLimit limit,
       FailureTracker failures,
       Consumer<GrantResult> resultHandler) {
     this.environment = environment;
     this.slots = slots;
-    this.budget = budget;
+    this.limit = limit;
     this.failures = failures;
     this.resultHandler = resultHandler;
-    this.workerId = workerId;
-    this.reads = reads;
-    stagedHealth = Staging.SAFE_ONLY.getTargetHealth(environment.config());
-    stagingPolicy = new StagingPolicy(reads);
-    claimPollNanos = environment.getTimeNanos();
-    claims = new RepairClaims(environment.operations(), workerId, claimPollNanos);
+    timersCheckedNanos = environment.getTimeNanos();
+    renewer = new LeaseRenewer(environment.operations(), workerId, timersCheckedNanos);
     commits = new CommitBatcher(environment.operations());
-    retries = new RepairRetries(environment, this);
   }
 
   int getActiveCount() {
-    return activeCount;
-  }
-
-  RunningRecords createRunningRecords() {
-    return claims.createRunningRecords();
+    return repairs.size();
   }
 
   boolean hasUnsentCommits() {
     return commits.hasUnsentAttempts();
   }
 
-  void handlePollResponse(PollGrantsResponse response) {
-    stagingPolicy.updateBacklog(
-        response.getUrgentBacklog(), activeCount + response.getGrantsCount());
-    retries.setWorkerCount(response.getWorkerCount());
-    applyRetryLimits(response);
-    applyTransferTimeout(response);
-    beginGrants(response.getTerm(), response.getGrantsList());
-  }
-
-  private boolean isUrgent(int health) {
-    return Priority.isUrgent(health, environment.config().minUploadPieces());
-  }
-
-  /**
-   * Returns failed and waiting repairs while repair is paused, or if a worse chunk lacks a slot.
-   */
-  private void applyRetryLimits(PollGrantsResponse response) {
-    long nowNanos = environment.getTimeNanos();
-    if (response.getPaused()) {
-      retries.returnRepairs(_ -> true);
-      returnAwaitingGrants(_ -> true);
-    } else if (response.hasQueuedMinimum()
-        && slots.getFreeCount(isUrgent(response.getQueuedMinimum()), nowNanos) == 0) {
-      retries.returnRepairs(repair ->
-          repair.isOverdue(nowNanos) && repair.admission.getHealth() > response.getQueuedMinimum());
-      returnAwaitingGrants(repair -> repair.grant.getHealth() > response.getQueuedMinimum());
-    }
-  }
-
-  /** While repair is paused, no other worker could take over a cancelled transfer. */
-  private void applyTransferTimeout(PollGrantsResponse response) {
-    long nowNanos = environment.getTimeNanos();
-    if (response.getTerm() != schedulerTerm) {
+  /** Begins the grants of the poll that was sent at requestedNanos. */
+  void handlePollResponse(PollGrantsResponse response, long requestedNanos) {
+    if (response.getTerm() != lastPoll.getTerm()) {
       // A new scheduler has not measured the workers yet, so all of them count as fast.
-      schedulerTerm = response.getTerm();
-      claims.getRepairs().forEach(repair -> repair.phaseStartNanos = nowNanos);
+      repairs.forEach(repair -> repair.progressNanos = requestedNanos);
     }
-    if (response.hasTransferTimeoutMs() && !response.getPaused()) {
-      long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(response.getTransferTimeoutMs());
-      claims.getRepairs().forEach(repair -> repair.applyTransferTimeout(timeoutNanos, nowNanos));
-    }
-  }
-
-  private void returnAwaitingGrants(Predicate<ActiveRepair> filter) {
-    List<ActiveRepair> returned = awaitingClaims.stream().filter(filter).toList();
-    awaitingClaims.removeIf(filter);
-    for (ActiveRepair repair : returned) {
-      reads.refundRead();
-      failRepair(repair);
-    }
-  }
-
-  private void beginGrants(long term, List<Grant> grants) {
-    long nowNanos = environment.getTimeNanos();
-    var repairs = new ArrayList<ActiveRepair>(grants.size());
-    for (Grant grant : grants) {
-      var repair = new ActiveRepair(term, grant, isUrgent(grant.getHealth()), nowNanos);
-      slots.acquireSlot(repair);
-      reads.chargeRead();
-      activeCount++;
-      repairs.add(repair);
-    }
-    beginRepairs(repairs, nowNanos);
-  }
-
-  private void beginRepairs(List<ActiveRepair> repairs, long nowNanos) {
+    lastPoll = response;
     var batchesByShard = new TreeMap<Integer, List<ActiveRepair>>();
-    for (ActiveRepair repair : repairs) {
-      repair.begunNanos = nowNanos;
-      batchesByShard.computeIfAbsent(repair.grant.getShardId(), _ -> new ArrayList<>()).add(repair);
+    for (Grant grant : response.getGrantsList()) {
+      var repair =
+          new ActiveRepair(response.getTerm(), grant, isAtRisk(grant.getHealth()), requestedNanos);
+      repairs.add(repair);
+      slots.acquireSlot(repair);
+      batchesByShard.computeIfAbsent(grant.getShardId(), _ -> new ArrayList<>()).add(repair);
     }
     batchesByShard.forEach((shardId, batch) -> {
-      var request = BeginRepairsRequest.newBuilder().setShardId(shardId).setWorkerId(workerId);
-      for (ActiveRepair repair : batch) {
-        Grant grant = repair.grant;
-        request.addChunkIndexes(grant.getChunkIndex()).addGrantedHealths(grant.getHealth());
-        if (grant.hasRecord()) {
-          request.putGrantedRecords(grant.getChunkIndex(), grant.getRecord());
-        }
-        if (grant.getTimeoutCount() > 0) {
-          request.addTimedOutIndexes(grant.getChunkIndex());
-        }
-      }
+      var request = BeginRepairsRequest.newBuilder().setShardId(shardId);
+      batch.forEach(repair ->
+          request
+              .addChunkIndexes(repair.grant.getChunkIndex())
+              .addGrantedHealths(repair.grant.getHealth()));
       environment
           .operations()
-          .beginRepairs(request.build(), response -> handleBeginResponse(batch, response));
+          .beginRepairs(request.build(), answer -> handleBeginResponse(batch, answer));
     });
   }
 
   void runStep(long nowNanos) {
-    commits.sendDueBatches(nowNanos, activeCount, slots.getUsedBytes());
-    retries.runStep(nowNanos);
-    claims.runStep(nowNanos);
-    if (nowNanos - claimPollNanos >= CLAIM_POLL_NANOS) {
-      claimPollNanos = nowNanos;
-      beginRepairs(awaitingClaims, nowNanos);
-      awaitingClaims.clear();
+    if (nowNanos - timersCheckedNanos >= TIMER_INTERVAL_NANOS) {
+      timersCheckedNanos = nowNanos;
+      List.copyOf(repairs).forEach(repair -> checkTimers(repair, nowNanos));
+      renewer.runStep(repairs, nowNanos);
     }
+    commits.sendDueBatches(nowNanos, repairs.size(), slots.getUsedBytes());
+  }
+
+  private void checkTimers(ActiveRepair repair, long nowNanos) {
+    switch (repair.getState()) {
+      case TRANSFERRING -> {
+        commitConfirmedPieces(repair, nowNanos);
+        if (isLeaseExpired(repair, nowNanos)) {
+          expireLease(repair);
+        }
+      }
+      case EXPIRED -> commitConfirmedPieces(repair, nowNanos);
+      case BACKOFF -> {
+        if (nowNanos - repair.backoffEndNanos >= 0) {
+          finishRepair(repair, GrantOutcome.GRANT_OUTCOME_FAILED);
+        }
+      }
+      case BEGINNING, COMMITTING, FINISHED -> {}
+    }
+  }
+
+  private boolean isAtRisk(int health) {
+    return Priority.isUrgent(health, environment.config().minUploadPieces());
   }
 
   private void handleBeginResponse(
       List<ActiveRepair> batch, @Nullable BeginRepairsResponse response) {
-    // A response is this old only after a pause, during which the scheduler expired the grants.
-    long ageNanos = environment.getTimeNanos() - batch.getFirst().begunNanos;
-    if (response == null || ageNanos > WorkerOperations.BEGIN_TIMEOUT.toNanos()) {
-      failures.recordFailure(environment.getTimeNanos());
-      batch.forEach(this::failRepair);
+    long nowNanos = environment.getTimeNanos();
+    if (response == null || nowNanos - batch.getFirst().requestedNanos >= MAX_GRANT_AGE_NANOS) {
+      failures.recordFailure(nowNanos);
+      batch.forEach(repair -> finishRepair(repair, GrantOutcome.GRANT_OUTCOME_FAILED));
       return;
     }
     environment.events().recordEvent(() -> createBegunEvent(batch, response));
     for (int i = 0; i < batch.size(); i++) {
       ActiveRepair repair = batch.get(i);
-      BegunRepair begun = response.getRepairs(i);
-      if (begun.getClaimed()) {
-        repair.claimedAnswerCount++;
-        slots.setRunning(repair, repair.claimedAnswerCount <= SLOT_HOLDING_ANSWER_COUNT);
-        awaitingClaims.add(repair);
-        continue;
-      }
-      if (!begun.hasRecord() || begun.getRecordReused()) {
-        reads.refundRead();
-      }
-      if (begun.hasRecord()) {
-        repair.admission = begun;
-        slots.setRunning(repair, true);
-        slots.resizeReservation(repair, estimateMemoryBytes(repair));
-        claims.addRepair(repair);
-        startTransfer(repair, response.getEpoch());
+      BegunRepair answer = response.getRepairs(i);
+      if (answer.hasRecord()) {
+        ActiveRepair transferring = expiredRepairs.remove(answer.getRecord().getChunkId());
+        if (transferring == null) {
+          transferring = repair;
+          repair.leased = response.getRecordsLeased();
+          startTransfer(repair, answer, response.getEpoch(), nowNanos);
+        } else {
+          transferring.takeGrant(repair);
+          changeState(repair, RepairState.FINISHED);
+        }
+        changeState(transferring, RepairState.TRANSFERRING);
+        transferring.progressNanos = nowNanos;
+        transferring.expiryCount = answer.getExpiryCount();
+      } else if (answer.getLeaseHeld()) {
+        startBackoff(repair, HELD_LEASE_BACKOFF_NANOS);
       } else {
-        finishRefusedRepair(repair, begun, GrantOutcome.GRANT_OUTCOME_OBSOLETE);
+        repair.result.setHealth(answer.getHealth());
+        finishRepair(
+            repair,
+            answer.getBlocked()
+                ? GrantOutcome.GRANT_OUTCOME_BLOCKED
+                : GrantOutcome.GRANT_OUTCOME_OBSOLETE);
       }
     }
-  }
-
-  @Override
-  public void restartRepair(ActiveRepair repair, long epoch) {
-    // The repair needs more memory if the chunk has lost further pieces.
-    if (slots.tryResizeReservation(repair, estimateMemoryBytes(repair))) {
-      startTransfer(repair, epoch);
-    } else {
-      failRepair(repair);
-    }
-  }
-
-  @Override
-  public void returnRepair(ActiveRepair repair, @Nullable BegunRepair answer) {
-    if (answer == null) {
-      failRepair(repair);
-    } else {
-      finishRefusedRepair(repair, answer, GrantOutcome.GRANT_OUTCOME_FAILED);
-    }
-  }
-
-  @Override
-  public void reassignRepair(ActiveRepair repair, int health) {
-    var result =
-        GrantResult.newBuilder().setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED).setHealth(health);
-    addRecord(result, repair).getReturnedRecordBuilder().setReassign(true);
-    finishRepair(repair, result);
-  }
-
-  private void finishRefusedRepair(
-      ActiveRepair repair, BegunRepair answer, GrantOutcome unblockedOutcome) {
-    var result =
-        GrantResult.newBuilder().setOutcome(unblockedOutcome).setHealth(answer.getHealth());
-    if (answer.getBlocked()) {
-      addRecord(result, repair).setOutcome(GrantOutcome.GRANT_OUTCOME_BLOCKED);
-    }
-    finishRepair(repair, result);
-  }
-
-  /** Adds the repair's latest record to result, if it has one. */
-  private static GrantResult.Builder addRecord(GrantResult.Builder result, ActiveRepair repair) {
-    if (repair.admission.hasRecord() || repair.grant.hasRecord()) {
-      result.setReturnedRecord(repair.createReturnedRecord());
-    }
-    return result;
   }
 
   private static RepairsBegunEvent createBegunEvent(
@@ -288,200 +200,184 @@ final class RepairExecutor implements RepairRetries.Listener {
     return event.build();
   }
 
-  private long estimateMemoryBytes(ActiveRepair repair) {
-    ChunkRecord record = repair.admission.getRecord();
-    long targetMask =
-        RepairTargets.selectIndexes(
-            repair.admission,
-            environment.config().totalPieces(),
-            repair.admission.getLiveMask(),
-            record.getUnreadableMask());
-    return environment
-        .operations()
-        .estimateMemoryBytes(record.getLength(), Long.bitCount(targetMask));
-  }
-
-  private void startTransfer(ActiveRepair repair, long epoch) {
-    repair.epoch = epoch;
-    repair.phaseStartNanos = environment.getTimeNanos();
+  private void startTransfer(
+      ActiveRepair repair, BegunRepair admission, long epoch, long nowNanos) {
+    ClusterConfig config = environment.config();
+    boolean stopsAtSafety =
+        repair.leased && lastPoll.getUrgentBacklog() && isAtRisk(admission.getHealth());
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
             repair.grant.getChunkIndex(),
-            repair.admission,
+            admission,
             epoch,
-            () -> {
-              repair.phaseStartNanos = environment.getTimeNanos();
-              return stagingPolicy.chooseStaging(repair);
-            },
-            () ->
-                stagingPolicy.permitsPartialCommit(
-                    repair, stagedHealth, environment.getTimeNanos()),
-            () ->
-                stagingPolicy.isStalled(
-                    repair,
-                    environment.operations().getPieceTransferNanos(),
-                    environment.getTimeNanos()),
-            repair.failedAttemptCount > 0);
-    repair.cancellableTransfer =
+            config.minUploadPieces(),
+            stopsAtSafety ? config.minUploadPieces() : config.totalPieces());
+    slots.resizeReservation(repair, environment.operations().estimateMemoryBytes(request));
+    repair.request = request;
+    repair.begunNanos = nowNanos;
+    repair.transfer =
         environment
             .operations()
             .transferPieces(
                 request,
-                commit -> commitEarly(repair, commit),
+                commit -> {
+                  repair.unsentCommit = commit;
+                  commitConfirmedPieces(repair, environment.getTimeNanos());
+                },
                 result -> handleTransferResult(repair, result));
   }
 
-  /** The final commit repeats these replacements, so the failure of this one loses nothing. */
-  private void commitEarly(ActiveRepair repair, RepairCommit commit) {
-    if (repair.timedOut) {
+  /**
+   * Commits during the transfer: the pieces that make the chunk safe at once, and others after
+   * COMMIT_INTERVAL_NANOS. The final commit repeats them, so a failure here loses nothing.
+   */
+  private void commitConfirmedPieces(ActiveRepair repair, long nowNanos) {
+    RepairCommit commit = repair.unsentCommit;
+    if (commit == null || !repair.leased || !repair.getState().writesPieces()) {
       return;
     }
-    repair.cancellableTransfer = null;
-    // The final commit's read must not be spent on another repair meanwhile.
-    reads.chargeRead();
-    repair.finalReadCharged = true;
-    sendAttempt(
-        repair,
-        RepairAttempt.newBuilder().setCommit(commit).build(),
-        result -> {
-          if (result != null && result.replacedPieceCount() > 0) {
-            recordEarnings(repair);
-            repair.committedEarly = true;
-            if (result.replacedPieceCount() == commit.getReplacementsCount()) {
-              repair.appliedCommit = commit;
-            }
-          }
-        });
+    int health = Long.bitCount(repair.getRequest().liveMask());
+    boolean reachesSafety =
+        isAtRisk(health + repair.sentPieceCount)
+            && !isAtRisk(health + commit.getReplacementsCount());
+    if (reachesSafety || nowNanos - repair.progressNanos >= COMMIT_INTERVAL_NANOS) {
+      repair.unsentCommit = null;
+      repair.sentPieceCount = commit.getReplacementsCount();
+      repair.progressNanos = nowNanos;
+      sendReport(repair, AttemptReport.newBuilder().setCommit(commit).setInProgress(true), _ -> {});
+    }
   }
 
-  private void sendAttempt(
-      ActiveRepair repair,
-      RepairAttempt attempt,
-      ResultCallback<CommitBatcher.CommitResult> callback) {
-    RepairCommit commit = attempt.getCommit();
-    if (commit.getReplacementsCount() > 0 || commit.getReportsCount() > 0) {
-      reads.chargeRead();
+  private boolean isLeaseExpired(ActiveRepair repair, long nowNanos) {
+    long elapsedNanos = nowNanos - repair.progressNanos;
+    if (!repair.leased || lastPoll.getPaused() || elapsedNanos < MIN_LEASE_TIMEOUT_NANOS) {
+      return false;
     }
-    commits.addAttempt(repair.grant.getShardId(), attempt, callback, environment.getTimeNanos());
+
+    double minNanos = Math.scalb((double) MIN_LEASE_TIMEOUT_NANOS, repair.expiryCount);
+    // Less healthy chunks go first on every link, so this transfer may not progress while they
+    // last.
+    boolean overtaken =
+        lastPoll.hasQueuedMinimum()
+            && lastPoll.getQueuedMinimum() < repair.grant.getHealth()
+            && elapsedNanos >= 3 * MIN_LEASE_TIMEOUT_NANOS;
+    return overtaken
+        || (lastPoll.hasLeaseTimeoutMs()
+            && elapsedNanos >= Math.max(minNanos, 1e6 * lastPoll.getLeaseTimeoutMs()));
+  }
+
+  private void expireLease(ActiveRepair repair) {
+    changeState(repair, RepairState.EXPIRED);
+    expiredRepairs.put(repair.getRequest().record().getChunkId(), repair);
+    // The transfer continues, so the bandwidth limit counts it as a full repair.
+    ClusterConfig config = environment.config();
+    GrantResult result =
+        repair
+            .result
+            .setOutcome(GrantOutcome.GRANT_OUTCOME_EXPIRED)
+            .setReassign(true)
+            .setTransferredBytes(
+                (long) config.totalPieces()
+                    * repair.getRequest().record().getLength()
+                    / config.dataPieces())
+            .build();
+    sendReport(
+        repair,
+        AttemptReport.newBuilder()
+            .setCommit(repair.getRequest().createCommit())
+            .setLeaseExpired(true),
+        _ -> resultHandler.accept(result));
   }
 
   private void handleTransferResult(ActiveRepair repair, @Nullable RepairResult result) {
     long nowNanos = environment.getTimeNanos();
-    repair.recordTransferEnd(result);
-    if (repair.timedOut) {
-      // A cancelled transfer has no statistics, so the bandwidth limit counts whole phases.
-      int dataPieces = environment.config().dataPieces();
-      long pieceCount = repair.staging == null ? dataPieces : environment.config().totalPieces();
-      repair.transferredBytes += pieceCount * repair.admission.getRecord().getLength() / dataPieces;
-      failRepair(repair);
-      return;
+    var report = AttemptReport.newBuilder().setCommit(repair.getRequest().createCommit());
+    if (result != null) {
+      report
+          .setCommit(result.commit())
+          .setBlocked(result.outcome() == RepairResult.Outcome.BLOCKED)
+          .setChecksumMismatch(result.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH)
+          .setTransportErrorMask(
+              result.outcome() == RepairResult.Outcome.TOO_FEW_SOURCES
+                  ? result.transportErrorMask()
+                  : 0);
+      repair.result.setTransferredBytes(result.downloadedBytes() + result.uploadedBytes());
+      if (result.commit().getReplacementsCount() > 0) {
+        limit.recordSuccess(
+            repair.getRequest().record().getLength(),
+            nowNanos - repair.begunNanos,
+            result.serviceNanos(),
+            nowNanos);
+      }
     }
-    if (repair.finalReadCharged) {
-      repair.finalReadCharged = false;
-      reads.refundRead();
+    repair.unsentCommit = null;
+    if (repair.getState() == RepairState.EXPIRED) {
+      changeState(repair, RepairState.FINISHED);
+      expiredRepairs.remove(repair.getRequest().record().getChunkId(), repair);
+      if (result != null) {
+        sendReport(repair, report, _ -> {});
+      }
+    } else {
+      changeState(repair, RepairState.COMMITTING);
+      failures.recordTransfer(result, nowNanos);
+      sendReport(repair, report, answer -> handleCommitResult(repair, report, answer));
     }
-    failures.recordTransfer(repair, nowNanos);
-    if (result == null) {
-      retryRepair(repair);
-      return;
-    }
-    if (result.commit().getReplacementsCount() > 0) {
-      budget.recordSuccess(
-          repair.admission.getRecord().getLength(),
-          nowNanos - repair.begunNanos,
-          result.serviceNanos(),
-          nowNanos);
-    }
-    RepairCommit.Builder commit = result.commit().toBuilder();
-    if (result.commit().equals(repair.appliedCommit)) {
-      // Without changes, the shard answers without a read.
-      commit.clearReplacements().clearReports();
-    }
-    RepairAttempt attempt =
-        RepairAttempt.newBuilder()
-            .setCommit(commit)
-            .setBlocked(result.outcome() == RepairResult.Outcome.BLOCKED)
-            .setChecksumMismatch(result.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH)
-            .build();
-    sendAttempt(repair, attempt, answer -> handleCommitResult(repair, answer));
+  }
+
+  private void sendReport(
+      ActiveRepair repair, AttemptReport.Builder report, ResultCallback<CommitResult> callback) {
+    commits.addAttempt(
+        repair.grant.getShardId(),
+        report.build(),
+        answer -> {
+          repair.committed |= answer != null && answer.replacedPieceCount() > 0;
+          callback.handleResult(answer);
+        },
+        environment.getTimeNanos());
   }
 
   private void handleCommitResult(
-      ActiveRepair repair, CommitBatcher.@Nullable CommitResult commit) {
-    if (commit == null) {
-      failRepair(repair);
+      ActiveRepair repair, AttemptReport.Builder report, @Nullable CommitResult answer) {
+    if (answer == null) {
+      finishRepair(repair, GrantOutcome.GRANT_OUTCOME_FAILED);
       return;
     }
-    RepairResult transfer = requireNonNull(repair.transferResult);
-    var result = GrantResult.newBuilder().setHealth(commit.health());
-    if (commit.replacedPieceCount() > 0 || repair.committedEarly) {
-      recordCommittedRepair(repair, transfer, commit.health());
+    boolean waiting = answer.health() != Healths.NONE;
+    if (repair.committed) {
+      repair.result.setHealth(answer.health());
       finishRepair(
           repair,
-          result.setOutcome(
-              commit.health() == Healths.NONE
-                  ? GrantOutcome.GRANT_OUTCOME_REPAIRED
-                  : GrantOutcome.GRANT_OUTCOME_PARTIAL));
-    } else if (transfer.outcome() == RepairResult.Outcome.CHECKSUM_MISMATCH) {
-      reassignRepair(repair, commit.health());
-    } else if (commit.health() == Healths.NONE || transfer.commit().getReplacementsCount() > 0) {
-      // Rejected replacements show that the record may be outdated.
-      finishRepair(repair, result.setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
+          waiting ? GrantOutcome.GRANT_OUTCOME_PARTIAL : GrantOutcome.GRANT_OUTCOME_REPAIRED);
+    } else if (!waiting || report.getBlocked()) {
+      repair.result.setHealth(answer.health());
+      finishRepair(
+          repair, waiting ? GrantOutcome.GRANT_OUTCOME_BLOCKED : GrantOutcome.GRANT_OUTCOME_FAILED);
     } else {
-      retryRepair(repair);
+      repair.result.setReassign(answer.blocked() || report.getChecksumMismatch());
+      int doublingCount =
+          repair.leased ? repair.getRequest().admission().getFailureCount() : MAX_BACKOFF_DOUBLINGS;
+      startBackoff(repair, MIN_BACKOFF_NANOS << Math.min(doublingCount, MAX_BACKOFF_DOUBLINGS));
     }
   }
 
-  private void recordCommittedRepair(ActiveRepair repair, RepairResult transfer, int health) {
-    stagingPolicy.recordCommit(environment.getTimeNanos());
-    recordEarnings(repair);
-    // If failed uploads left the chunk safe but waiting, its next grant is a second stage.
-    if (health != Healths.NONE
-        && !isUrgent(health)
-        && repair.staging != Staging.SAFE_ONLY
-        && transfer.failedRequestCount() > 0) {
-      reads.chargeSecondStage();
+  private void startBackoff(ActiveRepair repair, long delayNanos) {
+    changeState(repair, RepairState.BACKOFF);
+    repair.backoffEndNanos = environment.getTimeNanos() + delayNanos;
+  }
+
+  private void finishRepair(ActiveRepair repair, GrantOutcome outcome) {
+    changeState(repair, RepairState.FINISHED);
+    resultHandler.accept(repair.result.setOutcome(outcome).build());
+  }
+
+  private void changeState(ActiveRepair repair, RepairState next) {
+    if (repair.getState().holdsSlot() && !next.holdsSlot()) {
+      slots.releaseSlot(repair);
     }
-  }
-
-  private void recordEarnings(ActiveRepair repair) {
-    if (!repair.readsEarned) {
-      repair.readsEarned = true;
-      if (mayBeSecondStage(repair)) {
-        reads.recordSecondStage();
-      } else {
-        reads.recordRepair();
-      }
+    repair.changeState(next);
+    if (next == RepairState.FINISHED) {
+      repairs.remove(repair);
     }
-  }
-
-  private boolean mayBeSecondStage(ActiveRepair repair) {
-    return !repair.urgent
-        && repair.grant.getHealth() <= stagedHealth
-        && stagedHealth <= environment.config().repairThreshold();
-  }
-
-  private void retryRepair(ActiveRepair repair) {
-    slots.recordRetry(repair);
-    retries.addRepair(repair);
-  }
-
-  private void failRepair(ActiveRepair repair) {
-    finishRepair(
-        repair,
-        addRecord(GrantResult.newBuilder(), repair).setOutcome(GrantOutcome.GRANT_OUTCOME_FAILED));
-  }
-
-  private void finishRepair(ActiveRepair repair, GrantResult.Builder result) {
-    activeCount--;
-    claims.removeRepair(repair);
-    slots.releaseSlot(repair);
-    resultHandler.accept(
-        result
-            .setTerm(repair.term)
-            .setGrantId(repair.grant.getGrantId())
-            .setTransferredBytes(repair.transferredBytes)
-            .build());
   }
 }

@@ -22,7 +22,6 @@ public final class Worker {
   private static final long BUSY_STEP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long RECORDS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final int IDLE_WAIT_MS = 500;
 
@@ -36,7 +35,7 @@ public final class Worker {
   private final long workerId;
   private final String name;
   private final FailureTracker failures = new FailureTracker();
-  private final RepairBudget budget;
+  private final ConcurrencyLimit concurrency;
   private final RepairSlots slots;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
@@ -52,28 +51,24 @@ public final class Worker {
   private boolean pollPending;
   private boolean chunksAtRiskExpected;
   private long pollSentNanos;
-  private long recordsSentNanos;
 
   /** The workerId differs for every instance. */
   public Worker(WorkerEnvironment environment, long workerId, String name) {
-    this(environment, workerId, name, new ReadBudget());
-  }
-
-  Worker(WorkerEnvironment environment, long workerId, String name, ReadBudget reads) {
     this.environment = environment;
     this.workerId = workerId;
     this.name = name;
     ClusterConfig config = environment.config();
-    long maxRepairBytes =
-        environment
-            .operations()
-            .estimateMemoryBytes(config.dataPieces() * config.pieceBytes(), config.totalPieces());
-    budget = new RepairBudget(config.pieceBytes(), environment.getTimeNanos());
-    slots = new RepairSlots(config.workerMemoryMib(), maxRepairBytes, budget, reads);
+    concurrency =
+        new ConcurrencyLimit(
+            (long) config.dataPieces() * config.pieceBytes(), environment.getTimeNanos());
+    slots =
+        new RepairSlots(
+            config.workerMemoryMib(),
+            environment.operations().estimateMaxMemoryBytes(),
+            concurrency);
     executor =
-        new RepairExecutor(environment, workerId, slots, budget, reads, failures, newResults::add);
+        new RepairExecutor(environment, workerId, slots, concurrency, failures, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
-    recordsSentNanos = pollSentNanos;
   }
 
   /**
@@ -94,9 +89,8 @@ public final class Worker {
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */
   public long runStep() {
     long nowNanos = environment.getTimeNanos();
-    budget.setHostShare(
-        (double) hostCount / workerCount / environment.config().dataPieces(),
-        environment.operations().getPieceTransferNanos());
+    concurrency.setHostShare(
+        (double) hostCount / workerCount, environment.operations().estimateDownloadNanos());
     if (executor.getActiveCount() == 0) {
       failures.expireFailures(nowNanos);
     }
@@ -164,13 +158,8 @@ public final class Worker {
   }
 
   private void sendPoll(int freeCount, int reservedCount, long nowNanos) {
-    var builder = PollGrantsRequest.newBuilder();
-    if (nowNanos - recordsSentNanos >= RECORDS_INTERVAL_NANOS) {
-      recordsSentNanos = nowNanos;
-      builder.setRunningRecords(executor.createRunningRecords());
-    }
     PollGrantsRequest request =
-        builder
+        PollGrantsRequest.newBuilder()
             .setWorkerId(workerId)
             .setWorkerName(name)
             .setSequence(++sequence)
@@ -180,7 +169,8 @@ public final class Worker {
             .setSafeHealth(environment.config().minUploadPieces())
             .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
             .addAllResults(unacknowledgedResults)
-            .setConcurrencyLimit(budget.getLimit(slots.hasUrgentRepairs(), nowNanos))
+            .setConcurrencyLimit(concurrency.getLimit(slots.hasUrgentRepairs(), nowNanos))
+            .setRunningCount(slots.getRunningCount())
             .setFailing(failures.isFailing())
             .build();
     pollPending = true;
@@ -224,7 +214,7 @@ public final class Worker {
           response.getGrantsCount() > 0
               && response.getGrantsList().getLast().getHealth() < request.getSafeHealth();
       workerCount = Math.max(1, response.getWorkerCount());
-      executor.handlePollResponse(response);
+      executor.handlePollResponse(response, pollSentNanos);
     }
   }
 }

@@ -20,8 +20,9 @@ import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.ChunkRepairer;
@@ -134,13 +135,13 @@ public final class WorkerNode implements Node {
     }
 
     @Override
-    public void retryRepairs(
-        RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+    public void renewLeases(
+        RenewLeasesRequest request, ResultCallback<RenewLeasesResponse> callback) {
       callShard(
           request.getShardId(),
-          ShardRepairServiceGrpc.getRetryRepairsMethod(),
+          ShardRepairServiceGrpc.getRenewLeasesMethod(),
           request,
-          COMMIT_TIMEOUT,
+          BEGIN_TIMEOUT,
           callback);
     }
 
@@ -188,13 +189,18 @@ public final class WorkerNode implements Node {
     }
 
     @Override
-    public long getPieceTransferNanos() {
-      return repairer.getPieceTransferNanos();
+    public long estimateDownloadNanos() {
+      return repairer.estimateDownloadNanos();
     }
 
     @Override
-    public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
-      return repairer.estimateRepairMemoryBytes(chunkLength, rebuiltPieceCount);
+    public long estimateMemoryBytes(RepairRequest request) {
+      return repairer.estimateRepairMemoryBytes(request);
+    }
+
+    @Override
+    public long estimateMaxMemoryBytes() {
+      return repairer.estimateMaxRepairMemoryBytes();
     }
   }
 }

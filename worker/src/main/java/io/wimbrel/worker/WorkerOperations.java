@@ -8,8 +8,10 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
+import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.time.Duration;
@@ -31,7 +33,7 @@ public interface WorkerOperations {
 
   void beginRepairs(BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback);
 
-  void retryRepairs(RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback);
+  void renewLeases(RenewLeasesRequest request, ResultCallback<RenewLeasesResponse> callback);
 
   void commitRepairs(CommitRepairsRequest request, ResultCallback<CommitRepairsResponse> callback);
 
@@ -42,7 +44,7 @@ public interface WorkerOperations {
    * Transfers the pieces of one repair. The transfer ends by itself, because each of its requests
    * fails after a time without progress.
    *
-   * @param stageListener receives the pieces to commit early, at most once and before callback runs
+   * @param stageListener receives the pieces confirmed so far, before callback runs
    * @return a future whose cancellation ends the transfer; callback then receives null
    */
   Future<?> transferPieces(
@@ -50,11 +52,12 @@ public interface WorkerOperations {
       Consumer<RepairCommit> stageListener,
       ResultCallback<RepairResult> callback);
 
-  /** As {@link io.wimbrel.transfer.ChunkRepairer#estimateRepairMemoryBytes}. */
-  long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount);
+  /** As {@link ChunkRepairer#estimateRepairMemoryBytes}. */
+  long estimateMemoryBytes(RepairRequest request);
 
-  /** As {@link io.wimbrel.transfer.ChunkRepairer#getPieceTransferNanos}. */
-  default long getPieceTransferNanos() {
-    return 0;
-  }
+  /** As {@link ChunkRepairer#estimateMaxRepairMemoryBytes}. */
+  long estimateMaxMemoryBytes();
+
+  /** As {@link ChunkRepairer#estimateDownloadNanos}. */
+  long estimateDownloadNanos();
 }

@@ -8,6 +8,7 @@ import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.repair.ResultCallback;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.BegunRepair;
@@ -21,14 +22,13 @@ import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
-import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkerTest {
   private record Call<Q, R>(Q request, ResultCallback<R> callback) {}
@@ -52,7 +53,7 @@ class WorkerTest {
     final ArrayDeque<Call<CommitRepairsRequest, CommitRepairsResponse>> commits =
         new ArrayDeque<>();
     final ArrayDeque<Call<Consumer<RepairCommit>, RepairResult>> transfers = new ArrayDeque<>();
-    final ArrayDeque<Call<RetryRepairsRequest, BeginRepairsResponse>> retries = new ArrayDeque<>();
+    final ArrayDeque<Call<RenewLeasesRequest, RenewLeasesResponse>> renewals = new ArrayDeque<>();
 
     final ArrayDeque<EpochLease> epochLeases = new ArrayDeque<>();
 
@@ -65,15 +66,13 @@ class WorkerTest {
     @Override
     public void beginRepairs(
         BeginRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
-      if (!request.hasClaims()) {
-        begins.add(callback);
-      }
+      begins.add(callback);
     }
 
     @Override
-    public void retryRepairs(
-        RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
-      retries.add(new Call<>(request, callback));
+    public void renewLeases(
+        RenewLeasesRequest request, ResultCallback<RenewLeasesResponse> callback) {
+      renewals.add(new Call<>(request, callback));
     }
 
     @Override
@@ -99,13 +98,25 @@ class WorkerTest {
     }
 
     @Override
-    public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+    public long estimateDownloadNanos() {
+      return 1_000_000;
+    }
+
+    @Override
+    public long estimateMemoryBytes(RepairRequest request) {
+      return estimateMaxMemoryBytes();
+    }
+
+    @Override
+    public long estimateMaxMemoryBytes() {
       return 2 << 20;
     }
   }
 
   private final FakeOperations operations = new FakeOperations();
   private long timeNanos;
+  private boolean recordsLeased = true;
+  private EventSink eventSink = EventSink.DISABLED;
   private final Worker worker = createWorker(20);
 
   @BeforeEach
@@ -135,23 +146,67 @@ class WorkerTest {
   }
 
   @Test
-  void claimedGrantsKeepTheirSlotsUntilANewLeaderKnowsTheClaims() {
-    worker.updateHostCount(20);
-    grantChunks(4);
-    var response =
-        BeginRepairsResponse.newBuilder()
-            .addAllRepairs(
-                Collections.nCopies(4, BegunRepair.newBuilder().setClaimed(true).build()))
-            .build();
-    var freeCounts = new ArrayList<Integer>();
-    for (int answerIndex = 0; answerIndex < 5; answerIndex++) {
-      operations.begins.remove().handleResult(response);
-      advanceTime(500);
-      freeCounts.add(getPoll().getFreeSlots() - getPoll().getReservedSlots());
-      grantChunks(0);
-    }
+  void grantWhoseLeaseIsHeldFreesItsSlotAndReturnsLater() {
+    grantChunks(1);
+    answerBegin(1, BegunRepair.newBuilder().setLeaseHeld(true));
+    advanceTime(500);
+    assertThat(getPoll().getFreeSlots()).isEqualTo(10);
+    assertThat(getPoll().getResultsList()).isEmpty();
 
-    assertThat(freeCounts).containsExactly(0, 0, 0, 0, 3);
+    grantChunks(0);
+    advanceTime(500);
+    assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_FAILED);
+    assertThat(operations.transfers).isEmpty();
+  }
+
+  @Test
+  void pauseAfterAcceptingAPollStartsNoRepair() {
+    eventSink =
+        _ -> {
+          timeNanos += TimeUnit.SECONDS.toNanos(100);
+          eventSink = EventSink.DISABLED;
+        };
+
+    startTransfers(1);
+
+    assertThat(operations.transfers).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "19, true, true, 20",
+    "19, false, true, 30",
+    "20, true, true, 30",
+    "19, true, false, 30"
+  })
+  void stopsAtSafetyOnlyInABacklogAndIfTheShardLeasesRecords(
+      int health, boolean backlog, boolean leased, int expectedHealth) {
+    recordsLeased = leased;
+    answerPoll(
+        PollGrantsResponse.newBuilder()
+            .setUrgentBacklog(backlog)
+            .addGrants(Grant.newBuilder().setHealth(health)));
+    answerBegin(1, createAdmission(health));
+
+    assertThat(operations.lastRequest.targetHealth()).isEqualTo(expectedHealth);
+  }
+
+  @Test
+  void commitsThePiecesThatReachSafetyAtOnceAndOthersAfterFiveSeconds() {
+    grantChunks(1);
+    answerBegin(1, createAdmission(17));
+    for (int pieceCount = 1; pieceCount <= 5; pieceCount++) {
+      operations.transfers.getFirst().request().accept(createCommit(pieceCount));
+      advanceTime(200);
+    }
+    advanceTime(5000);
+    advanceTime(200);
+
+    assertThat(operations.commits)
+        .map(call -> call.request().getAttempts(0))
+        .allMatch(AttemptReport::getInProgress)
+        .map(report -> report.getCommit().getReplacementsCount())
+        .containsExactly(3, 5);
   }
 
   @Test
@@ -198,7 +253,7 @@ class WorkerTest {
   void sendsLargestCommitEarlyWhenUnsentAttemptsHoldHalfOfTheSlots() {
     var batcher = new CommitBatcher(operations);
     for (int index = 0; index < 300; index++) {
-      batcher.addAttempt(index < 100 ? 0 : 1, RepairAttempt.getDefaultInstance(), _ -> {}, 0);
+      batcher.addAttempt(index < 100 ? 0 : 1, AttemptReport.getDefaultInstance(), _ -> {}, 0);
     }
 
     batcher.sendDueBatches(0, 700, 0);
@@ -235,7 +290,7 @@ class WorkerTest {
   void commitsTheEvidenceOfATransferThatTookAnHour() {
     startTransfers(1);
     IntStream.range(0, 3600).forEach(_ -> advanceTime(1000));
-    assertThat(operations.retries).isEmpty();
+    assertThat(operations.commits).isEmpty();
 
     finishTransfers(RepairResult.Outcome.TOO_FEW_SOURCES, 9, 1);
 
@@ -257,29 +312,10 @@ class WorkerTest {
   }
 
   @Test
-  void finalCommitOmitsWhatTheEarlyOneApplied() {
-    startTransfers(1);
-    var commit =
-        RepairCommit.newBuilder().addReplacements(PieceReplacement.getDefaultInstance()).build();
-    var transfer = operations.transfers.remove();
-    transfer.request().accept(commit);
-    advanceTime(50);
-    var response = CommitRepairsResponse.newBuilder().addHealths(20).addReplacedPieceCounts(1);
-    operations.commits.remove().callback().handleResult(response.build());
-    transfer
-        .callback()
-        .handleResult(new RepairResult(RepairResult.Outcome.PARTIAL, commit, 0, 0, 0, 11, 1, 0));
-    advanceTime(50);
-
-    assertThat(
-            operations.commits.remove().request().getAttempts(0).getCommit().getReplacementsList())
-        .isEmpty();
-  }
-
-  @Test
   void earlyCommitCountsWhenTheFinalOneAddsNothing() {
     startTransfers(1);
-    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
+    operations.transfers.getFirst().request().accept(createCommit(1));
+    advanceTime(5000);
     advanceTime(50);
     var response = CommitRepairsResponse.newBuilder().addHealths(20).addReplacedPieceCounts(1);
     operations.commits.remove().callback().handleResult(response.build());
@@ -290,7 +326,7 @@ class WorkerTest {
         .callback()
         .handleResult(response.setReplacedPieceCounts(0, 0).build());
     grantChunks(0);
-    advanceTime(50);
+    advanceTime(100);
 
     assertThat(getPoll().getResultsList())
         .extracting(GrantResult::getOutcome)
@@ -313,128 +349,158 @@ class WorkerTest {
   }
 
   @Test
-  void failedRepairMakesAnotherAttemptWithoutANewGrant() {
-    startTransfers(1);
-    failAndAdmitRetries();
-    advanceTime(250);
-
-    assertThat(operations.transfers).hasSize(1);
-    assertThat(operations.begins).isEmpty();
-  }
-
-  @Test
-  void overdueRetriesYieldTheirSlotsOnlyToAWorseChunk() {
-    startTransfers(10);
-    advanceTime(8000);
-    failAndAdmitRetries();
-
-    answerPoll(PollGrantsResponse.newBuilder().setQueuedMinimum(20));
-    advanceTime(500);
+  void failedAttemptReturnsItsGrantAfterABackoffWithoutItsSlot() {
+    grantChunks(1);
+    answerBegin(1, createAdmission(20).setFailureCount(2));
+    finishTransfers(RepairResult.Outcome.UPLOAD_FAILED, 10, 1);
+    answerCommit(CommitRepairsResponse.newBuilder().addBlocked(true));
+    grantChunks(0);
+    advanceTime(900);
+    assertThat(getPoll().getFreeSlots()).isEqualTo(10);
     assertThat(getPoll().getResultsList()).isEmpty();
 
-    failAndAdmitRetries();
-    answerPoll(PollGrantsResponse.newBuilder().setQueuedMinimum(19));
-    advanceTime(500);
-    assertThat(getPoll().getResultsList()).hasSize(10);
-  }
-
-  @Test
-  void pauseEndsRetries() {
-    startTransfers(1);
-    failAndAdmitRetries();
-    answerPoll(PollGrantsResponse.newBuilder().setPaused(true));
-    advanceTime(500);
-
-    assertThat(operations.transfers).isEmpty();
+    grantChunks(0);
+    advanceTime(100);
     assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_FAILED);
+    assertThat(getPoll().getResults(0).getReassign()).isTrue();
   }
 
   @Test
-  void transferTimeoutAppliesToTheDownloadAndTheUploadSeparately() {
+  void leaseOutlastsASlowTransferWithoutATimeoutAndWhilePaused() {
     startTransfers(1);
-    advanceTime(9000);
-    var _ = operations.lastRequest.staging().get();
-    advanceTime(9000);
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
-    assertThat(operations.lastTransfer).isNotCancelled();
+    runPolls(60, PollGrantsResponse.newBuilder().setWorkerCount(2).setQueuedMinimum(20));
+    runPolls(60, PollGrantsResponse.newBuilder().setLeaseTimeoutMs(0).setPaused(true));
 
-    advanceTime(1000);
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
-    assertThat(operations.lastTransfer).isCancelled();
+    assertThat(operations.commits).isEmpty();
+    assertThat(operations.renewals.getLast().request().getChunkIndexesList()).containsExactly(0);
   }
 
   @Test
-  void slowTransferContinuesWithoutATimeoutWhilePausedAndAfterItsEarlyCommit() {
-    startTransfers(1);
-    advanceTime(60_000);
-    answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(2));
-    advanceTime(500);
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0).setPaused(true));
-    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
-    advanceTime(500);
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+  void leaseExpiresATimeoutAfterAnEarlyCommitThatLeftTheChunkAtRisk() {
+    grantChunks(1);
+    answerBegin(1, createAdmission(13));
+    var poll = PollGrantsResponse.newBuilder().setLeaseTimeoutMs(0);
+    runPolls(9, poll);
+    operations.transfers.getFirst().request().accept(createCommit(1));
+    runPolls(9, poll);
+    answerCommit(CommitRepairsResponse.newBuilder().addReplacedPieceCounts(1).addHealths(14));
+    assertThat(operations.commits).isEmpty();
 
-    assertThat(operations.lastTransfer).isNotCancelled();
+    runPolls(2, poll);
+    assertThat(operations.commits.getFirst().request().getAttempts(0).getLeaseExpired()).isTrue();
   }
 
   @Test
-  void cancelledUploadCountsAsAFullRepair() {
+  void leaseExpiresAfterThirtySecondsIfAWorseChunkWaits() {
     startTransfers(1);
-    var _ = operations.lastRequest.staging().get();
-    advanceTime(10_000);
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
-    operations.transfers.remove().callback().handleResult(null);
-    advanceTime(500);
+    var poll = PollGrantsResponse.newBuilder().setQueuedMinimum(19);
+    runPolls(29, poll);
+    assertThat(operations.commits).isEmpty();
 
+    runPolls(2, poll);
+    assertThat(operations.commits.getFirst().request().getAttempts(0).getLeaseExpired()).isTrue();
+  }
+
+  @Test
+  void expiredLeaseReturnsItsGrantAsAFullRepairAndStillCommits() {
+    expireLease();
+    assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_EXPIRED);
     assertThat(getPoll().getResults(0).getTransferredBytes()).isEqualTo(3000);
+
+    finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
+    assertThat(operations.commits).hasSize(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A repair that moves after a commit would take five metadata reads",
-      withExceptions = AssertionError.class)
-  void slowTransferEndsIfItsEarlyCommitLeftTheChunkAtRisk() {
-    startTransfers(1);
-    operations.transfers.getFirst().request().accept(RepairCommit.getDefaultInstance());
-    advanceTime(60_000);
-    var response = CommitRepairsResponse.newBuilder().addHealths(14).addReplacedPieceCounts(1);
-    operations.commits.remove().callback().handleResult(response.build());
-    answerPoll(PollGrantsResponse.newBuilder().setTransferTimeoutMs(0));
+  void nextGrantOfAnExpiredChunkResumesItsTransfer() {
+    expireLease();
+    answerPoll(PollGrantsResponse.newBuilder().addGrants(Grant.newBuilder().setGrantId(9)));
+    answerBegin(1, createAdmission(20));
+    assertThat(operations.transfers).hasSize(1);
+
+    finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
+    answerCommit(CommitRepairsResponse.newBuilder().addReplacedPieceCounts(1));
+    runPolls(1, PollGrantsResponse.newBuilder());
+    assertThat(getPoll().getResults(0).getGrantId()).isEqualTo(9);
+    assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_PARTIAL);
+    assertThat(getPoll().getFreeSlots()).isEqualTo(10);
+  }
+
+  @Test
+  void expiredTransferIsCancelledOnceItsRepairHasEnded() {
+    expireLease();
+    assertThat(operations.lastTransfer).isNotCancelled();
+
+    operations
+        .renewals
+        .getLast()
+        .callback()
+        .handleResult(RenewLeasesResponse.newBuilder().addObsolete(true).build());
 
     assertThat(operations.lastTransfer).isCancelled();
+  }
+
+  @Test
+  void repairRejectsAnUnlistedTransition() {
+    var repair = new ActiveRepair(1, Grant.getDefaultInstance(), false, 0);
+
+    assertThatThrownBy(() -> repair.changeState(RepairState.COMMITTING))
+        .hasMessage("grant 0 of term 1 cannot change from BEGINNING to COMMITTING");
+  }
+
+  private void expireLease() {
+    startTransfers(1);
+    var poll = PollGrantsResponse.newBuilder().setLeaseTimeoutMs(0);
+    runPolls(11, poll);
+    answerCommit(CommitRepairsResponse.newBuilder());
+    runPolls(1, poll);
+  }
+
+  /** Answers one poll per second. */
+  private void runPolls(int durationS, PollGrantsResponse.Builder response) {
+    for (int elapsedS = 0; elapsedS < durationS; elapsedS++) {
+      if (!operations.polls.isEmpty()) {
+        answerPoll(response);
+      }
+      advanceTime(1000);
+    }
+  }
+
+  /** Unless response says otherwise, no piece was replaced and the chunk waits at health 20. */
+  private void answerCommit(CommitRepairsResponse.Builder response) {
+    operations
+        .commits
+        .remove()
+        .callback()
+        .handleResult(response.addReplacedPieceCounts(0).addHealths(20).build());
+  }
+
+  private static RepairCommit createCommit(int pieceCount) {
+    return RepairCommit.newBuilder()
+        .addAllReplacements(Collections.nCopies(pieceCount, PieceReplacement.getDefaultInstance()))
+        .build();
+  }
+
+  private static BegunRepair.Builder createAdmission(int health) {
+    return BegunRepair.newBuilder()
+        .setRecord(ChunkRecord.newBuilder().setLength(1000))
+        .setHealth(health)
+        .setLiveMask((1L << health) - 1);
   }
 
   private void answerPoll(PollGrantsResponse.Builder response) {
     operations.polls.remove().callback().handleResult(response.setTerm(1).build());
   }
 
-  private void failAndAdmitRetries() {
-    int count = operations.transfers.size();
-    operations.transfers.forEach(transfer -> transfer.callback().handleResult(null));
-    operations.transfers.clear();
-    advanceTime(50);
-    var admission =
-        BegunRepair.newBuilder().setRecord(ChunkRecord.getDefaultInstance()).setHealth(20).build();
-    operations
-        .retries
-        .remove()
-        .callback()
-        .handleResult(
-            BeginRepairsResponse.newBuilder()
-                .addAllRepairs(Collections.nCopies(count, admission))
-                .build());
-  }
-
   private Worker createWorker(int memoryMib) {
     ClusterConfig config =
         ConfigFiles.createStandaloneConfig(Map.of("worker_memory_mib", memoryMib));
-    var reads = new ReadBudget();
-    IntStream.range(0, 100).forEach(_ -> reads.recordRepair());
+
     return new Worker(
-        new WorkerEnvironment(config, () -> timeNanos, operations, EventSink.DISABLED),
+        new WorkerEnvironment(
+            config, () -> timeNanos, operations, event -> eventSink.recordEvent(event)),
         1,
-        "worker",
-        reads);
+        "worker");
   }
 
   private PollGrantsRequest getPoll() {
@@ -456,15 +522,18 @@ class WorkerTest {
 
   private void startTransfers(int count) {
     grantChunks(count);
-    var begun =
-        BegunRepair.newBuilder().setRecord(ChunkRecord.newBuilder().setLength(1000)).build();
+    answerBegin(count, createAdmission(20));
+  }
+
+  private void answerBegin(int count, BegunRepair.Builder answer) {
     operations
         .begins
         .remove()
         .handleResult(
             BeginRepairsResponse.newBuilder()
                 .setEpoch(7)
-                .addAllRepairs(Collections.nCopies(count, begun))
+                .setRecordsLeased(recordsLeased)
+                .addAllRepairs(Collections.nCopies(count, answer.build()))
                 .build());
   }
 

@@ -87,11 +87,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
     long pieceMask =
         RepairTargets.selectIndexes(
             request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
-    var commit =
-        RepairCommit.newBuilder()
-            .setChunkIndex(request.chunkIndex())
-            .setChunkId(record.getChunkId())
-            .setEpoch(request.epoch());
+    RepairCommit.Builder commit = request.createCommit();
     for (StoredPiece piece : placePieces(hostIds, pieceMask)) {
       commit.addReplacements(
           PieceReplacement.newBuilder()
@@ -108,7 +104,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   }
 
   @Override
-  public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+  public long estimateMaxRepairMemoryBytes() {
     return REPAIR_MEMORY_BYTES;
   }
 

@@ -35,6 +35,14 @@ final class ChunkMarks {
     chunkIndexByMarkId.remove(markIdByChunkIndex.remove(chunkIndex));
   }
 
+  int getCount() {
+    return markIdByChunkIndex.size();
+  }
+
+  int[] listChunkIndexes() {
+    return markIdByChunkIndex.keySet().toIntArray();
+  }
+
   long[] listMarkIds() {
     return chunkIndexByMarkId.keySet().toLongArray();
   }

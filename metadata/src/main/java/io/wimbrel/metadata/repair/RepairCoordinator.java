@@ -1,7 +1,10 @@
 package io.wimbrel.metadata.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Status;
 import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.repair.RepairLeases.Lease;
 import io.wimbrel.metadata.shard.ChunkRules;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
@@ -10,6 +13,7 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
 import io.wimbrel.protocol.v1.BegunRepair;
@@ -18,23 +22,20 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostStatus;
-import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RepairAttempt;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RepairRetry;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,23 +55,22 @@ public final class RepairCoordinator {
       ChunkMarks marks,
       BlockedChunks blocked,
       SchedulerSession session,
-      BegunRepairs begun,
-      ClaimedChunks claims,
+      RepairLeases leases,
+      ReadGate gate,
       UndecodableChunks undecodable,
       ProviderMoves moves) {
     /** Forgets the failures of a chunk that made progress or was deleted. */
     void removeFailures(RepairSchedule health, int chunkIndex) {
-      begun.removeChunk(chunkIndex);
       blocked.removeChunk(health, chunkIndex);
       undecodable.removeChunk(health, chunkIndex);
     }
   }
 
-  /** The grants of one request that begin with a read or without, and those that wait. */
-  private record Selection(int[] readIndexes, IntSet reusedIndexes, IntSet claimedIndexes) {}
-
-  /** A chunk that begins this often without a commit is blocked, unless its transfers are slow. */
+  /** A chunk is blocked once this many of its attempts have begun and sent no report. */
   private static final int BLOCKING_BEGIN_COUNT = 3;
+
+  /** Failure detection explains a failure within this time. A later failure blocks the chunk. */
+  private static final long DETECTION_NANOS = Duration.ofSeconds(8).toNanos();
 
   /** For this long after a committed repair, targets are assumed to exist. */
   private static final long CAPACITY_EVIDENCE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -85,7 +85,7 @@ public final class RepairCoordinator {
   private volatile int providerCap;
   private boolean hostsChanged;
   private long lastCommitNanos;
-  private @Nullable Leadership leadership;
+  private volatile @Nullable Leadership leadership;
 
   /** Registers with shard. The clock returns monotonic nanoseconds. */
   public RepairCoordinator(
@@ -133,10 +133,7 @@ public final class RepairCoordinator {
     });
   }
 
-  /**
-   * Reads one record per chunk, and none for a blocked or claimed chunk, an obsolete grant, or a
-   * grant with a current record.
-   */
+  /** Reads a record only for the first attempt of a repair, and none for a refused grant. */
   public BeginRepairsResponse beginRepairs(BeginRepairsRequest request, RefusingHosts refusing) {
     if (request.getChunkIndexesCount() != request.getGrantedHealthsCount()) {
       throw new IllegalArgumentException(
@@ -144,70 +141,50 @@ public final class RepairCoordinator {
               .formatted(request.getChunkIndexesCount(), request.getGrantedHealthsCount()));
     }
     // The store is read without the lock, so that a slow read delays neither apply nor polls.
-    Selection selection = shard.updateSchedule(health -> selectChunks(health, request, refusing));
-    int[] readIndexes = selection.readIndexes();
+    Int2ObjectMap<Lease> leases = new Int2ObjectOpenHashMap<>();
+    int[] readIndexes =
+        shard.updateSchedule(health -> openLeases(health, request, refusing, leases));
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.REPAIR, readIndexes);
-    var recordsByIndex = new Int2ObjectOpenHashMap<@Nullable ChunkRecord>(readIndexes.length);
-    for (int i = 0; i < readIndexes.length; i++) {
-      recordsByIndex.put(readIndexes[i], records.get(i));
-    }
-    selection
-        .reusedIndexes()
-        .forEach(index -> recordsByIndex.put(index, request.getGrantedRecordsOrThrow(index)));
     List<BegunRepair.Builder> repairs =
         shard.updateSchedule(health -> {
+          for (int i = 0; i < readIndexes.length; i++) {
+            Lease lease = leases.get(readIndexes[i]);
+            // A change that was applied during the read has already set a newer record.
+            if (lease.record == null) {
+              lease.record = records.get(i);
+            }
+          }
           Leadership current = requireLeadership(health);
           return request.getChunkIndexesList().stream()
               .mapToInt(Integer::intValue)
-              .mapToObj(index ->
-                  admitRepair(health, current, index, recordsByIndex.get(index))
-                      .setRecordReused(selection.reusedIndexes().contains(index))
-                      .setClaimed(selection.claimedIndexes().contains(index)))
+              .mapToObj(index -> admitRepair(health, current, index, leases.get(index)))
               .toList();
         });
     HostStatusTable hosts = shard.getHostTable();
-    var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
+    var response =
+        BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch()).setRecordsLeased(true);
     repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
     return response.build();
   }
 
-  private Selection selectChunks(
-      RepairSchedule health, BeginRepairsRequest request, RefusingHosts refusing) {
+  /** Adds the leases of the repairable chunks to leases, and returns the indexes to read. */
+  private int[] openLeases(
+      RepairSchedule health,
+      BeginRepairsRequest request,
+      RefusingHosts refusing,
+      Int2ObjectMap<Lease> leases) {
     Leadership current = requireLeadership(health);
-    long nowNanos = clock.getAsLong();
-    if (request.hasClaims()) {
-      current
-          .claims()
-          .replaceClaims(
-              request.getWorkerId(), request.getClaims().getChunkIndexesList(), nowNanos);
-    }
-    current.claims().expireClaims(nowNanos);
     var readIndexes = new IntArrayList();
-    var reusedIndexes = new IntOpenHashSet();
-    var claimedIndexes = new IntOpenHashSet();
     for (int chunkIndex : selectRepairableChunks(health, request, refusing)) {
-      if (request.getWorkerId() != 0 && current.claims().mayBeClaimed(chunkIndex, nowNanos)) {
-        claimedIndexes.add(chunkIndex);
-        continue;
-      }
-      ChunkRecord record = request.getGrantedRecordsMap().get(chunkIndex);
-      boolean reused = record != null && isRecordCurrent(health, current, chunkIndex, record);
-      (reused ? reusedIndexes : readIndexes).add(chunkIndex);
-      if (current.begun().countBegin(chunkIndex) >= BLOCKING_BEGIN_COUNT
-          && !request.getTimedOutIndexesList().contains(chunkIndex)
-          && health.getChunkHealth(chunkIndex) <= config.repairThreshold()) {
-        current.blocked().addChunk(health, chunkIndex);
+      Lease lease = current.leases().openLease(chunkIndex);
+      leases.put(chunkIndex, lease);
+      if (lease.record == null) {
+        readIndexes.add(chunkIndex);
+        current.gate().recordRead(clock.getAsLong());
       }
     }
-    return new Selection(readIndexes.toIntArray(), reusedIndexes, claimedIndexes);
-  }
 
-  /** An outdated record of equal health is harmless, because each replacement is conditional. */
-  private boolean isRecordCurrent(
-      RepairSchedule health, Leadership current, int chunkIndex, ChunkRecord record) {
-    return current.begun().containsChunk(chunkIndex, record.getChunkId())
-        && Math.min(shard.getHostTable().computeHealth(record), config.totalPieces())
-            == RepairHealths.getWaitingHealth(health, chunkIndex);
+    return readIndexes.toIntArray();
   }
 
   private int[] selectRepairableChunks(
@@ -238,17 +215,32 @@ public final class RepairCoordinator {
   }
 
   private BegunRepair.Builder admitRepair(
-      RepairSchedule health, Leadership current, int chunkIndex, @Nullable ChunkRecord record) {
+      RepairSchedule health, Leadership current, int chunkIndex, @Nullable Lease lease) {
     var repair =
         BegunRepair.newBuilder().setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
     if (repair.getHealth() == Healths.NONE) {
       return repair;
     }
-    if (record != null) {
-      current.begun().recordRead(chunkIndex, record.getChunkId());
-      return repair.setRecord(record);
+    // A lease that left the table during the read has missed the changes since.
+    if (lease == null || lease.record == null || lease != current.leases().findLease(chunkIndex)) {
+      return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
     }
-    return repair.setBlocked(current.blocked().isSuspended(chunkIndex));
+    long nowNanos = clock.getAsLong();
+    if (current.leases().isHeld(lease, nowNanos)) {
+      return repair.setLeaseHeld(true);
+    }
+    repair
+        .setRecord(lease.record)
+        .setFailureCount(lease.failureCount)
+        .setExpiryCount(lease.expiryCount);
+    // addPieceMasks derives the final draining_mask from these requested moves.
+    repair.setDrainingMask(health.getRequestedMoves(chunkIndex));
+    lease.recordBegin(nowNanos);
+    if (lease.beginCount - lease.failureCount - lease.expiryCount >= BLOCKING_BEGIN_COUNT
+        && health.getChunkHealth(chunkIndex) <= config.repairThreshold()) {
+      current.blocked().addChunk(health, chunkIndex);
+    }
+    return repair;
   }
 
   private BegunRepair.Builder addPieceMasks(BegunRepair.Builder repair, HostStatusTable hosts) {
@@ -257,7 +249,8 @@ public final class RepairCoordinator {
         .setLiveMask(hosts.computeLiveMask(record))
         .setDrainingMask(
             hosts.computeDrainingMask(record)
-                | ProviderMoves.selectPieces(config, hosts, record, providerCap));
+                | ProviderMoves.selectPieces(
+                    config, hosts, record, providerCap, repair.getDrainingMask()));
     if (repair.getDrainingMask() != 0) {
       repair.setUncheckedMask(shard.computeUncheckedMask(record));
     }
@@ -272,77 +265,28 @@ public final class RepairCoordinator {
     return absenceTimer.advanceTime(clock.getAsLong(), shard.getHostTable().getEventSequence());
   }
 
-  /**
-   * Decides which failed repairs make another attempt with the record that they hold. Reads no
-   * record, so the number of attempts does not affect bounded_reads.
-   */
-  public BeginRepairsResponse retryRepairs(RetryRepairsRequest request) {
-    var response = BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch());
+  /** Extends the leases of a worker's running repairs. Reads no record. */
+  public RenewLeasesResponse renewLeases(RenewLeasesRequest request) {
+    if (request.getChunkIndexesCount() != request.getChunkIdsCount()) {
+      throw new IllegalArgumentException(
+          "chunk_indexes has %d entries, but chunk_ids has %d"
+              .formatted(request.getChunkIndexesCount(), request.getChunkIdsCount()));
+    }
     return shard.updateSchedule(health -> {
-      Leadership current = requireLeadership(health);
-      Predicate<RepairRetry> isBegun =
-          retry ->
-              current.begun().containsChunk(retry.getChunkIndex(), retry.getRecord().getChunkId());
-      List<RepairRetry> retries = request.getRetriesList().stream().filter(isBegun).toList();
-      // A chunk that depends on offline hosts is unavailable again until they serve another read.
-      retries.forEach(retry -> health.setReadable(retry.getChunkIndex(), false));
-      retries.forEach(retry -> postponeFailedMove(health, current, retry));
-      IntStream waitingIndexes =
-          retries.stream()
-              .mapToInt(RepairRetry::getChunkIndex)
-              .filter(index -> RepairHealths.getWaitingHealth(health, index) != Healths.NONE);
-      var blockedIndexes =
-          new IntOpenHashSet(acceptingHosts.findBlockedChunks(health, waitingIndexes, config));
-      for (RepairRetry retry : request.getRetriesList()) {
-        int chunkIndex = retry.getChunkIndex();
-        var repair =
-            response
-                .addRepairsBuilder()
-                .setHealth(RepairHealths.getWaitingHealth(health, chunkIndex));
-        if (!isBegun.test(retry)) {
-          continue;
-        }
-        if (blockedIndexes.contains(chunkIndex)) {
-          current.blocked().suspendChunk(health, chunkIndex);
-          repair.setBlocked(true);
-        } else {
-          admitRetry(health, current, retry, repair);
+      RepairLeases leases = requireLeadership(health).leases();
+      RepairLeases.Renewal renewal = leases.beginRenewal(request.getWorkerId(), clock.getAsLong());
+      for (int i = 0; i < request.getChunkIndexesCount(); i++) {
+        int chunkIndex = request.getChunkIndexes(i);
+        if (RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE) {
+          leases.renewLease(chunkIndex, request.getChunkIds(i), renewal);
         }
       }
+      var response = RenewLeasesResponse.newBuilder();
+      request
+          .getExpiredIndexesList()
+          .forEach(index -> response.addObsolete(leases.findRecord(index) == null));
       return response.build();
     });
-  }
-
-  private void postponeFailedMove(RepairSchedule health, Leadership current, RepairRetry retry) {
-    int chunkIndex = retry.getChunkIndex();
-    if ((retry.getReassignable() || current.blocked().isBlocked(chunkIndex))
-        && current
-            .moves()
-            .tryPostponeMove(
-                health, shard.getHostTable(), chunkIndex, retry.getRecord(), clock.getAsLong())) {
-      current.blocked().removeChunk(health, chunkIndex);
-    }
-  }
-
-  /** Adds the record to repair, unless the record is outdated. */
-  private void admitRetry(
-      RepairSchedule health, Leadership current, RepairRetry retry, BegunRepair.Builder repair) {
-    int chunkIndex = retry.getChunkIndex();
-    HostStatusTable hosts = shard.getHostTable();
-    ChunkRecord record = retry.getRecord();
-    for (PieceReport report : retry.getReportsList()) {
-      record = ChunkRules.applyReport(hosts, record, report);
-    }
-    if (!isRecordCurrent(health, current, chunkIndex, record)) {
-      return;
-    }
-    if (retry.getTransportErrorMask() != 0) {
-      sourceChecker.checkSources(chunkIndex, record, retry.getTransportErrorMask());
-    }
-    if (retry.getReassignable()) {
-      current.blocked().addChunk(health, chunkIndex);
-    }
-    addPieceMasks(repair.setRecord(record), hosts);
   }
 
   /** Replicates the attempts that change a record; the others cost no log entry and no read. */
@@ -351,7 +295,7 @@ public final class RepairCoordinator {
         shard.updateSchedule(health -> removeObsoleteReplacements(health, received));
     List<RepairCommit> commits =
         request.getAttemptsList().stream()
-            .map(RepairAttempt::getCommit)
+            .map(AttemptReport::getCommit)
             .filter(RepairCoordinator::hasChanges)
             .toList();
     CompletableFuture<List<Shard.RepairResult>> committed =
@@ -383,7 +327,7 @@ public final class RepairCoordinator {
     Leadership current = requireLeadership(health);
     var response = CommitRepairsResponse.newBuilder();
     var remainingResults = results.iterator();
-    for (RepairAttempt attempt : request.getAttemptsList()) {
+    for (AttemptReport attempt : request.getAttemptsList()) {
       RepairCommit commit = attempt.getCommit();
       int replacedCount = hasChanges(commit) ? remainingResults.next().replacedPieceCount() : 0;
       int chunkIndex = commit.getChunkIndex();
@@ -391,31 +335,68 @@ public final class RepairCoordinator {
         lastCommitNanos = clock.getAsLong();
         current.removeFailures(health, chunkIndex);
         current.moves().recordCommit();
-      } else if (current.begun().containsChunk(chunkIndex, commit.getChunkId())) {
-        recordFailure(health, current, attempt);
       }
+      updateLease(health, current, attempt, replacedCount > 0);
       response
           .addReplacedPieceCounts(replacedCount)
-          .addHealths(RepairHealths.getWaitingHealth(health, chunkIndex));
+          .addHealths(RepairHealths.getWaitingHealth(health, chunkIndex))
+          .addBlocked(current.blocked().isBlocked(chunkIndex));
     }
     return response.build();
   }
 
-  /** Records an attempt that committed no piece. */
-  private void recordFailure(RepairSchedule health, Leadership current, RepairAttempt attempt) {
+  private void updateLease(
+      RepairSchedule health, Leadership current, AttemptReport attempt, boolean replaced) {
     int chunkIndex = attempt.getCommit().getChunkIndex();
+    Lease lease = current.leases().findLease(chunkIndex);
+    if (lease == null || !lease.hasChunk(attempt.getCommit().getChunkId())) {
+      return;
+    }
+    if (replaced) {
+      lease.recordCommit(clock.getAsLong());
+    }
+    if (attempt.getInProgress()) {
+      return;
+    }
+    lease.removeHolder();
+    boolean waiting = RepairHealths.getWaitingHealth(health, chunkIndex) != Healths.NONE;
+    if (attempt.getLeaseExpired()) {
+      lease.expiryCount++;
+    } else if (lease.committed) {
+      current.leases().removeLease(chunkIndex);
+      current.gate().recordRepair(!waiting);
+    } else if (waiting) {
+      recordFailure(health, current, attempt, lease);
+    } else if (health.getChunkHealth(chunkIndex) > config.repairThreshold()) {
+      // Returning hosts ended this repair. An unavailable chunk keeps its lease.
+      current.leases().removeLease(chunkIndex);
+    }
+  }
+
+  /** Acts on the evidence of an attempt that committed no piece of a waiting chunk. */
+  private void recordFailure(
+      RepairSchedule health, Leadership current, AttemptReport attempt, Lease lease) {
+    int chunkIndex = attempt.getCommit().getChunkIndex();
+    ChunkRecord record = requireNonNull(lease.record);
+    long nowNanos = clock.getAsLong();
+    lease.failureCount++;
+    if (attempt.getTransportErrorMask() != 0) {
+      sourceChecker.checkSources(chunkIndex, record, attempt.getTransportErrorMask());
+    }
+    // A chunk that depends on offline hosts is unavailable again until they serve another read.
+    health.setReadable(chunkIndex, false);
+    if (attempt.getChecksumMismatch()
+        && ++lease.mismatchCount >= UndecodableChunks.MAX_MISMATCH_COUNT) {
+      current.undecodable().addChunk(health, chunkIndex, nowNanos);
+    } else {
+      current.moves().tryPostponeMove(health, shard.getHostTable(), chunkIndex, record, nowNanos);
+    }
     if (RepairHealths.getWaitingHealth(health, chunkIndex) == Healths.NONE) {
-      // Returning hosts ended this repair, so it must not count against the chunk's next one.
-      if (health.getChunkHealth(chunkIndex) > config.repairThreshold()) {
-        current.begun().removeChunk(chunkIndex);
-      }
-    } else if (attempt.getChecksumMismatch()) {
-      if (current.begun().countMismatch(chunkIndex) >= UndecodableChunks.MAX_MISMATCH_COUNT) {
-        current.undecodable().addChunk(health, chunkIndex, clock.getAsLong());
-        current.blocked().removeChunk(health, chunkIndex);
-      }
+      current.blocked().removeChunk(health, chunkIndex);
     } else if (attempt.getBlocked()) {
-      current.blocked().suspendChunkUntilRetry(health, chunkIndex, clock.getAsLong());
+      current.blocked().suspendChunkUntilRetry(health, chunkIndex, nowNanos);
+    } else if (nowNanos - lease.firstBeginNanos >= DETECTION_NANOS) {
+      current.blocked().addChunk(health, chunkIndex);
     }
   }
 
@@ -462,13 +443,15 @@ public final class RepairCoordinator {
       stopLeading();
       var marks = new ChunkMarks();
       var blocked = new BlockedChunks(marks, clock.getAsLong());
+      var leases = new RepairLeases();
+      var gate = new ReadGate(config, leases, marks);
       leadership =
           new Leadership(
               marks,
               blocked,
-              new SchedulerSession(term, marks, blocked),
-              new BegunRepairs(),
-              new ClaimedChunks(clock.getAsLong()),
+              new SchedulerSession(term, marks, blocked, gate, config.minUploadPieces()),
+              leases,
+              gate,
               new UndecodableChunks(shard.getShardId(), alerts),
               new ProviderMoves(config));
       hostsChanged = true;
@@ -491,11 +474,30 @@ public final class RepairCoordinator {
     }
 
     @Override
+    public void handleChunkUpdated(int chunkIndex, ChunkRecord record) {
+      updateLeadership((_, current) -> current.leases().updateRecord(chunkIndex, record));
+    }
+
+    @Override
+    public Map<Integer, ChunkRecord> findLeasedRecords(int[] chunkIndexes) {
+      var records = new Int2ObjectOpenHashMap<ChunkRecord>();
+      updateLeadership((_, current) -> {
+        for (int chunkIndex : chunkIndexes) {
+          ChunkRecord record = current.leases().findRecord(chunkIndex);
+          if (record != null) {
+            records.put(chunkIndex, record);
+          }
+        }
+      });
+      return records;
+    }
+
+    @Override
     public void handleChunksRemoved(int firstChunkIndex, int chunkCount) {
       updateLeadership((health, current) -> {
         for (int index = firstChunkIndex; index < firstChunkIndex + chunkCount; index++) {
           current.marks().removeChunk(index);
-          current.claims().removeDeletedChunk(index);
+          current.leases().removeLease(index);
           current.removeFailures(health, index);
         }
       });

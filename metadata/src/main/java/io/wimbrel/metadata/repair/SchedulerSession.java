@@ -11,6 +11,7 @@ import io.wimbrel.protocol.v1.ShardReport;
 import io.wimbrel.protocol.v1.ShardSession;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** Answers the scheduler's polls. Lost, repeated and reordered polls leak no mark. */
@@ -19,13 +20,18 @@ final class SchedulerSession {
 
   private final ChunkMarks marks;
   private final BlockedChunks blocked;
+  private final ReadGate gate;
+  private final int safeHealth;
   private ShardSession session;
   private long schedulerTerm;
   private long sequence;
   private long polledNanos;
   private PollShardResponse lastResponse = PollShardResponse.getDefaultInstance();
 
-  SchedulerSession(long shardTerm, ChunkMarks marks, BlockedChunks blocked) {
+  SchedulerSession(
+      long shardTerm, ChunkMarks marks, BlockedChunks blocked, ReadGate gate, int safeHealth) {
+    this.gate = gate;
+    this.safeHealth = safeHealth;
     this.marks = marks;
     this.blocked = blocked;
     session = ShardSession.newBuilder().setShardTerm(shardTerm).build();
@@ -61,12 +67,16 @@ final class SchedulerSession {
     }
     blocked.refreshState(health, nowNanos);
     if (request.getRefillCount() > 0) {
+      gate.setWorkerCount(request.getWorkerCount());
       response.setRefill(
-          markWorstChunks(health, request.getRefillCount(), request.getRefillMaxHealth()));
+          markWorstChunks(
+              health, request.getRefillCount(), request.getRefillMaxHealth(), nowNanos));
     }
     int minimum = health.getSchedulableMinimum();
+    long[] histogram = health.getRepairHistogram();
+    response.setUrgentChunkCount(Arrays.stream(histogram, 0, safeHealth).sum());
     if (minimum != ShardHealth.NO_HEALTH) {
-      response.setWorstChunkCount(health.getRepairHistogram()[minimum]);
+      response.setWorstChunkCount(histogram[minimum]);
     }
     lastResponse = response.setReport(createReport(health, hostEventSequence)).build();
     return lastResponse;
@@ -94,10 +104,16 @@ final class SchedulerSession {
     return changed.build();
   }
 
-  private MarkedChunks markWorstChunks(RepairSchedule health, int maxCount, int maxHealth) {
+  private MarkedChunks markWorstChunks(
+      RepairSchedule health, int maxCount, int maxHealth, long nowNanos) {
+    List<ChunkHealth> chunks =
+        health.popWorstChunks(maxCount, Math.min(maxHealth, ShardHealth.NO_HEALTH - 1));
+    int admittedCount = gate.countAdmittedChunks(health, chunks, nowNanos);
+    chunks
+        .subList(admittedCount, chunks.size())
+        .forEach(chunk -> health.setMarked(chunk.chunkIndex(), false));
     var refill = MarkedChunks.newBuilder();
-    for (ChunkHealth chunk :
-        health.popWorstChunks(maxCount, Math.min(maxHealth, ShardHealth.NO_HEALTH - 1))) {
+    for (ChunkHealth chunk : chunks.subList(0, admittedCount)) {
       refill
           .addMarkIds(marks.addMark(chunk.chunkIndex()))
           .addChunkIndexes(chunk.chunkIndex())

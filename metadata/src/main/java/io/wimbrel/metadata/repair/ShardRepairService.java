@@ -16,7 +16,8 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
@@ -94,7 +95,8 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
         observer,
         () -> {
           RepairCoordinator coordinator = getCoordinator(request.getShardId());
-          int[] hostIds = request.hasClaims() ? new int[0] : coordinator.listHostsToCheck();
+          int[] hostIds =
+              request.getChunkIndexesCount() == 0 ? new int[0] : coordinator.listHostsToCheck();
           return coordinator.beginRepairs(request, capacityCheck.findRefusingHosts(hostIds).join());
         });
   }
@@ -106,9 +108,9 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   }
 
   @Override
-  public void retryRepairs(
-      RetryRepairsRequest request, StreamObserver<BeginRepairsResponse> observer) {
-    sendResult(observer, () -> getCoordinator(request.getShardId()).retryRepairs(request));
+  public void renewLeases(
+      RenewLeasesRequest request, StreamObserver<RenewLeasesResponse> observer) {
+    sendResult(observer, () -> getCoordinator(request.getShardId()).renewLeases(request));
   }
 
   @Override

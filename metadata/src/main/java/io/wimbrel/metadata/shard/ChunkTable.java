@@ -224,7 +224,10 @@ final class ChunkTable {
     }
     ChunkPieces oldPieces = HealthInputs.toChunkPieces(before);
     ChunkPieces newPieces = HealthInputs.toChunkPieces(after);
-    context.deferHealthUpdate(health -> health.updateChunk(chunkIndex, oldPieces, newPieces));
+    context.deferHealthUpdate(health -> {
+      health.updateChunk(chunkIndex, oldPieces, newPieces);
+      context.listeners.forEach(listener -> listener.handleChunkUpdated(chunkIndex, after));
+    });
     updateRequiredCap(chunkIndex, after, newPieces);
   }
 

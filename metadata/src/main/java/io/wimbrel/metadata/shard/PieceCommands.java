@@ -33,19 +33,36 @@ final class PieceCommands {
     this.chunks = chunks;
   }
 
-  /** Reads each distinct chunk once. The map holds null for an index without a record. */
+  /**
+   * Reads each distinct chunk once, unless its repair's lease holds the record. The map holds null
+   * for an index without a record.
+   */
   private Int2ObjectMap<@Nullable ChunkRecord> readRecords(
       ReadPurpose purpose, IntStream chunkIndexes) {
     int[] distinctIndexes = IntOpenHashSet.toSet(chunkIndexes).toIntArray();
-    Arrays.sort(distinctIndexes);
-    List<@Nullable ChunkRecord> found =
-        new ShardRows(context.batch, purpose).findChunks(distinctIndexes);
     Int2ObjectMap<@Nullable ChunkRecord> records =
         new Int2ObjectOpenHashMap<>(distinctIndexes.length);
-    for (int position = 0; position < distinctIndexes.length; position++) {
-      records.put(distinctIndexes[position], found.get(position));
+    // A lease reflects committed batches only.
+    int[] unchangedIndexes =
+        Arrays.stream(distinctIndexes).filter(index -> !isChangedInBatch(index)).toArray();
+    context.listeners.forEach(
+        listener -> records.putAll(listener.findLeasedRecords(unchangedIndexes)));
+    int[] readIndexes =
+        Arrays.stream(distinctIndexes)
+            .filter(index -> !records.containsKey(index))
+            .sorted()
+            .toArray();
+    List<@Nullable ChunkRecord> found =
+        new ShardRows(context.batch, purpose).findChunks(readIndexes);
+    for (int position = 0; position < readIndexes.length; position++) {
+      records.put(readIndexes[position], found.get(position));
     }
     return records;
+  }
+
+  private boolean isChangedInBatch(int chunkIndex) {
+    byte[] key = ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex);
+    return context.batch.hasWrites(key, key);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.repair;
 
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -9,10 +10,7 @@ import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RepairRetry;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -81,24 +79,22 @@ abstract class CoordinatorTestBase {
   }
 
   /** Returns an attempt without replacements for the first chunk of the first file. */
-  static RepairAttempt.Builder createFailure() {
-    return RepairAttempt.newBuilder().setCommit(RepairCommit.newBuilder().setChunkId(1));
+  static AttemptReport.Builder createFailure() {
+    return AttemptReport.newBuilder().setCommit(RepairCommit.newBuilder().setChunkId(1));
   }
 
-  /** Reports that a begun repair has failed for longer than failure detection takes. */
+  /** Reports that the attempt of a begun repair has failed. */
   void failRepair(int chunkIndex, ChunkRecord record) {
-    retryRepair(
-        RepairRetry.newBuilder().setChunkIndex(chunkIndex).setRecord(record).setReassignable(true));
+    commitAttempt(
+        AttemptReport.newBuilder()
+            .setCommit(
+                RepairCommit.newBuilder()
+                    .setChunkIndex(chunkIndex)
+                    .setChunkId(record.getChunkId())));
   }
 
-  BegunRepair retryRepair(RepairRetry.Builder retry) {
-    return coordinator
-        .retryRepairs(RetryRepairsRequest.newBuilder().addRetries(retry).build())
-        .getRepairs(0);
-  }
-
-  RepairAttempt.Builder createReplacement(int pieceIndex, int hostId) {
-    var attempt = RepairAttempt.newBuilder();
+  AttemptReport.Builder createReplacement(int pieceIndex, int hostId) {
+    var attempt = AttemptReport.newBuilder();
     attempt
         .getCommitBuilder()
         .setChunkId(1)
@@ -111,7 +107,7 @@ abstract class CoordinatorTestBase {
     return attempt;
   }
 
-  CommitRepairsResponse commitAttempt(RepairAttempt.Builder attempt) {
+  CommitRepairsResponse commitAttempt(AttemptReport.Builder attempt) {
     return coordinator
         .commitRepairs(CommitRepairsRequest.newBuilder().addAttempts(attempt).build())
         .join();

@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.Alert;
-import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BegunRepair;
-import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkRecord;
-import io.wimbrel.protocol.v1.RepairRetry;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,12 +56,13 @@ class FailedRepairsTest extends CoordinatorTestBase {
   }
 
   @Test
-  void retryOfADeletedChunkEndsAlthoughItsIndexIsReusedAtEqualHealth() {
+  void leaseOfADeletedChunkEndsAlthoughItsIndexIsReusedAtEqualHealth() {
     reuseChunkIndex();
+    advanceTime(8);
+    failRepair(0, record);
 
-    assertThat(retryRepair(createOverdueRetry()).hasRecord()).isFalse();
     assertThat(pollShard(0).getReport().getBlockedCount()).isZero();
-    assertThat(beginWithRecord().getRecord().getChunkId()).isEqualTo(2);
+    assertThat(beginRepair(3).getRecord().getChunkId()).isEqualTo(2);
   }
 
   @Test
@@ -80,20 +78,24 @@ class FailedRepairsTest extends CoordinatorTestBase {
   }
 
   @Test
-  void grantedRecordSavesTheReadUntilTheChunkChanges() {
-    assertThat(beginWithRecord().getRecordReused()).isTrue();
-    assertThat(fixture.getRepairReadCount()).isOne();
+  void furtherAttemptsReadNothingAndLearnOfTheEarlierOnes() {
+    failRepair(0, record);
+    beginRepair(3);
+    commitAttempt(createFailure().setLeaseExpired(true));
+    BegunRepair repair = beginRepair(3);
 
-    commitAttempt(createReplacement(3, 4));
-    fixture.updateHosts(status -> status.setOnline(false), 4);
-    assertThat(beginWithRecord().getRecord().getHostIds(3)).isEqualTo(4);
+    assertThat(repair.getFailureCount()).isOne();
+    assertThat(repair.getExpiryCount()).isOne();
+    assertThat(pollShard(0).getReport().getBlockedCount()).isZero();
+    assertThat(fixture.getRepairReadCount()).isOne();
   }
 
   @Test
-  void overdueRetryBlocksHealthierChunksUntilACommit() {
-    retryRepair(createOverdueRetry().setReassignable(false));
+  void overdueFailureBlocksHealthierChunksUntilACommit() {
+    failRepair(0, record);
     assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(Healths.NONE);
-    retryRepair(createOverdueRetry());
+    advanceTime(8);
+    assertThat(commitAttempt(createFailure()).getBlocked(0)).isTrue();
     assertThat(pollShard(0).getReport().getBlockedMinimum()).isEqualTo(3);
 
     commitAttempt(createReplacement(3, 4));
@@ -127,27 +129,50 @@ class FailedRepairsTest extends CoordinatorTestBase {
   }
 
   @Test
-  void claimDelaysAnotherGrantUntilItEndsOrExpires() {
-    assertThat(isClaimed()).as("a new leader knows no claims yet").isTrue();
-    advanceTime(2);
-    renewClaims(0);
-    assertThat(isClaimed()).isTrue();
-    assertThat(fixture.getRepairReadCount()).isOne();
-    renewClaims();
-    assertThat(isClaimed()).isFalse();
+  void renewedLeaseDelaysAnotherGrantUntilItEndsOrExpires() {
+    renewLeases(0);
+    assertThat(isHeld()).isTrue();
+    renewLeases();
+    assertThat(isHeld()).isFalse();
 
-    renewClaims(0);
+    renewLeases(0);
+    failRepair(0, record);
+    assertThat(isHeld()).isFalse();
+
+    renewLeases(0);
     advanceTime(4);
-    assertThat(isClaimed()).isFalse();
+    assertThat(isHeld()).isFalse();
+    assertThat(fixture.getRepairReadCount()).isOne();
   }
 
   @Test
-  void claimOfADeletedChunkDoesNotDelayTheChunkThatReusesItsIndex() {
-    advanceTime(2);
-    renewClaims(0);
+  void newLeaderLearnsOfARunningRepairAndReadsItsRecordOnce() {
+    fixture.stateMachine.startLeading(2);
+    renewLeases(0);
+
+    assertThat(isHeld()).isTrue();
+    assertThat(commitAttempt(createReplacement(3, 4)).getReplacedPieceCounts(0)).isOne();
+    assertThat(fixture.getRepairReadCount()).isEqualTo(2);
+  }
+
+  @Test
+  void expiredAttemptIsObsoleteOnceAnotherHasCommitted() {
+    var request = RenewLeasesRequest.newBuilder().addExpiredIndexes(0).build();
+    commitAttempt(createFailure().setLeaseExpired(true));
+    beginRepair(3);
+    assertThat(coordinator.renewLeases(request).getObsolete(0)).isFalse();
+
+    commitAttempt(createReplacement(3, 4));
+    assertThat(coordinator.renewLeases(request).getObsolete(0)).isTrue();
+  }
+
+  @Test
+  void leaseOfADeletedChunkDoesNotDelayTheChunkThatReusesItsIndex() {
+    renewLeases(0);
     reuseChunkIndex();
-    renewClaims(0);
-    assertThat(isClaimed()).isFalse();
+    renewLeases(0);
+
+    assertThat(isHeld()).isFalse();
   }
 
   private void advanceTime(int durationS) {
@@ -165,24 +190,15 @@ class FailedRepairsTest extends CoordinatorTestBase {
     }
   }
 
-  private RepairRetry.Builder createOverdueRetry() {
-    return RepairRetry.newBuilder().setRecord(record).setReassignable(true);
+  private boolean isHeld() {
+    return beginRepair(3).getLeaseHeld();
   }
 
-  private BegunRepair beginWithRecord() {
-    return beginRepair(createBegin(0, 3).putGrantedRecords(0, record));
-  }
-
-  private boolean isClaimed() {
-    return beginRepair(createBegin(0, 3).setWorkerId(2)).getClaimed();
-  }
-
-  private void renewClaims(Integer... chunkIndexes) {
-    coordinator.beginRepairs(
-        BeginRepairsRequest.newBuilder()
-            .setWorkerId(1)
-            .setClaims(ChunkIndexes.newBuilder().addAllChunkIndexes(List.of(chunkIndexes)))
-            .build(),
-        RefusingHosts.NONE);
+  private void renewLeases(int... chunkIndexes) {
+    var request = RenewLeasesRequest.newBuilder().setWorkerId(1);
+    for (int chunkIndex : chunkIndexes) {
+      request.addChunkIndexes(chunkIndex).addChunkIds(record.getChunkId());
+    }
+    coordinator.renewLeases(request.build());
   }
 }

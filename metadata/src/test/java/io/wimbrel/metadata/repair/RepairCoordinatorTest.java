@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
-import io.wimbrel.protocol.v1.RepairRetry;
 import io.wimbrel.protocol.v1.ShardReadCounts;
 import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
@@ -26,7 +27,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
   }
 
   @Test
-  void cleanRepairTakesTwoReadsAndCountsAsDegradedUntilItCommits() {
+  void cleanRepairTakesOneReadAndCountsAsDegradedUntilItCommits() {
     fixture.putFile("a", 1, 1, 2, 3, 4);
     pollShard(10);
     assertThat(beginRepair(4).getLiveMask()).isEqualTo(0b1111);
@@ -34,7 +35,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
 
     assertThat(commitAttempt(createReplacement(4, 5)).getHealths(0)).isEqualTo(Healths.NONE);
     assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
-    assertThat(fixture.getRepairReadCount()).isEqualTo(2);
+    assertThat(fixture.getRepairReadCount()).isOne();
   }
 
   @Test
@@ -45,7 +46,7 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
 
     assertThat(Iterables.filter(fixture.events, ShardReadCounts.class))
         .map(counts -> counts.getReadsByPurposeOrThrow("repair"))
-        .containsExactly(1L, 2L);
+        .containsExactly(1L, 1L);
   }
 
   @Test
@@ -80,9 +81,9 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setOnline(false), 1);
     setFirstChunkReadable();
 
-    var retry = RepairRetry.newBuilder().setRecord(beginRepair(1).getRecord());
+    failRepair(0, beginRepair(1).getRecord());
 
-    assertThat(retryRepair(retry).hasRecord()).isFalse();
+    assertThat(beginRepair(1).hasRecord()).isFalse();
     assertThat(pollShard(0).getReport().getOverallMinimum()).isEqualTo(Healths.NONE);
   }
 
@@ -209,20 +210,35 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
   }
 
   @Test
-  void retryUpdatesTheMasksWithoutARead() {
+  void leaseFollowsEveryChangeWithoutARead() {
     fixture.putFile("a", 1, 1, 2, 3, 4);
-    var retry = RepairRetry.newBuilder().setRecord(beginRepair(4).getRecord());
+    failRepair(0, beginRepair(4).getRecord());
     fixture.updateHosts(status -> status.setOnline(false), 2);
-    assertThat(retryRepair(retry).getLiveMask()).isEqualTo(0b1101);
+    assertThat(beginRepair(4).getLiveMask()).isEqualTo(0b1101);
 
     PieceReport report = PieceReport.newBuilder().setChunkId(1).setHostId(1).build();
     fixture.shard.reportPieces(List.of(report)).join();
-    assertThat(retryRepair(retry).hasRecord()).isFalse();
-    assertThat(retryRepair(retry.addReports(report)).getLiveMask()).isEqualTo(0b1100);
+    commitAttempt(createReplacement(4, 5).setInProgress(true));
+    BegunRepair repair = beginRepair(4);
+    assertThat(repair.getLiveMask()).isEqualTo(0b11100);
+    assertThat(fixture.shard.readChunks(ReadPurpose.CLIENT, new int[] {0}))
+        .containsExactly(repair.getRecord());
 
     fixture.updateHosts(status -> status.setFull(true), 1, 5, 6);
-    assertThat(retryRepair(retry).getBlocked()).isTrue();
-    assertThat(fixture.getRepairReadCount()).isEqualTo(1);
+    assertThat(beginRepair(4).getBlocked()).isTrue();
+    assertThat(fixture.getRepairReadCount()).isOne();
+  }
+
+  @Test
+  void repairInTwoStagesTakesTwoReads() {
+    fixture.putFile("a", 1, 1, 2);
+    beginRepair(2);
+    commitAttempt(createReplacement(2, 3).setInProgress(true));
+    commitAttempt(createReplacement(3, 4));
+    beginRepair(4);
+
+    assertThat(commitAttempt(createReplacement(4, 5)).getHealths(0)).isEqualTo(Healths.NONE);
+    assertThat(fixture.getRepairReadCount()).isEqualTo(2);
   }
 
   @Test

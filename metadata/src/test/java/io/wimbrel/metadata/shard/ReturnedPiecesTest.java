@@ -10,12 +10,12 @@ import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.ImpactRequest;
-import io.wimbrel.protocol.v1.RepairAttempt;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.WorstFilesRequest;
 import java.util.Map;
@@ -257,7 +257,7 @@ class ReturnedPiecesTest extends ShardFixture {
           .setReplacedHostId(new ChunkLocations(repair.getRecord()).getHostId(indexes[i]));
     }
     commit.addAllReplacements(RepairTargets.createReleases(repair, targetMask));
-    var attempt = RepairAttempt.newBuilder().setCommit(commit);
+    var attempt = AttemptReport.newBuilder().setCommit(commit);
     return coordinator
         .commitRepairs(CommitRepairsRequest.newBuilder().addAttempts(attempt).build())
         .join();

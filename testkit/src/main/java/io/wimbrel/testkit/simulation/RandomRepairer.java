@@ -79,11 +79,7 @@ final class RandomRepairer implements ChunkRepairer {
 
   private RepairResult drawResult(RepairRequest request) {
     ChunkRecord record = request.record();
-    var commit =
-        RepairCommit.newBuilder()
-            .setChunkIndex(request.chunkIndex())
-            .setChunkId(record.getChunkId())
-            .setEpoch(request.epoch());
+    RepairCommit.Builder commit = request.createCommit();
     if (memoryFaulty) {
       return new RepairResult(
           RepairResult.Outcome.CHECKSUM_MISMATCH, commit.build(), 0, 0, 0, 1, 0, 0);
@@ -171,7 +167,7 @@ final class RandomRepairer implements ChunkRepairer {
   }
 
   @Override
-  public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+  public long estimateMaxRepairMemoryBytes() {
     return ((long) cluster.config.workerMemoryMib() << 20) / slotCount;
   }
 }

@@ -10,8 +10,9 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.EpochLease;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
+import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
-import io.wimbrel.protocol.v1.RetryRepairsRequest;
 import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
@@ -86,14 +87,14 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   }
 
   @Override
-  public void retryRepairs(
-      RetryRepairsRequest request, ResultCallback<BeginRepairsResponse> callback) {
+  public void renewLeases(
+      RenewLeasesRequest request, ResultCallback<RenewLeasesResponse> callback) {
     SimulatedShard shard = cluster.shards.get(request.getShardId());
     cluster.network.callProcess(
         this,
         shard,
-        COMMIT_TIMEOUT,
-        responder -> responder.accept(shard.coordinator.retryRepairs(request)),
+        BEGIN_TIMEOUT,
+        responder -> responder.accept(shard.coordinator.renewLeases(request)),
         callback);
   }
 
@@ -130,12 +131,17 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   }
 
   @Override
-  public long getPieceTransferNanos() {
-    return repairer.getPieceTransferNanos();
+  public long estimateDownloadNanos() {
+    return repairer.estimateDownloadNanos();
   }
 
   @Override
-  public long estimateMemoryBytes(int chunkLength, int rebuiltPieceCount) {
-    return repairer.estimateRepairMemoryBytes(chunkLength, rebuiltPieceCount);
+  public long estimateMemoryBytes(RepairRequest request) {
+    return repairer.estimateRepairMemoryBytes(request);
+  }
+
+  @Override
+  public long estimateMaxMemoryBytes() {
+    return repairer.estimateMaxRepairMemoryBytes();
   }
 }

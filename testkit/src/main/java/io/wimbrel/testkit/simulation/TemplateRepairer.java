@@ -1,15 +1,14 @@
 package io.wimbrel.testkit.simulation;
 
+import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
-import io.wimbrel.transfer.Staging;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs production repairs on chunks that all have the content of template, at the links' scale. */
@@ -18,25 +17,16 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
   @Override
   public CompletableFuture<RepairResult> repairChunk(
       RepairRequest request, Consumer<RepairCommit> stageListener) {
-    BegunRepair admission =
-        request.admission().toBuilder()
-            .setRecord(template.toBuilder().addAllHostIds(request.record().getHostIdsList()))
-            .build();
-    Supplier<Staging> staging = () -> overrideStaging(request.staging().get());
     UnaryOperator<RepairCommit> restoreId =
         commit -> commit.toBuilder().setChunkId(request.record().getChunkId()).build();
     CompletableFuture<RepairResult> transfer =
         repairer.repairChunk(
-            new RepairRequest(
-                request.shardId(),
-                request.chunkIndex(),
-                admission,
-                request.epoch(),
-                staging,
-                request.partialCommitPermit(),
-                request.stalled(),
-                request.retry()),
-            commit -> stageListener.accept(restoreId.apply(commit)));
+            applyTemplate(request),
+            commit -> {
+              if (ablation != Ablation.STAGING) {
+                stageListener.accept(restoreId.apply(commit));
+              }
+            });
     CompletableFuture<RepairResult> restored =
         transfer.thenApply(result ->
             new RepairResult(
@@ -53,22 +43,34 @@ record TemplateRepairer(ChunkRepairer repairer, ChunkRecord template, Ablation a
     return restored;
   }
 
-  private Staging overrideStaging(Staging chosen) {
-    return switch (ablation) {
-      case STAGING -> Staging.COMPLETE;
-      case SAFE_ONLY -> Staging.EARLY_COMMIT;
-      default -> chosen;
-    };
+  private RepairRequest applyTemplate(RepairRequest request) {
+    BegunRepair admission =
+        request.admission().toBuilder()
+            .setRecord(template.toBuilder().addAllHostIds(request.record().getHostIdsList()))
+            .build();
+    boolean completes = ablation == Ablation.STAGING || ablation == Ablation.SAFE_ONLY;
+    return new RepairRequest(
+        request.shardId(),
+        request.chunkIndex(),
+        admission,
+        request.epoch(),
+        request.safeHealth(),
+        completes ? ErasureScheme.MAX_TOTAL_PIECES : request.targetHealth());
   }
 
   @Override
-  public long getPieceTransferNanos() {
-    return repairer.getPieceTransferNanos();
+  public long estimateDownloadNanos() {
+    return repairer.estimateDownloadNanos();
   }
 
   @Override
-  public long estimateRepairMemoryBytes(int chunkLength, int rebuiltPieceCount) {
+  public long estimateRepairMemoryBytes(RepairRequest request) {
     return SimulatedHostClient.BYTE_SCALE
-        * repairer.estimateRepairMemoryBytes(template.getLength(), rebuiltPieceCount);
+        * repairer.estimateRepairMemoryBytes(applyTemplate(request));
+  }
+
+  @Override
+  public long estimateMaxRepairMemoryBytes() {
+    return repairer.estimateMaxRepairMemoryBytes();
   }
 }

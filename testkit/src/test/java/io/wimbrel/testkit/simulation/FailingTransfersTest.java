@@ -28,7 +28,7 @@ class FailingTransfersTest {
 
       SimulationSummary summary = cluster.finishRun();
       assertThat(summary.repairedChunks()).isEqualTo(chunkCount);
-      assertThat(summary.maxReadsPerRepair()).isLessThanOrEqualTo(3.5);
+      assertThat(summary.maxReadsPerRepair()).isOne();
     }
   }
 
@@ -42,7 +42,7 @@ class FailingTransfersTest {
       time.advanceTime(Duration.ofSeconds(25));
 
       assertThat(cluster.model.countDegradedChunks()).isZero();
-      assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+      assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
     }
   }
 
@@ -58,7 +58,7 @@ class FailingTransfersTest {
       time.advanceTime(Duration.ofSeconds(20));
 
       assertThat(cluster.model.countDegradedChunks()).isZero();
-      assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+      assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
     }
   }
 
@@ -74,7 +74,7 @@ class FailingTransfersTest {
       time.advanceTime(Duration.ofSeconds(20));
 
       assertThat(cluster.model.countDegradedChunks()).isZero();
-      assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+      assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
     }
   }
 

@@ -46,14 +46,14 @@ class InterruptedRepairsTest {
   }
 
   @Test
-  void killedWorkersWasteOnlyReadsThatTheyEarned() {
+  void killedWorkersWasteFewReads() {
     putChunks(2000, 6);
     killWorkersAfter(75, 15, 15);
     assertReadsPerRepair(4);
   }
 
   @Test
-  void workersKilledAtTheStartOfALargeBacklogWasteOnlyReadsThatTheyEarned() {
+  void workersKilledAtTheStartOfALargeBacklogWasteFewReads() {
     putChunks(20, 7);
     time.advanceTime(Duration.ofSeconds(70));
     putChunks(2000, 6);
@@ -75,7 +75,7 @@ class InterruptedRepairsTest {
     time.advanceTime(Duration.ofSeconds(90));
 
     assertThat(cluster.model.countDegradedChunks()).isZero();
-    assertReadsPerRepair(2);
+    assertReadsPerRepair(1);
   }
 
   @Test
@@ -116,7 +116,7 @@ class InterruptedRepairsTest {
   }
 
   @Test
-  void returningHostsWasteOnlyReadsThatWereEarned() {
+  void returningHostsWasteFewReads() {
     putChunks(8, 6);
     time.advanceTime(Duration.ofSeconds(30));
     putChunks(2000, 9);
@@ -133,7 +133,7 @@ class InterruptedRepairsTest {
 
     assertThat(cluster.checker.getGrantCount()).isGreaterThan(6);
     assertThat(cluster.model.countDegradedChunks()).isZero();
-    assertReadsPerRepair(2);
+    assertReadsPerRepair(1);
   }
 
   private void putChunks(int chunkCount, int health) {

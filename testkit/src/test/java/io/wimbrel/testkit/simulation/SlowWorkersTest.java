@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transfers that never fail, but take minutes on some workers or on all. */
 class SlowWorkersTest {
@@ -47,7 +46,7 @@ class SlowWorkersTest {
     time.advanceTime(Duration.ofSeconds(limitS));
 
     assertThat(cluster.model.getRepairedCount()).isEqualTo(chunkCount);
-    assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+    assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
   }
 
   @Test
@@ -60,7 +59,7 @@ class SlowWorkersTest {
 
     assertThat(cluster.model.getDegradedChunks(4)).isEmpty();
     assertThat(cluster.model.getDegradedChunks(7)).isNotEmpty();
-    assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+    assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
   }
 
   @ParameterizedTest
@@ -89,13 +88,10 @@ class SlowWorkersTest {
     }
 
     assertThat(cluster.model.getRepairedCount()).isOne();
-    assertThat(cluster.finishRun().maxReadsPerRepair()).isEqualTo(2);
+    assertThat(cluster.finishRun().maxReadsPerRepair()).isOne();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An idle worker has no measurement, and counts as fast",
-      withExceptions = AssertionError.class)
   void idleWorkersDelayNoChunkThatIsSlowOnAllOfThem() {
     for (int i = 0; i < 4; i++) {
       addWorker(SLOW_DURATION);

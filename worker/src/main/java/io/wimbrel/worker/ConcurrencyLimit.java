@@ -5,28 +5,35 @@ import io.wimbrel.protocol.link.MovingAverage;
 import java.time.Duration;
 
 /**
- * The admission rule: how many repairs a worker may have in progress. By Little's law, a budget of
- * twice the repairs that finish in one unloaded repair duration keeps the bottleneck busy, and lets
- * a repair wait for only a few such durations. Until repairs finish, the budget is the worker's
- * share of a few downloads per host.
+ * The admission rule: how many repairs a worker may have in progress. By Little's law, a limit of a
+ * few times the repairs that finish in one unloaded repair duration keeps the bottleneck busy, and
+ * lets a repair wait for only a few such durations. Until repairs finish, the limit is the worker's
+ * share of about a second of work for every host.
  */
-final class RepairBudget {
+final class ConcurrencyLimit {
   private static final int MIN_REPAIR_COUNT = 4;
   private static final int MAX_REPAIR_COUNT = 8000;
-  private static final int DURATION_FACTOR = 2;
 
   /**
-   * The depth of the queues.
+   * The depth of the hosts' queues.
    *
-   * @param maxDownloadsPerHost the initial downloads per host, unless they exceed hostQueue
+   * @param maxRepairsPerHost the initial repairs per host, unless their downloads exceed hostQueue
+   * @param durationFactor multiplies the repairs that finish in one unloaded repair duration
    */
-  private record Depth(int maxDownloadsPerHost, Duration hostQueue) {}
+  private record Depth(double maxRepairsPerHost, Duration hostQueue, int durationFactor) {}
 
-  /** A repair waits for its slowest source, so a link stays busy only with several in its queue. */
-  private static final Depth URGENT_DEPTH = new Depth(24, Duration.ofSeconds(5));
+  /**
+   * A repair waits for its slowest source, so a link stays busy only with several in its queue.
+   * Repairs that begin together cannot see each other's load, so a deeper initial queue overloads
+   * the slow hosts.
+   */
+  private static final Depth URGENT_DEPTH = new Depth(3, Duration.ofMillis(1500), 3);
 
-  /** Less for other repairs, because a fault wastes the metadata read of each one in progress. */
-  private static final Depth OTHER_DEPTH = new Depth(2, Duration.ofSeconds(1));
+  /** Less for other repairs, which compete with clients and with the next outage. */
+  private static final Depth OTHER_DEPTH = new Depth(0.2, Duration.ofSeconds(1), 2);
+
+  /** About one request per host, however slow the hosts are. */
+  private static final double MIN_REPAIRS_PER_HOST = 0.1;
 
   /** Covers the batches of grants, requests and commits. */
   private static final double MIN_DURATION_NANOS = Duration.ofMillis(500).toNanos();
@@ -34,10 +41,10 @@ final class RepairBudget {
   private static final double MAX_HEADROOM = 16;
   private static final double SAMPLE_WEIGHT = 0.1;
 
-  /** A host's rate until the first survey or repair has ended: 1 MB/s. */
-  private static final long ASSUMED_NANOS_PER_BYTE = 1000;
+  /** A host's rate until the first survey or repair has ended: 0.4 MB/s. */
+  private static final long ASSUMED_NANOS_PER_BYTE = 2500;
 
-  private final long assumedPieceNanos;
+  private final long assumedDownloadNanos;
 
   /** Its rate is the number of repairs that idle links would need for the recent throughput. */
   private final DecayingSum finishedServiceNanos;
@@ -45,34 +52,33 @@ final class RepairBudget {
   private double meanChunkBytes;
   private double meanDurationNanos;
   private double hostShare;
-  private long pieceNanos;
+  private long reportedDownloadNanos;
 
-  RepairBudget(int fullPieceBytes, long nowNanos) {
-    assumedPieceNanos = ASSUMED_NANOS_PER_BYTE * fullPieceBytes;
+  ConcurrencyLimit(long fullChunkBytes, long nowNanos) {
+    assumedDownloadNanos = ASSUMED_NANOS_PER_BYTE * fullChunkBytes;
     finishedServiceNanos = new DecayingSum(MIN_DURATION_NANOS, nowNanos);
   }
 
-  /**
-   * Sets the number of repairs per worker at which each host serves one download, and how long that
-   * takes; 0 if unknown.
-   */
-  void setHostShare(double repairCount, long pieceTransferNanos) {
-    pieceNanos = pieceTransferNanos;
-    hostShare = repairCount;
+  /** Sets the live hosts per worker, and the link time of one repair's download; 0 if unknown. */
+  void setHostShare(double hostCount, long downloadNanos) {
+    reportedDownloadNanos = downloadNanos;
+    hostShare = hostCount;
   }
 
   int getLimit(boolean urgent, long nowNanos) {
     Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
     long downloadNanos =
-        urgent && pieceNanos == 0 && meanDurationNanos == 0 ? assumedPieceNanos : pieceNanos;
-    double downloadsPerHost =
+        reportedDownloadNanos == 0 && meanDurationNanos == 0
+            ? assumedDownloadNanos
+            : reportedDownloadNanos;
+    double repairsPerHost =
         Math.clamp(
             (double) depth.hostQueue().toNanos() / Math.max(1, downloadNanos),
-            1,
-            depth.maxDownloadsPerHost());
+            MIN_REPAIRS_PER_HOST,
+            depth.maxRepairsPerHost());
     double repairCount =
-        downloadsPerHost * hostShare
-            + DURATION_FACTOR * finishedServiceNanos.getRatePerNano(nowNanos);
+        repairsPerHost * hostShare
+            + depth.durationFactor() * finishedServiceNanos.getRatePerNano(nowNanos);
     return Math.clamp((long) Math.ceil(repairCount), MIN_REPAIR_COUNT, MAX_REPAIR_COUNT);
   }
 
