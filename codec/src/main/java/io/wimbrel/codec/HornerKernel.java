@@ -13,9 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Multiplies without byte shuffles. An output is a polynomial in 2 whose term of degree b is the
- * sum of the inputs with bit b set in their coefficient, and Horner's rule evaluates it. The inputs
- * form groups, and each block first tabulates all subset sums of each group, so a term costs one
- * load per group. See journal/erasure-kernel.md.
+ * sum of the inputs with bit b set in their coefficient, and Horner's rule evaluates it. A batch of
+ * up to 12 inputs forms three groups, and each block first tabulates all subset sums of each group,
+ * so a term costs three loads. See journal/erasure-kernel.md.
  */
 final class HornerKernel implements CodingKernel {
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
@@ -31,30 +31,18 @@ final class HornerKernel implements CodingKernel {
   /** Shorter rows do not repay the computation of the entry offsets. */
   private static final int MIN_ROW_BYTES = 4 * BLOCK_BYTES;
 
-  /** A set of tables serves three groups of up to four inputs. */
   private static final int GROUP_COUNT = 3;
-
   private static final int MAX_GROUP_SIZE = 4;
   private static final int TABLE_BYTES = BLOCK_BYTES << MAX_GROUP_SIZE;
-  private static final int SET_BYTES = GROUP_COUNT * TABLE_BYTES;
-  private static final int MAX_SET_INPUTS = GROUP_COUNT * MAX_GROUP_SIZE;
-
-  /** The sets of a batch share their doublings. More tables would not fit the L1 cache. */
-  private static final int MAX_BATCH_SETS = 2;
+  private static final int ENTRIES_PER_ROW = Byte.SIZE * GROUP_COUNT;
 
   /**
-   * The columns from firstColumn to endColumn, exclusive, of which the first set has those before
-   * splitColumn and the second set, if any, the others.
+   * The inputs from firstColumn to endColumn, exclusive, which fit the tables together.
    *
-   * @param entryOffsets the offset of the table entry for each row, bit (highest first), set and
-   *     group
+   * @param entryOffsets the offset of the table entry for each row, bit (highest first) and group
    */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Batch(int firstColumn, int splitColumn, int endColumn, char[] entryOffsets) {
-    int getSetCount() {
-      return splitColumn < endColumn ? 2 : 1;
-    }
-  }
+  private record Batch(int firstColumn, int endColumn, char[] entryOffsets) {}
 
   /**
    * The address space, through which the tables are accessed. With any other segment, the compiler
@@ -68,7 +56,7 @@ final class HornerKernel implements CodingKernel {
 
   @Override
   public RowMultiplier prepareMatrix(byte[] matrix, int columnCount) {
-    Batch[] batches = new Batch[Math.ceilDiv(columnCount, MAX_BATCH_SETS * MAX_SET_INPUTS)];
+    Batch[] batches = new Batch[Math.ceilDiv(columnCount, GROUP_COUNT * MAX_GROUP_SIZE)];
     for (int index = 0; index < batches.length; index++) {
       batches[index] =
           createBatch(
@@ -97,50 +85,35 @@ final class HornerKernel implements CodingKernel {
   }
 
   private static Batch createBatch(byte[] matrix, int columnCount, int firstColumn, int endColumn) {
-    int setCount = Math.ceilDiv(endColumn - firstColumn, MAX_SET_INPUTS);
-    int splitColumn = firstColumn + (endColumn - firstColumn) / setCount;
     int rowCount = matrix.length / columnCount;
-    int entriesPerBit = setCount * GROUP_COUNT;
-    char[] entryOffsets = new char[rowCount * Byte.SIZE * entriesPerBit];
+    char[] entryOffsets = new char[rowCount * ENTRIES_PER_ROW];
     for (int row = 0; row < rowCount; row++) {
-      for (int table = 0; table < entriesPerBit; table++) {
-        int setStart = table < GROUP_COUNT ? firstColumn : splitColumn;
-        int setEnd = table < GROUP_COUNT ? splitColumn : endColumn;
+      for (int group = 0; group < GROUP_COUNT; group++) {
         int coefficients = 0;
-        for (int column = setStart + table % GROUP_COUNT, shift = 0;
-            column < setEnd;
-            column += GROUP_COUNT, shift += Byte.SIZE) {
-          coefficients |= (matrix[row * columnCount + column] & 0xff) << shift;
+        for (int member = 0; firstColumn + group + member * GROUP_COUNT < endColumn; member++) {
+          int cell = row * columnCount + firstColumn + group + member * GROUP_COUNT;
+          coefficients |= (matrix[cell] & 0xff) << (member * Byte.SIZE);
         }
         for (int bit = 0; bit < Byte.SIZE; bit++) {
           // The product gathers one bit of each byte in the highest byte.
           int subset = (((coefficients >>> bit) & 0x01010101) * 0x01020408) >>> 24;
-          entryOffsets[((row + 1) * Byte.SIZE - 1 - bit) * entriesPerBit + table] =
-              (char) (table * TABLE_BYTES + subset * BLOCK_BYTES);
+          entryOffsets[(row + 1) * ENTRIES_PER_ROW - (bit + 1) * GROUP_COUNT + group] =
+              (char) (group * TABLE_BYTES + subset * BLOCK_BYTES);
         }
       }
     }
-    return new Batch(firstColumn, splitColumn, endColumn, entryOffsets);
+    return new Batch(firstColumn, endColumn, entryOffsets);
   }
 
   private static void multiplyBatches(
       Batch[] batches, Rows inputs, Rows outputs, int start, int end) {
     try (Arena arena = Arena.ofConfined()) {
-      int setCount = inputs.getCount() > MAX_SET_INPUTS ? MAX_BATCH_SETS : 1;
-      long tablesAddress = arena.allocate((long) setCount * SET_BYTES, BLOCK_BYTES).address();
+      long tablesAddress = arena.allocate((long) GROUP_COUNT * TABLE_BYTES, BLOCK_BYTES).address();
       for (int position = start; position < end; position += BLOCK_BYTES) {
         // The last block overlaps its predecessor.
         int blockStart = Math.min(position, end - BLOCK_BYTES);
         for (Batch batch : batches) {
-          fillTables(tablesAddress, inputs, batch.firstColumn(), batch.splitColumn(), blockStart);
-          if (batch.getSetCount() > 1) {
-            fillTables(
-                tablesAddress + SET_BYTES,
-                inputs,
-                batch.splitColumn(),
-                batch.endColumn(),
-                blockStart);
-          }
+          fillTables(tablesAddress, inputs, batch.firstColumn(), batch.endColumn(), blockStart);
           evaluateRows(tablesAddress, batch, outputs, blockStart);
         }
       }
@@ -148,7 +121,7 @@ final class HornerKernel implements CodingKernel {
   }
 
   /**
-   * Stores the subset sums of each group of a set, which consists of every third input. Entry 0
+   * Stores the subset sums of each group of a batch, which consists of every third input. Entry 0
    * stays zero. The last input substitutes for an absent one, whose entries are never read.
    */
   private static void fillTables(
@@ -204,10 +177,8 @@ final class HornerKernel implements CodingKernel {
   private static void evaluateRows(long tablesAddress, Batch batch, Rows outputs, int blockStart) {
     long tables = tablesAddress & ADDRESS_MASK;
     char[] entryOffsets = batch.entryOffsets();
-    int setCount = batch.getSetCount();
-    int stepCount = Byte.SIZE * setCount;
     for (int row = 0; row < outputs.getCount(); row++) {
-      int firstIndex = row * stepCount * GROUP_COUNT;
+      int firstIndex = row * ENTRIES_PER_ROW;
       long entry0 = tables + entryOffsets[firstIndex];
       long entry1 = tables + entryOffsets[firstIndex + 1];
       long entry2 = tables + entryOffsets[firstIndex + 2];
@@ -227,40 +198,34 @@ final class HornerKernel implements CodingKernel {
           fromMemorySegment(SPECIES, MEMORY, entry0 + 3L * LANE_COUNT, ORDER)
               .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 3L * LANE_COUNT, ORDER))
               .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 3L * LANE_COUNT, ORDER));
-      for (int step = 1; step < stepCount; step++) {
-        if ((step & (setCount - 1)) == 0) {
-          sum0 =
-              sum0.lanewise(ADD, sum0).lanewise(XOR, ZERO.blend(REDUCTION, sum0.compare(LT, ZERO)));
-          sum1 =
-              sum1.lanewise(ADD, sum1).lanewise(XOR, ZERO.blend(REDUCTION, sum1.compare(LT, ZERO)));
-          sum2 =
-              sum2.lanewise(ADD, sum2).lanewise(XOR, ZERO.blend(REDUCTION, sum2.compare(LT, ZERO)));
-          sum3 =
-              sum3.lanewise(ADD, sum3).lanewise(XOR, ZERO.blend(REDUCTION, sum3.compare(LT, ZERO)));
-        }
-        entry0 = tables + entryOffsets[firstIndex + step * GROUP_COUNT];
-        entry1 = tables + entryOffsets[firstIndex + step * GROUP_COUNT + 1];
-        entry2 = tables + entryOffsets[firstIndex + step * GROUP_COUNT + 2];
+      for (int index = GROUP_COUNT; index < ENTRIES_PER_ROW; index += GROUP_COUNT) {
+        entry0 = tables + entryOffsets[firstIndex + index];
+        entry1 = tables + entryOffsets[firstIndex + index + 1];
+        entry2 = tables + entryOffsets[firstIndex + index + 2];
         sum0 =
             fromMemorySegment(SPECIES, MEMORY, entry0, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2, ORDER))
-                .lanewise(XOR, sum0);
+                .lanewise(XOR, sum0.lanewise(ADD, sum0))
+                .lanewise(XOR, ZERO.blend(REDUCTION, sum0.compare(LT, ZERO)));
         sum1 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + LANE_COUNT, ORDER))
-                .lanewise(XOR, sum1);
+                .lanewise(XOR, sum1.lanewise(ADD, sum1))
+                .lanewise(XOR, ZERO.blend(REDUCTION, sum1.compare(LT, ZERO)));
         sum2 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + 2L * LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 2L * LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 2L * LANE_COUNT, ORDER))
-                .lanewise(XOR, sum2);
+                .lanewise(XOR, sum2.lanewise(ADD, sum2))
+                .lanewise(XOR, ZERO.blend(REDUCTION, sum2.compare(LT, ZERO)));
         sum3 =
             fromMemorySegment(SPECIES, MEMORY, entry0 + 3L * LANE_COUNT, ORDER)
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry1 + 3L * LANE_COUNT, ORDER))
                 .lanewise(XOR, fromMemorySegment(SPECIES, MEMORY, entry2 + 3L * LANE_COUNT, ORDER))
-                .lanewise(XOR, sum3);
+                .lanewise(XOR, sum3.lanewise(ADD, sum3))
+                .lanewise(XOR, ZERO.blend(REDUCTION, sum3.compare(LT, ZERO)));
       }
       byte[] output = outputs.arrays()[row];
       int start = outputs.offsets()[row] + blockStart;

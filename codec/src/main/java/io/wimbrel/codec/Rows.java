@@ -22,6 +22,10 @@ record Rows(byte[][] arrays, int[] offsets) {
     return rows;
   }
 
+  static Rows allocateRows(int rowCount, int rowBytes) {
+    return splitArray(new byte[rowCount * rowBytes], 0, rowBytes, rowCount);
+  }
+
   int getCount() {
     return arrays.length;
   }
@@ -29,5 +33,17 @@ record Rows(byte[][] arrays, int[] offsets) {
   void setRow(int row, byte[] array, int offset) {
     arrays[row] = array;
     offsets[row] = offset;
+  }
+
+  /** Copies length bytes from start of each row to targetStart of the same row of target. */
+  void copyRange(int start, Rows target, int targetStart, int length) {
+    for (int row = 0; row < arrays.length; row++) {
+      System.arraycopy(
+          arrays[row],
+          offsets[row] + start,
+          target.arrays[row],
+          target.offsets[row] + targetStart,
+          length);
+    }
   }
 }

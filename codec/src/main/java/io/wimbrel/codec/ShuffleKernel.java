@@ -51,8 +51,12 @@ final class ShuffleKernel implements CodingKernel {
 
   /** The last step of each row overlaps its predecessor. */
   static void multiplyRows(byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
-    if (end - start < SHORT_STEP_BYTES || LANE_COUNT < 16) {
+    if (LANE_COUNT < 16) {
       ScalarKernel.multiplyRows(matrix, inputs, outputs, start, end);
+      return;
+    }
+    if (end - start < SHORT_STEP_BYTES) {
+      multiplyPaddedRows(matrix, inputs, outputs, start, end);
       return;
     }
     for (int row = 0; row < outputs.getCount(); ) {
@@ -65,6 +69,15 @@ final class ShuffleKernel implements CodingKernel {
         row += 2;
       }
     }
+  }
+
+  private static void multiplyPaddedRows(
+      byte[] matrix, Rows inputs, Rows outputs, int start, int end) {
+    Rows paddedInputs = Rows.allocateRows(inputs.getCount(), SHORT_STEP_BYTES);
+    Rows paddedOutputs = Rows.allocateRows(outputs.getCount(), SHORT_STEP_BYTES);
+    inputs.copyRange(start, paddedInputs, 0, end - start);
+    multiplyRows(matrix, paddedInputs, paddedOutputs, 0, SHORT_STEP_BYTES);
+    paddedOutputs.copyRange(0, outputs, start, end - start);
   }
 
   private static void multiplyThreeRows(

@@ -165,6 +165,17 @@ class ProductMatrixCodecTest {
   }
 
   @Test
+  void overwritesEveryByteOfReusedBuffers() throws Exception {
+    Chunk chunk = new Chunk(1, 400_001);
+    int sealedBytes = chunk.layout.getSealedBytes();
+    PieceBuffers.releasePieces(createRows(chunk.random, 60, sealedBytes), ~0L);
+    chunk.assertRebuilds(
+        chunk.planRepair(new RepairGoal(1L << 2 | 1L << 12 | 1L << 33), 0x3ffL << 10));
+    assertThat(Arrays.deepEquals(chunk.codec.encodePieces(chunk.plaintext, ALL_MASK), chunk.pieces))
+        .isTrue();
+  }
+
+  @Test
   void rejectsAChangeOfAnyByte() {
     Chunk chunk = new Chunk(1, 3000);
     for (int index : new int[] {0, 9, 10, 48}) {
