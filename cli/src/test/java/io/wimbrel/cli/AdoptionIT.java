@@ -74,6 +74,8 @@ class AdoptionIT {
     CommandResult.runOnCluster(cluster, "metadata", "restore", "--data-dir", dataDirectory, backups)
         .assertSuccess();
     processes.startNodes(nodes);
+    // The earlier view has hosts offline that the backup has online.
+    cluster.getClient().refreshSnapshot();
   }
 
   private static List<Integer> listHolders(LocalCluster cluster) {
