@@ -11,6 +11,7 @@ from checks import CHECKS
 from cluster import Cluster, collect_garbage
 from phases import PHASES
 from record import check_record, save_record
+from upgrade import upgrade_cluster
 from workload import Workload
 
 PHASE_INTERVAL_S = 5
@@ -20,6 +21,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python3 scripts/audit", description=__doc__)
     parser.add_argument("--output-dir", type=pathlib.Path, required=True, help="a directory that does not exist")
     parser.add_argument("--program", default=str(pathlib.Path(__file__).resolve().parents[2] / "wimbrel"))
+    parser.add_argument("--upgrade-from", help="the program of a release with a lower feature level, to start with")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--piece-bytes", type=int, default=70_000)
     parser.add_argument("--base-port", type=int, default=13_000)
@@ -30,9 +32,12 @@ def parse_arguments():
 
 def run_phases(cluster, workload, arguments):
     with workload.run_clients(
-        arguments.seed, lambda stop_event: collect_garbage(cluster.program, cluster.environment, stop_event)
+        arguments.seed, lambda stop_event: collect_garbage(arguments.program, cluster.environment, stop_event)
     ):
         time.sleep(PHASE_INTERVAL_S)
+        if arguments.upgrade_from:
+            with workload.report_requests("upgrade"), record_failure("upgrade", workload):
+                upgrade_cluster(cluster, workload, arguments.program, arguments.seed)
         for name in arguments.phases:
             with workload.report_requests(name):
                 with record_failure(name, workload):
@@ -75,7 +80,8 @@ def main():
         "trash_retention_s": 40,
         "metadata_replacement_delay_s": 30,
     }
-    cluster = Cluster(arguments.program, arguments.output_dir.resolve() / "cluster", arguments.base_port, settings)
+    program = arguments.upgrade_from or arguments.program
+    cluster = Cluster(program, arguments.output_dir.resolve() / "cluster", arguments.base_port, settings)
     try:
         cluster.start_processes()
         workload = Workload(cluster.environment, cluster.endpoints, 10 * arguments.piece_bytes)

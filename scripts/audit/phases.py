@@ -2,13 +2,17 @@
 
 import collections
 import concurrent.futures
+import contextlib
 import random
 import shutil
 import signal
+import threading
 import time
+from collections.abc import Iterator
 
-from cluster import is_ready, wait_until
+from cluster import Cluster, is_ready, wait_until
 from outages import select_hosts, take_hosts_offline
+from workload import Workload
 
 
 def leave_ten_pieces(cluster, workload):
@@ -160,24 +164,38 @@ def start_metadata_node(cluster, index):
 
 
 def restart_in_turn(cluster, workload):
-    """Routes requests as a load balancer does, by probing the gateways' readiness every second."""
-
-    def restart_processes():
+    with probe_gateways(workload):
         for name in cluster.list_pids():
             if not name.startswith("host"):
-                cluster.send_signal(signal.SIGTERM, name)
-                cluster.start_processes()
-                wait_until("both gateways get requests", lambda: workload.ready_clients == workload.clients)
-            if name.startswith("metadata"):
-                wait_for_replicas(cluster)
+                restart_process(cluster, workload, name)
 
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        restarts = executor.submit(restart_processes)
-        while not restarts.done():
+
+def restart_process(cluster: Cluster, workload: Workload, name: str) -> None:
+    cluster.send_signal(signal.SIGTERM, name)
+    cluster.start_processes()
+    wait_until("both gateways get requests", lambda: workload.ready_clients == workload.clients)
+    if name.startswith("metadata"):
+        wait_for_replicas(cluster)
+
+
+@contextlib.contextmanager
+def probe_gateways(workload: Workload) -> Iterator[None]:
+    """Routes requests as a load balancer does, by probing the gateways' readiness every second."""
+    stop_event = threading.Event()
+
+    def update_clients() -> None:
+        while not stop_event.is_set():
             ready_clients = [client for client in workload.clients if is_ready(client.meta.endpoint_url)]
             workload.ready_clients = ready_clients or workload.clients
-            time.sleep(1)
-        restarts.result()
+            stop_event.wait(1)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        probes = executor.submit(update_clients)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        probes.result()
 
 
 def is_voting(replica):
