@@ -1,7 +1,6 @@
 package io.wimbrel.transfer;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
@@ -17,6 +16,7 @@ import io.wimbrel.transfer.fleet.HostTracker;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.NettyHostClient;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import io.wimbrel.transfer.piece.HedgeBudget;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferMetrics;
@@ -33,7 +33,7 @@ public final class Transfers implements AutoCloseable {
   /** Creates a data path without threads. Call {@link #checkSuspects} periodically. */
   public Transfers(
       ClusterConfig config,
-      byte[] masterKey,
+      ChunkCodecs codecs,
       TransferEnvironment environment,
       MeterRegistry registry) {
     ErasureScheme scheme = config.toErasureScheme();
@@ -41,7 +41,7 @@ public final class Transfers implements AutoCloseable {
         new TransferContext(
             config,
             scheme,
-            new ChunkCodecFactory(scheme, masterKey),
+            codecs,
             environment.client(),
             new HostTracker(config, environment.timer(), environment.random()),
             new SuspectMonitor(environment.client(), environment.reporter(), environment.timer()),
@@ -68,7 +68,12 @@ public final class Transfers implements AutoCloseable {
     var environment =
         new TransferEnvironment(
             client, reporter, timer, ThreadLocalRandom::current, codingThreads::getExecutor);
-    var transfers = new Transfers(config, masterKey, environment, registry);
+    var transfers =
+        new Transfers(
+            config,
+            ChunkCodecs.fromMasterKey(config.toErasureScheme(), masterKey),
+            environment,
+            registry);
     transfers.resources.addResource(timer);
     transfers.resources.addResource(codingThreads);
     transfers.resources.addResource(client);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.RepairGoal;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
@@ -18,6 +17,7 @@ import io.wimbrel.transfer.fleet.DurationEstimate;
 import io.wimbrel.transfer.fleet.HostTracker;
 import io.wimbrel.transfer.fleet.SuspectMonitor;
 import io.wimbrel.transfer.host.Direction;
+import io.wimbrel.transfer.piece.ChunkCodecs;
 import io.wimbrel.transfer.piece.DownloadGoal;
 import io.wimbrel.transfer.piece.HedgeBudget;
 import io.wimbrel.transfer.piece.PieceDownload;
@@ -251,7 +251,7 @@ class PieceOperationTest implements TaskTimer {
     return new TransferContext(
         CONFIG,
         CONFIG.toErasureScheme(),
-        new ChunkCodecFactory(CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY),
+        ChunkCodecs.fromMasterKey(CONFIG.toErasureScheme(), TransferFixture.MASTER_KEY),
         fixture.hosts,
         hosts,
         new SuspectMonitor(fixture.hosts, fixture, this),

@@ -1,6 +1,7 @@
 package io.wimbrel.cli.bench;
 
 import io.wimbrel.cli.option.OutputOption;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.testkit.simulation.Ablation;
 import io.wimbrel.testkit.simulation.LinkSimulation;
@@ -53,6 +54,9 @@ final class LinksBenchCommand implements Callable<Integer> {
   @Option(names = "--without", description = "A mechanism to omit: ${COMPLETION-CANDIDATES}.")
   Ablation ablation = Ablation.NONE;
 
+  @Option(names = "--code", description = "The erasure code: ${COMPLETION-CANDIDATES}.")
+  ErasureCodeName code = ErasureCodeName.PRODUCT_MATRIX;
+
   @Mixin OutputOption output = new OutputOption();
 
   @Override
@@ -69,7 +73,8 @@ final class LinksBenchCommand implements Callable<Integer> {
             linkScale,
             workerMbit,
             readsPerS,
-            ablation);
+            ablation,
+            code);
     Path directory = Files.createTempDirectory("wimbrel-links-");
     try {
       LinkSimulationResult result = LinkSimulation.runOutage(options, directory);

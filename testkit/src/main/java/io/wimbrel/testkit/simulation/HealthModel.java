@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.simulation;
 
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.ChunksAdded;
@@ -50,7 +51,12 @@ final class HealthModel {
 
     private ModelChunk(int shardId, int[] hostIds) {
       this.shardId = shardId;
-      this.hostIds = Arrays.copyOf(hostIds, ErasureScheme.computeMaxPieces(hostIds.length));
+      this.hostIds =
+          Arrays.copyOf(
+              hostIds,
+              Math.max(
+                  ErasureScheme.computeMaxPieces(hostIds.length),
+                  ProductMatrixCode.INSTANCE.getMaxPieces()));
       knownSinceNanos = new long[hostIds.length + 1];
     }
   }

@@ -3,13 +3,14 @@ package io.wimbrel.testkit.simulation;
 import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.wimbrel.codec.ChecksumMismatchException;
-import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.ErasureScheme;
-import io.wimbrel.codec.ReedSolomonCodec;
+import io.wimbrel.codec.WrappedKey;
+import io.wimbrel.protocol.chunk.ChunkCodes;
+import io.wimbrel.protocol.chunk.NewChunks;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.link.Link;
-import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.ChunkReader;
 import io.wimbrel.transfer.ChunkRepairer;
@@ -20,26 +21,25 @@ import io.wimbrel.transfer.fleet.SuspectMonitor;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An outage with full-size pieces. Shards, the scheduler, workers, transfers and link schedulers
- * are the production classes; the network, the hosts' disks and failure detection are models.
+ * are the production classes; the network, the hosts' disks, coding and failure detection are
+ * models.
  */
 public final class LinkSimulation implements EvidenceReporter {
   private static final Duration DETECTION = Duration.ofSeconds(3);
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(15);
   private static final Duration STEP = Duration.ofMillis(50);
   private static final Duration MAX_DURATION = Duration.ofHours(2);
-  private static final int PAYLOAD_BYTES = 8213;
   private static final int CHUNKS_PER_FILE = 10;
-  private static final byte[] MASTER_KEY = new byte[32];
 
   private record HostClass(double mbit, int roundTripMs) {}
 
@@ -60,8 +60,8 @@ public final class LinkSimulation implements EvidenceReporter {
   private final List<Transfers> dataPaths = new ArrayList<>();
   private final List<Double> readLatenciesS = new ArrayList<>();
   private final byte[] plaintext;
-  private final ChunkRecord template;
-  private final byte[][] sealedPieces;
+  private final NewChunk template;
+  private final SizeOnlyCodecs codecs;
   private int failedReadCount;
   private boolean reading = true;
   private boolean measuring;
@@ -70,25 +70,19 @@ public final class LinkSimulation implements EvidenceReporter {
     this.options = options;
     this.cluster = cluster;
     time = cluster.time;
-    ErasureScheme scheme = cluster.config.toErasureScheme();
-    plaintext = new byte[scheme.dataPieces() * PAYLOAD_BYTES];
-    time.getRandom().nextBytes(plaintext);
-    byte[] salt = new byte[ChunkCodecFactory.SALT_BYTES];
-    template =
-        ChunkRecord.newBuilder()
-            .setSalt(ByteString.copyFrom(salt))
-            .setLength(plaintext.length)
-            .build();
-    ReedSolomonCodec codec =
-        new ChunkCodecFactory(scheme, MASTER_KEY).createCodec(0, salt, plaintext.length);
-    sealedPieces = Arrays.copyOf(codec.encodePieces(plaintext), scheme.getMaxPieces());
-    long pieceMask = (1L << scheme.getMaxPieces()) - 1;
-    try {
-      codec.rebuildPieces(sealedPieces, scheme.getDataPiecesMask(), pieceMask);
-    } catch (ChecksumMismatchException e) {
-      throw new IllegalStateException(e);
+    plaintext = new byte[cluster.config.dataPieces() * cluster.config.pieceBytes()];
+    boolean productMatrix = options.code() == ErasureCodeName.PRODUCT_MATRIX;
+    ChunkCode code =
+        productMatrix ? ChunkCode.CHUNK_CODE_PRODUCT_MATRIX : ChunkCode.CHUNK_CODE_REED_SOLOMON;
+    codecs =
+        new SizeOnlyCodecs(
+            ChunkCodes.getCode(code, cluster.config.toErasureScheme()), plaintext.length);
+    var chunk = NewChunk.newBuilder().setLength(plaintext.length).setCode(code);
+    if (productMatrix) {
+      WrappedKey key = codecs.generateKey();
+      chunk.setWrappedKey(ByteString.copyFrom(key.bytes())).setKeyVersion(key.masterKeyVersion());
     }
-    codec.sealPieces(sealedPieces, pieceMask);
+    template = chunk.build();
   }
 
   /**
@@ -134,6 +128,7 @@ public final class LinkSimulation implements EvidenceReporter {
           time.drawElement(cluster.shards),
           "d" + index % 170 + "/" + index,
           Math.min(CHUNKS_PER_FILE, options.chunks() - index),
+          template,
           options::initialHealth);
     }
     Transfers gateway = createDataPath(createClient(0));
@@ -141,9 +136,7 @@ public final class LinkSimulation implements EvidenceReporter {
     for (int index = 0; index < options.workers(); index++) {
       workerClients.add(createClient(options.workerMbit()));
       ChunkRepairer repairer = createDataPath(workerClients.getLast()).getRepairer();
-      cluster.addProcess(
-          new SimulatedWorker(
-              cluster, new TemplateRepairer(repairer, template, options.ablation())));
+      cluster.addProcess(new SimulatedWorker(cluster, repairer));
     }
     publishHosts();
     scheduleRead(gateway.getReader());
@@ -204,11 +197,7 @@ public final class LinkSimulation implements EvidenceReporter {
   }
 
   private double computeLimitS(int chunkCount) {
-    double chunkMbit =
-        8e-6
-            * cluster.config.dataPieces()
-            * sealedPieces[0].length
-            * SimulatedHostClient.BYTE_SCALE;
+    double chunkMbit = 8e-6 * cluster.config.dataPieces() * codecs.getLayout().getSealedBytes();
     double spareMbit =
         hostLinks.stream().filter(link -> !link.isDown()).mapToDouble(link -> link.mbit).sum()
             - options.readsPerS() * chunkMbit;
@@ -249,14 +238,13 @@ public final class LinkSimulation implements EvidenceReporter {
   }
 
   private SimulatedHostClient createClient(double mbit) {
-    return new SimulatedHostClient(time, options, mbit, hostLinks, sealedPieces);
+    return new SimulatedHostClient(time, options, mbit, hostLinks);
   }
 
   private Transfers createDataPath(SimulatedHostClient client) {
     var environment =
         new TransferEnvironment(client, this, time, time::getRandom, _ -> Runnable::run);
-    var transfers =
-        new Transfers(cluster.config, MASTER_KEY, environment, new SimpleMeterRegistry());
+    var transfers = new Transfers(cluster.config, codecs, environment, new SimpleMeterRegistry());
     dataPaths.add(transfers);
     checkSuspects(transfers);
     return transfers;
@@ -287,9 +275,15 @@ public final class LinkSimulation implements EvidenceReporter {
     var _ =
         reader
             .readChunk(
-                0, 0, template.toBuilder().addAllHostIds(hostIds).build(), 0, plaintext.length)
-            .whenComplete((content, _) -> {
-              failedReadCount += Arrays.equals(content, plaintext) ? 0 : 1;
+                0,
+                0,
+                NewChunks.createRecord(template).addAllHostIds(hostIds).build(),
+                0,
+                plaintext.length,
+                plaintext,
+                () -> CompletableFuture.completedFuture(null))
+            .whenComplete((_, failure) -> {
+              failedReadCount += failure == null ? 0 : 1;
               if (measured) {
                 readLatenciesS.add((time.getTimeNanos() - startNanos) / 1e9);
               }

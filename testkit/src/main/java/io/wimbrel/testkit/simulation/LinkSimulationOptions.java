@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
+import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.config.Ranges;
 
 /**
@@ -23,7 +24,8 @@ public record LinkSimulationOptions(
     double linkScale,
     double workerMbit,
     double readsPerS,
-    Ablation ablation) {
+    Ablation ablation,
+    ErasureCodeName code) {
   public LinkSimulationOptions {
     Ranges.checkRange("hosts", hosts, 42, 100_000);
     Ranges.checkRange("workers", workers, 1, 10_000);

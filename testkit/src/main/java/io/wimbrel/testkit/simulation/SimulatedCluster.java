@@ -89,12 +89,17 @@ final class SimulatedCluster implements AutoCloseable {
   }
 
   void putFile(SimulatedShard shard, String key, int chunkCount, IntSupplier pieceCount) {
+    putFile(shard, key, chunkCount, NewChunk.newBuilder().setLength(1).build(), pieceCount);
+  }
+
+  /** Saves or overwrites a file whose chunks have the code and length of template. */
+  void putFile(
+      SimulatedShard shard, String key, int chunkCount, NewChunk template, IntSupplier pieceCount) {
     var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
     for (int i = 0; i < chunkCount; i++) {
       var chunk =
-          NewChunk.newBuilder()
+          template.toBuilder()
               .setChunkId(time.getRandom().nextLong())
-              .setLength(1)
               .setEpoch(shard.replica.getWriteEpoch());
       for (int hostId : hosts.drawHosts(pieceCount.getAsInt(), HostStatuses::acceptsPieces)) {
         chunk.addPieces(SimulatedHosts.createPiece(chunk.getPiecesCount(), hostId));

@@ -4,25 +4,20 @@ import io.wimbrel.protocol.link.Flow;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
+import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/**
- * One process's requests over simulated links. Pieces are real but small, and each of their bytes
- * occupies {@link #BYTE_SCALE} bytes of the links.
- */
+/** One process's requests over simulated links. Reads return no content. */
 final class SimulatedHostClient implements HostClient {
-  static final int BYTE_SCALE = 94;
-
   /** A transfer. Cancelling it stops the bytes once the host has learnt of that. */
   private final class Call<T> extends CompletableFuture<T> {
     final SimulatedLink.Stream stream;
@@ -39,13 +34,12 @@ final class SimulatedHostClient implements HostClient {
       Runnable completion = () -> complete(result.get());
       stream =
           direction == Direction.READ
-              ? new SimulatedLink.Stream(
-                  hostLink, ownLink, effective, byteCount * BYTE_SCALE, completion)
+              ? new SimulatedLink.Stream(hostLink, ownLink, effective, byteCount, completion)
               : new SimulatedLink.Stream(
                   ownLink,
                   hostLink,
                   effective,
-                  byteCount * BYTE_SCALE,
+                  byteCount,
                   () -> hostLink.sendFrame(ownLink, completion));
       ownLink.sendFrame(hostLink, () -> stream.openEnd(hostLink));
       stream.openEnd(ownLink);
@@ -82,19 +76,13 @@ final class SimulatedHostClient implements HostClient {
   private final LinkSimulationOptions options;
   private final SimulatedLink ownLink;
   private final List<SimulatedLink> hostLinks;
-  private final byte[][] sealedPieces;
 
-  /** Host id n has the link at index n - 1. Every chunk consists of sealedPieces. */
+  /** Host id n has the link at index n - 1. */
   SimulatedHostClient(
-      VirtualTime time,
-      LinkSimulationOptions options,
-      double mbit,
-      List<SimulatedLink> hostLinks,
-      byte[][] sealedPieces) {
+      VirtualTime time, LinkSimulationOptions options, double mbit, List<SimulatedLink> hostLinks) {
     this.time = time;
     this.options = options;
     this.hostLinks = hostLinks;
-    this.sealedPieces = sealedPieces;
     ownLink = new SimulatedLink(time, Link.createClientLink(time), mbit, 0);
   }
 
@@ -114,25 +102,20 @@ final class SimulatedHostClient implements HostClient {
     return callHost(
         host,
         timeout,
-        () -> {
-          LinkLoad load =
-              (direction == Direction.READ ? link.outbound() : link.inbound())
-                  .computeLoad(
-                      options.ablation() == Ablation.PRIORITY ? Priority.CLIENT : priority,
-                      byteCount * BYTE_SCALE);
-          return new LinkLoad(load.backlogBytes() / BYTE_SCALE, load.bytesPerSecond() / BYTE_SCALE);
-        });
+        () ->
+            (direction == Direction.READ ? link.outbound() : link.inbound())
+                .computeLoad(
+                    options.ablation() == Ablation.PRIORITY ? Priority.CLIENT : priority,
+                    byteCount));
   }
 
   @Override
   public CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
-    return new Call<>(
-        getLink(host),
-        Direction.READ,
-        length,
-        priority,
-        () -> Arrays.copyOfRange(sealedPieces[key.pieceIndex()], offset, offset + length));
+    if (!Frame.isSliced(length)) {
+      return callHost(host, PROGRESS_TIMEOUT, () -> Frame.NO_PAYLOAD);
+    }
+    return new Call<>(getLink(host), Direction.READ, length, priority, () -> Frame.NO_PAYLOAD);
   }
 
   @Override
@@ -150,9 +133,7 @@ final class SimulatedHostClient implements HostClient {
 
   @Override
   public int getTransferredBytes(CompletableFuture<?> response) {
-    return response instanceof Call<?> call
-        ? Math.ceilDiv(call.stream.getReceivedBytes(), BYTE_SCALE)
-        : 0;
+    return response instanceof Call<?> call ? call.stream.getReceivedBytes() : 0;
   }
 
   @Override

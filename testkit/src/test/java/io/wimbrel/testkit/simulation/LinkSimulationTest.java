@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.simulation;
 
+import static io.wimbrel.protocol.config.ErasureCodeName.REED_SOLOMON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -46,7 +47,8 @@ class LinkSimulationTest {
   void workersThatHaveRepairedBeforeSaturateTheLinks() {
     LinkSimulationResult result =
         LinkSimulation.runOutage(
-            new LinkSimulationOptions(1, 100, 4, 250, 26, 10, 40, 1, 0, 3, Ablation.NONE),
+            new LinkSimulationOptions(
+                1, 100, 4, 250, 26, 10, 40, 1, 0, 3, Ablation.NONE, REED_SOLOMON),
             directory);
 
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
@@ -55,13 +57,14 @@ class LinkSimulationTest {
 
   private Duration measureFirstCommit(double linkScale) {
     return LinkSimulation.measureFirstCommit(
-        new LinkSimulationOptions(1, 100, 2, 50, 26, 8, 0, linkScale, 0, 2, Ablation.NONE),
+        new LinkSimulationOptions(
+            1, 100, 2, 50, 26, 8, 0, linkScale, 0, 2, Ablation.NONE, REED_SOLOMON),
         directory);
   }
 
   private LinkSimulationResult runOutage(Ablation ablation, String name) {
     return LinkSimulation.runOutage(
-        new LinkSimulationOptions(1, 100, 4, 250, 26, 30, 0, 1, 0, 3, ablation),
+        new LinkSimulationOptions(1, 100, 4, 250, 26, 30, 0, 1, 0, 3, ablation, REED_SOLOMON),
         directory.resolve(name));
   }
 }

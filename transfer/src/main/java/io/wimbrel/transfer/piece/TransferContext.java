@@ -1,11 +1,8 @@
 package io.wimbrel.transfer.piece;
 
 import io.wimbrel.codec.ChunkCodec;
-import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
-import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.codec.PieceFormat;
-import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TaskTimer;
@@ -23,7 +20,7 @@ import java.util.random.RandomGenerator;
 public record TransferContext(
     ClusterConfig config,
     ErasureScheme scheme,
-    ChunkCodecFactory codecs,
+    ChunkCodecs codecs,
     HostClient client,
     HostTracker hosts,
     SuspectMonitor suspects,
@@ -38,7 +35,7 @@ public record TransferContext(
   private static final int MAX_INLINE_PIECE_BYTES = 16 * 1024;
 
   public ChunkCodec createCodec(ChunkRecordOrBuilder record) {
-    return ChunkCodes.createCodec(codecs, record);
+    return codecs.createCodec(record);
   }
 
   public long getTimeNanos() {
@@ -53,7 +50,7 @@ public record TransferContext(
 
   /** Returns the buffers of pieces to the pool. Nothing else may refer to them. */
   public void releasePieces(byte[][] pieces) {
-    PieceBuffers.releasePieces(pieces, ~0L);
+    codecs.releasePieces(pieces);
   }
 
   /** Returns the memory of pieceCount buffers and their requests. */
