@@ -285,7 +285,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   @Override
   void handleFailure(PieceRequest request, HostException.Code code, long nowNanos) {
     if (code == HostException.Code.NOT_FOUND) {
-      rejectPiece(request.pieceIndex);
+      rejectPiece(request.pieceIndex, false);
       return;
     }
     plan = null;
@@ -356,7 +356,9 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   }
 
   private Runnable createRunEvent(FrameRun run, byte @Nullable [] buffer) {
-    return buffer != null ? () -> acceptRun(run, buffer) : () -> rejectPiece(run.pieceIndex());
+    return buffer != null
+        ? () -> acceptRun(run, buffer)
+        : () -> rejectPiece(run.pieceIndex(), true);
   }
 
   private void acceptRun(FrameRun run, byte[] buffer) {
@@ -372,9 +374,9 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
   }
 
-  private void rejectPiece(int index) {
+  private void rejectPiece(int index, boolean corrupt) {
     if (!isMarkedUnreadable(index) && !containsIndex(badMask, index)) {
-      reports.add(chunk.createReport(index, false));
+      reports.add(chunk.createReport(index, false).toBuilder().setCorrupt(corrupt).build());
     }
     plan = null;
     badMask |= 1L << index;
