@@ -95,7 +95,12 @@ final class SimulatedCluster implements AutoCloseable {
   /** Saves or overwrites a file whose chunks have the code and length of template. */
   void putFile(
       SimulatedShard shard, String key, int chunkCount, NewChunk template, IntSupplier pieceCount) {
-    var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
+    var file =
+        NewFile.newBuilder()
+            .setInfo(
+                FileInfo.newBuilder()
+                    .setKey(key)
+                    .setSize((long) chunkCount * template.getLength()));
     for (int i = 0; i < chunkCount; i++) {
       var chunk =
           template.toBuilder()
