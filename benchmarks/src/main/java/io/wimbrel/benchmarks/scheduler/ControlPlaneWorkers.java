@@ -32,7 +32,7 @@ public final class ControlPlaneWorkers {
         resources.addResource(
             ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
     view.awaitSnapshot();
-    var transfers = new SyntheticTransfers(view, context.config().totalPieces());
+    var transfers = new SyntheticTransfers(view, context.config());
     for (int index = 0; index < workerCount; index++) {
       resources.addResource(WorkerNode.start(context, view, transfers));
     }

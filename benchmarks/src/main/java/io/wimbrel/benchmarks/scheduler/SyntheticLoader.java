@@ -85,7 +85,7 @@ public final class SyntheticLoader {
         loader.createSubscribers(
             "synthetic-" + part.seed() + "-" + part.partIndex(), planner.getSubscriberCount()),
         groups.stream().flatMap(List::stream).toList(),
-        new SyntheticTransfers(client.getView(), config.totalPieces()));
+        new SyntheticTransfers(client.getView(), config));
     log.accept(
         String.format(
             Locale.ROOT,

@@ -1,16 +1,14 @@
 package io.wimbrel.benchmarks.scheduler;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
-import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.RepairCommit;
@@ -19,7 +17,6 @@ import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.ChunkWriter;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,15 +35,17 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   private static final ByteString SALT_PREFIX = ByteString.copyFromUtf8("NOPIECES");
   private static final int RANDOM_SALT_BYTES = 8;
 
-  private record Candidates(long eventSequence, List<HostStatus> hosts) {}
+  private record Candidates(long eventSequence, RandomPlacement placement) {}
 
   private final ClusterView view;
   private final int totalPieces;
-  private volatile Candidates candidates = new Candidates(-1, List.of());
+  private final int providerCap;
+  private volatile Candidates candidates = new Candidates(-1, new RandomPlacement(List.of(), 0));
 
-  SyntheticTransfers(ClusterView view, int totalPieces) {
+  SyntheticTransfers(ClusterView view, ClusterConfig config) {
     this.view = view;
-    this.totalPieces = totalPieces;
+    totalPieces = config.totalPieces();
+    providerCap = config.maxPiecesPerProvider();
   }
 
   @Override
@@ -67,7 +66,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
             .setSalt(SALT_PREFIX.concat(ByteString.copyFrom(saltSuffix)))
             .setLength(length)
             .setEpoch(epoch)
-            .addAllPieces(placePieces(new int[totalPieces], (1L << pieceCount) - 1))
+            .addAllPieces(getPlacement().placePieces(new int[totalPieces], (1L << pieceCount) - 1))
             .build());
   }
 
@@ -88,7 +87,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
         RepairTargets.selectIndexes(
             request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
     RepairCommit.Builder commit = request.createCommit();
-    for (StoredPiece piece : placePieces(hostIds, pieceMask)) {
+    for (StoredPiece piece : getPlacement().placePieces(hostIds, pieceMask)) {
       commit.addReplacements(
           PieceReplacement.newBuilder()
               .setPiece(piece)
@@ -108,45 +107,17 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
     return REPAIR_MEMORY_BYTES;
   }
 
-  /** Assigns each piece of pieceMask a host that is not in hostIds, and writes it to hostIds. */
-  private List<StoredPiece> placePieces(int[] hostIds, long pieceMask) {
-    List<HostStatus> hosts = getCandidates();
-    List<StoredPiece> pieces = new ArrayList<>(Long.bitCount(pieceMask));
-    for (long remainingMask = pieceMask; remainingMask != 0; ) {
-      HostStatus host = hosts.get(ThreadLocalRandom.current().nextInt(hosts.size()));
-      if (!Ints.contains(hostIds, host.getHostId())) {
-        int pieceIndex = Long.numberOfTrailingZeros(remainingMask);
-        remainingMask &= remainingMask - 1;
-        hostIds[pieceIndex] = host.getHostId();
-        pieces.add(
-            StoredPiece.newBuilder()
-                .setPieceIndex(pieceIndex)
-                .setHostId(host.getHostId())
-                .setBootId(host.getBootId())
-                .build());
-      }
-    }
-    return pieces;
-  }
-
-  private List<HostStatus> getCandidates() {
+  private RandomPlacement getPlacement() {
     ClusterSnapshot snapshot = view.getSnapshot();
     Candidates current = candidates;
     if (current.eventSequence() != snapshot.getHostEventSequence()) {
       current =
           new Candidates(
               snapshot.getHostEventSequence(),
-              snapshot.getHosts().stream()
-                  .map(HostRecord::getStatus)
-                  .filter(HostStatuses::acceptsPieces)
-                  .toList());
+              new RandomPlacement(
+                  snapshot.getHosts().stream().map(HostRecord::getStatus).toList(), providerCap));
       candidates = current;
     }
-    if (current.hosts().size() <= totalPieces) {
-      throw new IllegalStateException(
-          "more than %d hosts must accept pieces, but %d do"
-              .formatted(totalPieces, current.hosts().size()));
-    }
-    return current.hosts();
+    return current.placement();
   }
 }
