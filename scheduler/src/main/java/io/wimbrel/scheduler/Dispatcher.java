@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -176,6 +177,7 @@ final class Dispatcher {
     int maxUrgentHealth = environment.config().minUploadPieces() - 1;
     long urgentCount = countUrgentChunks();
     if (heap.hasChunkAtOrBelow(maxUrgentHealth)
+        && workers.getWorkerCount() > 0
         && urgentCount > EMERGENCY_SLOT_FRACTION * workers.countSlots()) {
       emergencyEndNanos = nowNanos + EMERGENCY_TIMEOUT_NANOS;
     } else if (urgentCount == 0) {
@@ -184,10 +186,10 @@ final class Dispatcher {
     if (emergencyEndNanos - nowNanos > 0) {
       dispatchLimit = Math.min(dispatchLimit, maxUrgentHealth);
     }
+    BooleanSupplier holdsLease = () -> leaseDeadlineNanos - environment.getTimeNanos() > 0;
     boolean granted = true;
-    // The clock is read before each batch, because the process can be paused at any point.
-    while (granted && leaseDeadlineNanos - environment.getTimeNanos() > 0) {
-      granted = workers.grantBatch(heap, dispatchLimit, nowNanos);
+    while (granted && holdsLease.getAsBoolean()) {
+      granted = workers.grantBatch(heap, dispatchLimit, nowNanos, holdsLease);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -145,7 +146,7 @@ final class WorkerPool {
   }
 
   /** Grants one batch with health at most maxHealth. Returns false when it cannot. */
-  boolean grantBatch(UploadHeap heap, int maxHealth, long nowNanos) {
+  boolean grantBatch(UploadHeap heap, int maxHealth, long nowNanos, BooleanSupplier holdsLease) {
     int allowedCount =
         Math.min(budget.getAllowedGrantCount(nowNanos), MAX_STARTED_CHUNKS - startedCount);
     if (responders.isEmpty() || allowedCount == 0 || !heap.hasChunkAtOrBelow(maxHealth)) {
@@ -180,8 +181,13 @@ final class WorkerPool {
         other.lastReassignment = null;
       }
     }
-    worker.unconfirmedGrants = chunks;
     startedCount += chunks.size();
+    // The process can be paused at any point, so only a check after the decision shows it current.
+    if (!holdsLease.getAsBoolean()) {
+      revokeGrants(worker, chunks.stream(), GrantOutcome.GRANT_OUTCOME_WITHDRAWN, nowNanos);
+      return false;
+    }
+    worker.unconfirmedGrants = chunks;
     grantedCount += chunks.size();
     sendResponse(worker, response.build());
     return true;

@@ -1,7 +1,7 @@
 package io.wimbrel.scheduler;
 
+import com.google.protobuf.Message;
 import io.wimbrel.protocol.config.ConfigFiles;
-import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.repair.ResultCallback;
 import io.wimbrel.protocol.v1.Alert;
@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A scheduler with in-memory shards, a lease service and one worker, in virtual time. */
@@ -34,6 +35,8 @@ final class SchedulerFixture implements SchedulerRpcs {
     int blockedMinimum = Healths.NONE;
     long hostEventSequence;
     long shardTerm = 1;
+    long urgentChunkCount;
+    boolean gateClosed;
     boolean reachable = true;
     int pollCount;
 
@@ -44,7 +47,7 @@ final class SchedulerFixture implements SchedulerRpcs {
     PollShardResponse handlePoll(PollShardRequest request) {
       pollCount++;
       request.getReleasedMarkIdsList().forEach(markId -> marks.clear(markId.intValue()));
-      var response = PollShardResponse.newBuilder();
+      var response = PollShardResponse.newBuilder().setUrgentChunkCount(urgentChunkCount);
       response.getSessionBuilder().setShardTerm(shardTerm);
       ShardReport.Builder report =
           response
@@ -61,7 +64,8 @@ final class SchedulerFixture implements SchedulerRpcs {
               .boxed()
               .sorted(Comparator.comparing(healths::get))
               .toList()) {
-        if (refill.getMarkIdsCount() == request.getRefillCount()
+        if (gateClosed
+            || refill.getMarkIdsCount() == request.getRefillCount()
             || healths.get(index) > Math.min(Healths.NONE - 1, request.getRefillMaxHealth())) {
           report.setSchedulableMinimum(healths.get(index));
           response.setWorstChunkCount(Collections.frequency(healths, healths.get(index)));
@@ -83,6 +87,8 @@ final class SchedulerFixture implements SchedulerRpcs {
   final List<LeaseRequest> leaseRequests = new ArrayList<>();
   boolean leaseReachable = true;
   int reservedSlotCount;
+  int concurrencyLimit;
+  Consumer<Message> eventListener = _ -> {};
 
   /** Starts just below overflow, which deadline arithmetic must tolerate. */
   private long timeNanos = Long.MAX_VALUE - 1_000_000_000L;
@@ -93,7 +99,7 @@ final class SchedulerFixture implements SchedulerRpcs {
               ConfigFiles.createStandaloneConfig(Map.of("shard_count", 2, "piece_bytes", 128)),
               () -> timeNanos,
               this,
-              EventSink.DISABLED),
+              event -> eventListener.accept(event.get())),
           1,
           "scheduler:1");
 
@@ -148,6 +154,7 @@ final class SchedulerFixture implements SchedulerRpcs {
             .setFreeSlots(freeSlots)
             .setReservedSlots(reservedSlotCount)
             .setSafeHealth(20)
+            .setConcurrencyLimit(concurrencyLimit)
             .setMaxWaitMs(500)
             .addAllResults(List.of(results))
             .build(),

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
+import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.Grant;
 import io.wimbrel.protocol.v1.GrantOutcome;
 import io.wimbrel.protocol.v1.GrantResult;
+import io.wimbrel.protocol.v1.GrantsEndedEvent;
 import io.wimbrel.protocol.v1.LeaseRequest;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
@@ -15,6 +17,8 @@ import io.wimbrel.protocol.v1.ShardIds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SchedulerTest {
   private final SchedulerFixture fixture = new SchedulerFixture();
@@ -203,6 +207,66 @@ class SchedulerTest {
 
     assertThat(fixture.pollGrants(10)).isEmpty();
     assertThat(fixture.scheduler.getStatus().getQueuedChunks()).isZero();
+  }
+
+  @Test
+  void pauseBetweenTheLeaseCheckAndTheGrantSendsNoGrant() {
+    addBacklog();
+    fixture.leaseReachable = false;
+    var outcomes = new ArrayList<GrantOutcome>();
+    fixture.eventListener =
+        event -> {
+          if (event instanceof ChunksGrantedEvent) {
+            fixture.pauseProcess(100_000);
+          } else if (event instanceof GrantsEndedEvent ended) {
+            outcomes.addAll(ended.getOutcomesList());
+          }
+        };
+
+    assertThat(fixture.pollGrants(4)).isEmpty();
+    assertThat(outcomes).hasSize(4).containsOnly(GrantOutcome.GRANT_OUTCOME_WITHDRAWN);
+    assertThat(fixture.scheduler.getStatus().getStartedChunks()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 100", "1, 10000"})
+  void safeChunksWaitUntilTheLastOnesAtRiskAreSafeOrOverdue(int remainingCount, int delayMs) {
+    fixture.concurrencyLimit = 100;
+    first.addChunks(30, 19);
+    first.urgentChunkCount = 30;
+    second.addChunks(50, 20);
+    fixture.advanceTime(500);
+    assertThat(fixture.pollGrants(100)).extracting(Grant::getHealth).hasSize(30).containsOnly(19);
+    fixture.advanceTime(100);
+    assertThat(fixture.pollGrants(100)).isEmpty();
+
+    first.urgentChunkCount = remainingCount;
+    for (int elapsedMs = 0; elapsedMs < delayMs; elapsedMs += 100) {
+      fixture.pollGrants(0);
+      fixture.advanceTime(100);
+    }
+    assertThat(fixture.pollGrants(100)).hasSize(50);
+  }
+
+  @Test
+  void fewChunksAtRiskDoNotDelaySafeOnes() {
+    fixture.concurrencyLimit = 100;
+    first.urgentChunkCount = 1;
+    addBacklog();
+
+    assertThat(fixture.pollGrants(100)).hasSize(51);
+  }
+
+  @Test
+  void closedReadGateIsPolledAtTheRateOfHeartbeats() {
+    first.gateClosed = true;
+    first.addChunks(10, 25);
+    fixture.advanceTime(1000);
+    assertThat(first.pollCount).isLessThan(30);
+
+    first.gateClosed = false;
+    fixture.advanceTime(120);
+    assertThat(fixture.pollGrants(10)).hasSize(10);
   }
 
   @Test

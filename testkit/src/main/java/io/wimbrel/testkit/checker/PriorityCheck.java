@@ -2,6 +2,8 @@ package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.DispatchSettingsEvent;
+import io.wimbrel.protocol.v1.GrantOutcome;
+import io.wimbrel.protocol.v1.GrantsEndedEvent;
 import io.wimbrel.protocol.v1.ShardReport;
 import io.wimbrel.protocol.v1.ShardReportedEvent;
 import io.wimbrel.protocol.v1.ShardSilentEvent;
@@ -9,6 +11,7 @@ import io.wimbrel.protocol.v1.TermStartedEvent;
 import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,11 +38,19 @@ final class PriorityCheck implements EventHandler {
 
   private static final KnownChunk NONE = new KnownChunk(Times.NEVER, 0, 0, null);
 
+  private record GrantId(long term, long number) {}
+
+  private record Violation(long inversionNanos, String description) {}
+
   private final ClusterModel model;
   private final GrantCheck grants;
   private final Reachability reachability;
   private final Findings findings;
   private final Map<Integer, ShardContact> contacts = new HashMap<>();
+
+  /** These count at the end, unless their scheduler withdraws the grant before sending it. */
+  private final Map<GrantId, Violation> violations = new LinkedHashMap<>();
+
   private Set<Integer> excludedShardIds = Set.of();
   private String leadingScheduler = "";
   private long maxInversionNanos;
@@ -85,11 +96,31 @@ final class PriorityCheck implements EventHandler {
         for (int index = 0; index < granted.getGrantIdsCount(); index++) {
           ChunkModel chunk = model.findGrantedChunk(granted, index);
           if (chunk != null) {
-            checkStart(chunk, granted.getHealths(index), oldestChunks, time);
+            checkStart(
+                new GrantId(term, granted.getGrantIds(index)),
+                chunk,
+                granted.getHealths(index),
+                oldestChunks,
+                time);
+          }
+        }
+      }
+      case GrantsEndedEvent ended -> {
+        for (int index = 0; index < ended.getGrantIdsCount(); index++) {
+          if (ended.getOutcomes(index) == GrantOutcome.GRANT_OUTCOME_WITHDRAWN) {
+            violations.remove(new GrantId(ended.getTerm(), ended.getGrantIds(index)));
           }
         }
       }
       default -> {}
+    }
+  }
+
+  @Override
+  public void finishHistory() {
+    for (Violation violation : violations.values()) {
+      recordInversion(violation.inversionNanos(), violation.description());
+      findings.addViolation(Rule.PRIORITY_ORDER, "a grant was sent %s", violation.description());
     }
   }
 
@@ -130,7 +161,11 @@ final class PriorityCheck implements EventHandler {
   }
 
   private void checkStart(
-      ChunkModel chunk, int grantedHealth, List<KnownChunk> oldestChunks, long time) {
+      GrantId grantId,
+      ChunkModel chunk,
+      int grantedHealth,
+      List<KnownChunk> oldestChunks,
+      long time) {
     long inversionNanos = 0;
     KnownChunk bypassed = NONE;
     for (KnownChunk waiting : oldestChunks) {
@@ -163,12 +198,17 @@ final class PriorityCheck implements EventHandler {
                 bypassed.describeChunk(),
                 bypassed.health(),
                 Times.toSeconds(inversionNanos));
+    if (inversionNanos > MAX_INVERSION_NANOS) {
+      violations.put(grantId, new Violation(inversionNanos, findings.prefixTime(description)));
+    } else {
+      recordInversion(inversionNanos, findings.prefixTime(description));
+    }
+  }
+
+  private void recordInversion(long inversionNanos, String description) {
     if (inversionNanos > maxInversionNanos) {
       maxInversionNanos = inversionNanos;
-      maxInversionDescription = findings.prefixTime(description);
-    }
-    if (inversionNanos > MAX_INVERSION_NANOS) {
-      findings.addViolation(Rule.PRIORITY_ORDER, "%s", description);
+      maxInversionDescription = description;
     }
   }
 

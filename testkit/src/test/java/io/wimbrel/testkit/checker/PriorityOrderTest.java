@@ -40,6 +40,16 @@ final class PriorityOrderTest {
   }
 
   @Test
+  void excusesOnlyAGrantThatWasNeverSent() {
+    addChunks();
+    history.advanceTime(61);
+    history.endGrant(history.grantChunk(2, 24), GrantOutcome.GRANT_OUTCOME_LOST);
+    history.advanceTime(10);
+    history.endGrant(history.grantChunk(2, 24), GrantOutcome.GRANT_OUTCOME_WITHDRAWN);
+    assertInversion(61, 1);
+  }
+
+  @Test
   void ignoresHealthClaimedByScheduler() {
     addChunks();
     history.advanceTime(61);
