@@ -55,8 +55,9 @@ final class HostObservation {
   private long probeSentNanos;
   private long unansweredSinceNanos;
   private @Nullable Long lateAnswerNanos;
+  private long lateSilenceNanos;
 
-  /** The longest latency of a late answer, until none has been late for STALL_RETENTION_NANOS. */
+  /** The longest stall, until no answer has been late for STALL_RETENTION_NANOS. */
   private long longestStallNanos;
 
   HostObservation(int hostId, long nowNanos) {
@@ -115,11 +116,10 @@ final class HostObservation {
         && silenceNanos >= latency.getMinimumNanos() + LATE_ANSWER_MARGIN_NANOS
         && silenceNanos < EXTENDED_SILENCE_NANOS) {
       lateAnswerNanos = nowNanos;
-      // Shorter delays can be retransmissions. A host that dropped the earlier probes was absent.
-      long answerLatencyNanos = Math.min(silenceNanos, nowNanos - sentNanos);
-      if (answerLatencyNanos >= latency.getPeakNanos() + CONFIRMATION_NANOS) {
-        longestStallNanos = Math.max(longestStallNanos, answerLatencyNanos);
-      }
+      lateSilenceNanos = silenceNanos;
+    } else if (hasAnsweredLateSince(sentNanos + CONFIRMATION_NANOS)) {
+      // Only a stalled host answers several old probes; an absent one or a lossy link drops them.
+      longestStallNanos = Math.max(longestStallNanos, lateSilenceNanos);
     }
     if (!verified) {
       latency.expireSamples();

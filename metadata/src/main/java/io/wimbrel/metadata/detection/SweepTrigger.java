@@ -6,8 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 
 /**
- * Decides when to probe every host at once: when far more probes are delayed than usual, which is
- * the first sign of a correlated outage. Not thread-safe.
+ * Decides when to probe every host at once, because an outage may have begun: when far more probes
+ * are delayed than usual or, where delays are common, when many hosts become suspects. Not
+ * thread-safe.
  */
 final class SweepTrigger {
   /** A probe is delayed once it has taken this much longer than its host's peak latency. */
@@ -15,11 +16,9 @@ final class SweepTrigger {
 
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long AVERAGING_NANOS = SECONDS.toNanos(5);
-
-  /** A sweep needs this many delayed probes, plus STANDARD_DEVIATIONS above their usual count. */
-  private static final int MIN_DELAYED_COUNT = 4;
-
+  private static final int MIN_HOST_COUNT = 4;
   private static final int STANDARD_DEVIATIONS = 5;
+  private static final double SUSPECT_FRACTION = 0.005;
 
   private long lastSweepNanos;
   private double meanDelayedCount;
@@ -34,25 +33,28 @@ final class SweepTrigger {
     if (elapsedNanos < MIN_INTERVAL_NANOS) {
       return false;
     }
-    long delayedCount =
+    List<HostObservation> delayedHosts =
         onlineHosts.stream()
             .filter(host ->
                 host.isDelayed(DELAY_MARGIN_NANOS, nowNanos)
                     && !host.reachedOnlyByPeer
                     && host.getSilenceNanos(nowNanos) < elapsedNanos)
-            .count();
+            .toList();
     // Independent delays have a Poisson distribution, whose variance is its mean.
-    if (delayedCount
-        >= MIN_DELAYED_COUNT
-            + meanDelayedCount
-            + STANDARD_DEVIATIONS * Math.sqrt(meanDelayedCount)) {
+    double unusualCount =
+        MIN_HOST_COUNT + meanDelayedCount + STANDARD_DEVIATIONS * Math.sqrt(meanDelayedCount);
+    if (delayedHosts.size() >= unusualCount
+        || delayedHosts.stream().filter(host -> host.isSuspect(nowNanos)).count()
+            >= Math.max(MIN_HOST_COUNT, SUSPECT_FRACTION * onlineHosts.size())) {
       lastSweepNanos = nowNanos;
-      // If the links have become congested, this count is the usual one from now on.
-      meanDelayedCount = delayedCount;
+      // Lasting congestion thus causes a few sweeps, and one stall hides no later outage.
+      meanDelayedCount = Math.min(delayedHosts.size(), unusualCount);
       return true;
     }
     meanDelayedCount +=
-        (delayedCount - meanDelayedCount) * ProbeTracker.TICK_INTERVAL.toNanos() / AVERAGING_NANOS;
+        (delayedHosts.size() - meanDelayedCount)
+            * ProbeTracker.TICK_INTERVAL.toNanos()
+            / AVERAGING_NANOS;
     return false;
   }
 }

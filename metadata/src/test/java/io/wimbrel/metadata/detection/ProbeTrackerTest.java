@@ -101,6 +101,18 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void detectsOutageBySweepWhileStallsAreFrequent() {
+    replaceHosts(5000);
+    IntUnaryOperator stalling = _ -> 20 + (int) Math.max(0, 200 - nowMs % 700);
+    latencyMs = stalling;
+    advanceTime(20_000);
+    latencyMs = hostId -> hostId <= 400 ? SILENT : stalling.applyAsInt(hostId);
+    advanceTime(2600);
+
+    assertThat(markedOffline).hasSize(400);
+  }
+
+  @Test
   void toleratesLongerStallOfHostThatHasStalledBefore() {
     replaceHosts(100);
     for (int stallMs : new int[] {1700, 2100, 2800, 2800}) {
