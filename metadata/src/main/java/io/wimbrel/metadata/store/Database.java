@@ -2,6 +2,7 @@ package io.wimbrel.metadata.store;
 
 import com.google.common.primitives.Longs;
 import io.wimbrel.protocol.file.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -19,6 +21,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -27,7 +30,11 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A reference-counted RocksDB instance. Its last user closes it, so no call sees a freed handle.
@@ -36,7 +43,6 @@ final class Database {
   /** The block cache of the whole process; write buffers are charged to it. */
   private static final long CACHE_BYTES = 512L << 20;
 
-  private static final long TOTAL_WRITE_BUFFER_BYTES = 256L << 20;
   private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
   /** A listing steps over deleted keys, so this many in a row trigger a flush and a compaction. */
@@ -45,6 +51,11 @@ final class Database {
   private static final Duration FIRST_RECHECK_DELAY = Duration.ofSeconds(5);
 
   private static final Options OPTIONS = createOptions();
+  private static final WriteOptions WRITE_OPTIONS = new WriteOptions().setDisableWAL(true);
+  private static final FlushOptions BACKGROUND_FLUSH =
+      new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
+  private static final WriteBuffers WRITE_BUFFERS = new WriteBuffers();
+  private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
 
   private final Path directory;
   private final RocksDB rocksDb;
@@ -55,6 +66,7 @@ final class Database {
   Database(Path directory) throws RocksDBException {
     this.directory = directory;
     rocksDb = RocksDB.open(OPTIONS, directory.toString());
+    WRITE_BUFFERS.addDatabase(this);
   }
 
   private static Options createOptions() {
@@ -80,7 +92,7 @@ final class Database {
                 new DBOptions(), ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
             .setCreateIfMissing(true)
             .setTableFormatConfig(tableConfig)
-            .setWriteBufferManager(new WriteBufferManager(TOTAL_WRITE_BUFFER_BYTES, cache))
+            .setWriteBufferManager(new WriteBufferManager(WriteBuffers.TOTAL_BYTES, cache))
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
@@ -103,6 +115,38 @@ final class Database {
   /** Valid only while the caller holds a reference. */
   RocksDB getRocksDb() {
     return rocksDb;
+  }
+
+  /** Writes without a write-ahead log. The caller holds a reference. */
+  void writeBatch(WriteBatch batch) throws RocksDBException {
+    rocksDb.write(WRITE_OPTIONS, batch);
+    WRITE_BUFFERS.recordWrite(this, batch.getDataSize());
+  }
+
+  /** Returns the size of the buffer that takes new writes, or 0 if it is unavailable. */
+  long getWriteBufferBytes() {
+    var bufferBytes = new AtomicLong();
+    runIfOpen(() -> bufferBytes.set(rocksDb.getLongProperty("rocksdb.cur-size-active-mem-table")));
+    return bufferBytes.get();
+  }
+
+  void startFlush() {
+    runIfOpen(() -> rocksDb.flush(BACKGROUND_FLUSH));
+  }
+
+  private interface Operation {
+    void run() throws RocksDBException;
+  }
+
+  /** Serves the writer of another database. A failed flush fails this one's next write. */
+  private void runIfOpen(Operation operation) {
+    if (tryRetain()) {
+      try (Closeable _ = this::releaseReference) {
+        operation.run();
+      } catch (RocksDBException | IOException | StoreException e) {
+        LOGGER.warn("Cannot manage the write buffer of {}: {}", directory, e.toString());
+      }
+    }
   }
 
   /** Checks a checkpoint's manifest, every block of its tables, and its applied index. */
@@ -184,6 +228,7 @@ final class Database {
     if (referenceCount.decrementAndGet() != 0) {
       return;
     }
+    WRITE_BUFFERS.removeDatabase(this);
     rocksDb.close();
     if (obsolete) {
       try {

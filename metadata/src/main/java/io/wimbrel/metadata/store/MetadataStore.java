@@ -16,7 +16,6 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
  * One state machine's records, stored atomically with the index of the last applied log entry.
@@ -34,7 +33,6 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
   private static final Pattern DATABASE_FILE_NAME =
       Pattern.compile("CURRENT|(MANIFEST|OPTIONS)-\\d+|\\d+\\.(sst|log)");
   private static final ReadOptions READ_OPTIONS = new ReadOptions();
-  private static final WriteOptions WRITE_OPTIONS = new WriteOptions().setDisableWAL(true);
 
   private final Path directory;
   private final int formatVersion;
@@ -187,7 +185,7 @@ public final class MetadataStore extends DatabaseReader implements AutoCloseable
           batch.put(write.getKey(), write.getValue());
         }
       }
-      current.getRocksDb().write(WRITE_OPTIONS, batch);
+      current.writeBatch(batch);
     } catch (RocksDBException e) {
       throw current.recordWriteFailure("writing log index " + appliedIndex + " to " + directory, e);
     } finally {

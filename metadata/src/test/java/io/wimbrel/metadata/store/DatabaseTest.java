@@ -3,12 +3,17 @@ package io.wimbrel.metadata.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 class DatabaseTest {
@@ -42,6 +47,37 @@ class DatabaseTest {
     } finally {
       database.releaseReference();
     }
+  }
+
+  @Test
+  void idleDatabasesLeaveABusyOneItsWholeWriteBuffer(@TempDir Path directory) throws Exception {
+    RocksDbLibrary.loadLibrary();
+    List<Database> databases = new ArrayList<>();
+    try {
+      for (int index = 0; index < 12; index++) {
+        databases.add(new Database(directory.resolve("database-" + index)));
+      }
+      for (Database idle : databases.subList(1, 12)) {
+        writeRows(idle, 19);
+      }
+
+      assertThat(writeRows(databases.getFirst(), 64)).isGreaterThan(28 << 20);
+    } finally {
+      databases.forEach(Database::releaseReference);
+    }
+  }
+
+  /** Returns the largest size that the write buffer reached. */
+  private static long writeRows(Database database, int totalMib) throws RocksDBException {
+    long maxBufferBytes = 0;
+    for (int index = 0; index < (totalMib << 20) / BLOCK_BYTES; index++) {
+      try (var batch = new WriteBatch()) {
+        batch.put(Ints.toByteArray(index), new byte[BLOCK_BYTES]);
+        database.writeBatch(batch);
+      }
+      maxBufferBytes = Math.max(maxBufferBytes, database.getWriteBufferBytes());
+    }
+    return maxBufferBytes;
   }
 
   private static byte[] createKey(int index) {
