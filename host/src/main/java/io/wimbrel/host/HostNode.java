@@ -11,9 +11,12 @@ import io.wimbrel.protocol.v1.HostRecord;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running host process. */
 public final class HostNode implements Node {
+  private static final Logger LOG = LoggerFactory.getLogger(HostNode.class);
 
   private final HostDirectory directory;
   private final PieceServer server = new PieceServer();
@@ -24,6 +27,11 @@ public final class HostNode implements Node {
 
   /** Recovers the log, starts listening, and writes the host list. */
   public static HostNode start(HostOptions options) {
+    if (TcpSettings.restartsIdleConnections(TcpSettings.SYSTEM_DIRECTORY)) {
+      LOG.warn(
+          "net.ipv4.tcp_slow_start_after_idle should be 0, but is 1:"
+              + " each read on an idle connection will take several round trips");
+    }
     var node = new HostNode(new HostDirectory(options.dataDirectory(), EventSink.DISABLED));
     try {
       node.directory.saveHosts(
