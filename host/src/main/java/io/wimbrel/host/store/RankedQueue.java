@@ -24,7 +24,7 @@ public final class RankedQueue<T> {
   private long addedCount;
   private long removedCount;
 
-  synchronized void addRequest(int rank, T request) {
+  public synchronized void addRequest(int rank, T request) {
     queuesByRank
         .computeIfAbsent(rank, _ -> new ArrayDeque<>())
         .add(new Entry<>(addedCount++, request));
@@ -35,7 +35,7 @@ public final class RankedQueue<T> {
   }
 
   /** Removes the next of the requests whose rank is at most maxRank. */
-  synchronized @Nullable T pollRequest(int maxRank) {
+  public synchronized @Nullable T pollRequest(int maxRank) {
     if (!hasRequest(maxRank)) {
       return null;
     }

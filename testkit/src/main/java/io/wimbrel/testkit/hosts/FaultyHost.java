@@ -44,7 +44,8 @@ final class FaultyHost implements RequestHandler {
   private final HandlerInstaller link;
   private final TrafficMeter meter;
   private final HostSpec spec;
-  private Shaping shaping = Shaping.getDefaultInstance();
+  private final EmulatedDisk disk;
+  private volatile Shaping shaping = Shaping.getDefaultInstance();
   private List<HostFault> faults = List.of();
   private volatile HostConditions conditions;
 
@@ -62,6 +63,7 @@ final class FaultyHost implements RequestHandler {
     this.spec = spec;
     this.events = events;
     service = new PieceService(server, store, index);
+    disk = new EmulatedDisk(spec.getDiskSeekMs(), spec.getDiskMbPerS());
     conditions = HostConditions.computeConditions(spec, false, List.of(), 0);
     link = LinkHandler.createLink(() -> getConditions().toLinkConditions(), Ticker.systemTicker());
   }
@@ -132,6 +134,14 @@ final class FaultyHost implements RequestHandler {
 
   @Override
   public void handleRequest(Exchange exchange) {
+    if (shaping.getEnabled()) {
+      disk.executeRequest(exchange, this::answerRequest);
+    } else {
+      answerRequest(exchange);
+    }
+  }
+
+  private void answerRequest(Exchange exchange) {
     HostConditions current = getConditions();
     Frame request = exchange.getRequest();
     if (current.evadingAudits() && request.type() == Frame.Type.LIST) {

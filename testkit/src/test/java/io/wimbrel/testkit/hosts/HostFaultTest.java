@@ -59,6 +59,41 @@ class HostFaultTest {
   }
 
   @Test
+  void diskDelaysReadsButNoProbesWhileShapingIsEnabled() {
+    HostRecord slowHost = fixture.addHost(HostSpec.newBuilder().setDiskSeekMs(3_600_000));
+    fixture.writePiece(slowHost, 1, 1, createPiece(1, 100)).join();
+    fixture.control.setShaping(true);
+
+    var read = fixture.readPiece(slowHost, 1);
+    // The first probe may overtake the read.
+    fixture.client.probeHost(slowHost, HostFixture.TIMEOUT).join();
+    fixture.client.probeHost(slowHost, HostFixture.TIMEOUT).join();
+    fixture.control.setShaping(false);
+
+    assertThat(fixture.readPiece(slowHost, 1).join()).isEqualTo(createPiece(1, 100));
+    assertThat(read).isNotDone();
+  }
+
+  @Test
+  void diskServesEveryQueuedRequest() {
+    HostRecord diskHost =
+        fixture.addHost(HostSpec.newBuilder().setDiskSeekMs(1).setDiskMbPerS(500));
+    fixture.control.setShaping(true);
+
+    var reads =
+        IntStream.range(0, 20)
+            .mapToObj(id ->
+                fixture
+                    .writePiece(diskHost, id, 1, createPiece(id, 50_000))
+                    .thenCompose(_ -> fixture.readPiece(diskHost, id)))
+            .toList();
+
+    for (int id = 0; id < reads.size(); id++) {
+      assertThat(reads.get(id).join()).isEqualTo(createPiece(id, 50_000));
+    }
+  }
+
+  @Test
   void excludesStallsOfTheClientFromATimeout() {
     HostRecord unconnectedHost = fixture.addHost(HostSpec.newBuilder());
     Duration timeout = Duration.ofSeconds(3);
