@@ -1,5 +1,6 @@
 package io.wimbrel.host.store;
 
+import static io.wimbrel.host.store.NativeFiles.linkFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -7,7 +8,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -22,14 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class PageCacheReader implements AutoCloseable {
   private static final int MAX_READ_BYTES = 32 << 10;
   private static final int READS_BEFORE_OPEN = 16;
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int RWF_NOWAIT = 8;
   private static final int IO_VECTOR_BYTES = 2 * Long.BYTES;
 
-  private static final MethodHandle OPEN =
-      linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-  private static final MethodHandle CLOSE =
-      linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final MethodHandle PREADV2 =
       linkFunction(
           "preadv2",
@@ -48,12 +43,6 @@ final class PageCacheReader implements AutoCloseable {
     this.path = path;
   }
 
-  @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-  }
-
   /** Returns null without a descriptor, if a page is not cached, and after any error. */
   byte @Nullable [] tryReadBytes(long offset, int length) {
     if (length > MAX_READ_BYTES) {
@@ -61,10 +50,7 @@ final class PageCacheReader implements AutoCloseable {
     }
     try {
       if (descriptor < 0 && readCount.incrementAndGet() == READS_BEFORE_OPEN) {
-        try (var arena = Arena.ofConfined()) {
-          descriptor =
-              (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
-        }
+        descriptor = NativeFiles.openFile(path);
       }
       if (descriptor < 0) {
         return null;
@@ -85,7 +71,7 @@ final class PageCacheReader implements AutoCloseable {
   public void close() {
     try {
       if (descriptor >= 0) {
-        int _ = (int) CLOSE.invokeExact(descriptor);
+        NativeFiles.closeFile(descriptor);
         descriptor = -1;
       }
     } catch (Throwable e) {

@@ -5,7 +5,6 @@ import io.netty.channel.FileRegion;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -49,21 +48,18 @@ public final class PieceRange extends DefaultFileRegion {
   }
 
   /** Returns whether the whole range is in the page cache. It does not wait for the disk. */
-  public boolean isCached() {
-    try (var arena = Arena.ofConfined()) {
-      // Mapping a range beyond the end of a damaged file would extend the file.
-      return position() + count() <= channel.size()
-          && channel.map(FileChannel.MapMode.READ_ONLY, position(), count(), arena).isLoaded();
-    } catch (IOException e) {
-      return false;
-    }
+  public boolean isCached() throws IOException {
+    // A damaged file can end within a cached page.
+    return segment.pageCache.isCached(position(), count())
+        && position() + count() <= channel.size();
   }
 
   /**
-   * Brings the range into the page cache, so that sendfile does not block an event loop. A transfer
-   * to the null device copies nothing.
+   * Brings the range, and nothing else, into the page cache, so that sendfile does not block an
+   * event loop. A transfer to the null device waits for the pages, and copies nothing.
    */
   public void loadPages() throws IOException {
+    segment.pageCache.requestRange(position(), count());
     long rangeEnd = position() + count();
     long offset = position();
     while (offset < rangeEnd) {

@@ -24,6 +24,7 @@ final class Segment {
   final int id;
   final Path path;
   final PageCacheReader cacheReader;
+  final PageCacheView pageCache;
   private final NumberedFiles files;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private @Nullable FileChannel channel;
@@ -48,6 +49,7 @@ final class Segment {
     this.id = id;
     path = files.getPath(id);
     cacheReader = new PageCacheReader(path);
+    pageCache = new PageCacheView(path);
   }
 
   static int getSegmentId(long location) {
@@ -122,6 +124,7 @@ final class Segment {
 
   private synchronized void closeFile() {
     cacheReader.close();
+    pageCache.close();
     try {
       if (channel != null) {
         channel.close();

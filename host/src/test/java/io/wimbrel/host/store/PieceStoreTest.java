@@ -24,8 +24,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PieceStoreTest {
+  private static final int BLOCK_BYTES = 4096;
+
   @TempDir private Path directory;
   private StoreFixture fixture;
 
@@ -91,12 +95,48 @@ class PieceStoreTest {
     if (hasCacheControl()) {
       assertThat(loadSmallRange(1)).isFalse();
     }
-    // Enough reads to reach the permanent mapping. The kernel may evict a page between two of them.
+    // The kernel may evict a page between two of them.
     int cachedCount = 0;
     for (int count = 0; count < 1000; count++) {
       cachedCount += loadSmallRange(1) ? 1 : 0;
     }
     assertThat(cachedCount).isGreaterThan(900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 32_000, 87_000, 500_000})
+  void loadsNoPageOutsideTheRequestedRanges(int rangeBytes) throws IOException {
+    int pieceBytes = 4 << 20;
+    fixture.writePiece(1, 1, new byte[pieceBytes], true).join();
+    int coldCount = countCachedBlocks(pieceBytes);
+
+    // Consecutive ranges are what makes Linux read ahead most.
+    for (int index = 0; index < 3; index++) {
+      PieceRange range = openRange(200_000 + index * rangeBytes, rangeBytes);
+      for (int attempt = 0; attempt < 20; attempt++) {
+        var _ = range.tryReadCachedBytes();
+      }
+      range.loadPages();
+      range.release();
+    }
+
+    assertThat(countCachedBlocks(pieceBytes) - coldCount)
+        .isLessThanOrEqualTo(3 * rangeBytes / BLOCK_BYTES + 2);
+    assertThat(coldCount < 100 || !hasCacheControl()).isTrue();
+  }
+
+  private int countCachedBlocks(int pieceBytes) throws IOException {
+    int cachedCount = 0;
+    for (int offset = 0; offset < pieceBytes; offset += BLOCK_BYTES) {
+      PieceRange range = openRange(offset, 1);
+      cachedCount += range.isCached() ? 1 : 0;
+      range.release();
+    }
+    return cachedCount;
+  }
+
+  private PieceRange openRange(int offset, int length) throws IOException {
+    return fixture.store.openRange(fixture.host, new PieceKey(0, 1, 1), offset, length, false);
   }
 
   @Test
@@ -113,8 +153,7 @@ class PieceStoreTest {
     byte[] piece = new byte[4000];
     new Random(1).nextBytes(piece);
     fixture.writePiece(1, 1, piece, true).join();
-    PieceRange range =
-        fixture.store.openRange(fixture.host, new PieceKey(0, 1, 1), 100, 500, false);
+    PieceRange range = openRange(100, 500);
     try {
       range.loadPages();
       byte[] content = null;
