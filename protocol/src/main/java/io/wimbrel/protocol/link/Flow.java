@@ -32,8 +32,8 @@ public final class Flow {
   long timedGrantNanos;
   boolean stalled;
 
-  /** See {@link FlowQueue#isLongFlow}. */
-  boolean longRunning;
+  /** The waiting bytes that the {@link FlowQueue} has counted. */
+  int countedBytes;
 
   boolean closed;
 
@@ -93,6 +93,11 @@ public final class Flow {
   /** Returns the bytes that count against the window. */
   int getWindowBytes() {
     return stalled || closed ? 0 : getInFlightBytes();
+  }
+
+  /** Returns the bytes that have yet to be granted, unless the peer is not taking them. */
+  int getWaitingBytes() {
+    return stalled || closed ? 0 : totalBytes - grantedBytes;
   }
 
   boolean isReady() {

@@ -8,12 +8,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the flow that gets the next slice. Classes share the link by weighted fair queueing.
- * Within a class, the lowest health goes first, and then the oldest flow.
+ * Chooses the flow that gets the next slice. Classes share the link by weighted fair queueing, and
+ * repair has a reservation. Within a class, the lowest health goes first, and then the oldest flow.
  */
 final class FlowQueue {
   private static final Comparator<Flow> FLOW_ORDER =
@@ -21,37 +20,27 @@ final class FlowQueue {
           .thenComparingLong(flow -> flow.arrivalNumber);
 
   /**
-   * The more urgent of the repair classes that have flows doubles its weight after each such time
-   * in which it completed none. On a slow link, a small share would let no repair finish.
+   * The most urgent repair flow gets at least the share that moves it in this time. A commit needs
+   * a download and then an upload, which the class's weight alone would delay for minutes on a slow
+   * link that clients saturate (journal/class-shares.md).
    */
-  private static final long PROMOTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double MAX_REPAIR_FLOW_SECONDS = 6;
 
-  private static final int MAX_DOUBLING_COUNT = 8;
+  /** Clients keep the rest of even the slowest link. */
+  private static final double MAX_RESERVED_SHARE = 15.0 / 16;
 
-  /**
-   * The promoted weight is limited to the clients'. For urgent repair that limit also doubles, once
-   * clients have competed for this many intervals: with half of a slow link, a repair would take
-   * twice as long.
-   */
-  private static final int EQUAL_SHARE_INTERVAL_COUNT = 3;
-
-  private static final int MAX_LIMIT_DOUBLING_COUNT = 3;
-
-  /** A flow that needs the whole link for this long would be promoted anyway, so it is at once. */
-  private static final long LONG_FLOW_SECONDS = 5;
-
-  /** A commit needs two such flows in sequence, so urgent ones get almost the whole link. */
-  private static final int LONG_URGENT_FLOW_WEIGHT = 16 * TrafficClass.CLIENT.weight;
+  /** Clients that were idle get these bytes first, so the reservation delays no small request. */
+  private static final int CLIENT_BURST_BYTES = 32 << 10;
 
   private static final class ClassQueue {
     final TrafficClass trafficClass;
     final NavigableSet<Flow> readyFlows = new TreeSet<>(FLOW_ORDER);
-    int flowCount;
-    double virtualTime;
-    long completionTimeNanos;
 
-    /** The class has had flows since this time. */
-    long busyTimeNanos;
+    /** The sum of the flows' {@link Flow#getWaitingBytes}, in all and by health. */
+    long waitingBytes;
+
+    final long[] waitingBytesByHealth = new long[Priority.MAX_HEALTH + 1];
+    double virtualTime;
 
     ClassQueue(TrafficClass trafficClass) {
       this.trafficClass = trafficClass;
@@ -62,51 +51,36 @@ final class FlowQueue {
   private final Set<Flow> flows = new LinkedHashSet<>();
   private double virtualTime;
 
-  /** bytesPerSecond is 0 if the link's capacity is unknown. */
-  static boolean isLongFlow(int totalBytes, long bytesPerSecond) {
-    return bytesPerSecond > 0 && totalBytes / bytesPerSecond >= LONG_FLOW_SECONDS;
-  }
-
   Collection<Flow> getFlows() {
     return flows;
   }
 
-  void addFlow(Flow flow, long nowNanos) {
+  void addFlow(Flow flow) {
     flows.add(flow);
-    ClassQueue queue = getQueue(flow.priority);
-    if (queue.flowCount++ == 0) {
-      queue.completionTimeNanos = nowNanos;
-      queue.busyTimeNanos = nowNanos;
-    }
-  }
-
-  /** A flow that moves to a class without flows keeps its promotion. */
-  void moveFlow(Flow flow, Priority priority, long nowNanos) {
-    long completionTimeNanos = getQueue(flow.priority).completionTimeNanos;
-    removeFlow(flow, nowNanos);
-    flow.priority = priority;
-    addFlow(flow, completionTimeNanos);
     updateFlow(flow);
   }
 
-  void removeFlow(Flow flow, long nowNanos) {
-    flows.remove(flow);
-    ClassQueue queue = getQueue(flow.priority);
-    queue.readyFlows.remove(flow);
-    queue.flowCount--;
-    if (flow.deliveredBytes == flow.totalBytes) {
-      queue.completionTimeNanos = nowNanos;
-    }
+  void moveFlow(Flow flow, Priority priority) {
+    getQueue(flow.priority).readyFlows.remove(flow);
+    countWaitingBytes(flow, 0);
+    flow.priority = priority;
+    updateFlow(flow);
   }
 
   /** Call it after every change of flow's state. */
   void updateFlow(Flow flow) {
+    if (flow.closed) {
+      flows.remove(flow);
+    }
+    countWaitingBytes(flow, flow.getWaitingBytes());
     ClassQueue queue = getQueue(flow.priority);
     if (!flow.isReady()) {
       queue.readyFlows.remove(flow);
     } else if (queue.readyFlows.add(flow)) {
-      // A class saves no share while it has nothing to send.
-      queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
+      // A class with nothing to send saves no share, except for the clients' burst.
+      double savedBytes = flow.priority.isClient() ? CLIENT_BURST_BYTES : 0;
+      queue.virtualTime =
+          Math.max(queue.virtualTime, virtualTime - savedBytes / queue.trafficClass.weight);
     }
   }
 
@@ -120,9 +94,11 @@ final class FlowQueue {
     return next == null ? null : next.readyFlows.first();
   }
 
-  void chargeGrant(Flow flow, int byteCount, long nowNanos) {
+  /** bytesPerSecond is the link's capacity, or 0 if it is unknown. */
+  void chargeGrant(Flow flow, int byteCount, long bytesPerSecond) {
     ClassQueue queue = getQueue(flow.priority);
-    queue.virtualTime += byteCount / getWeight(queue, nowNanos);
+    queue.virtualTime +=
+        byteCount / computeWeight(queue.trafficClass, flow.totalBytes, bytesPerSecond);
     virtualTime = queue.virtualTime;
     for (ClassQueue other : queues.values()) {
       if (!other.readyFlows.isEmpty()) {
@@ -131,71 +107,56 @@ final class FlowQueue {
     }
   }
 
-  /** Returns the bytes of other flows that the link would carry before a new flow ends. */
-  long computeBacklogBytes(Priority priority, int byteCount, long bytesPerSecond, long nowNanos) {
-    Map<TrafficClass, Long> bytesByClass = new EnumMap<>(TrafficClass.class);
-    long aheadBytes = 0;
-    long inFlightBytes = 0;
-    for (Flow flow : flows) {
-      inFlightBytes += flow.getWindowBytes();
-      long waitingBytes = flow.stalled ? 0 : flow.totalBytes - flow.grantedBytes;
-      if (flow.priority.trafficClass() != priority.trafficClass()) {
-        bytesByClass.merge(flow.priority.trafficClass(), waitingBytes, Long::sum);
-      } else if (flow.priority.health() <= priority.health()) {
-        aheadBytes += waitingBytes;
-      }
+  /** Returns the waiting bytes that the link would carry before a new flow of byteCount ends. */
+  long computeBacklogBytes(Priority priority, int byteCount, long bytesPerSecond) {
+    ClassQueue ownQueue = getQueue(priority);
+    long backlogBytes = 0;
+    for (int health = 0; health <= priority.health(); health++) {
+      backlogBytes += ownQueue.waitingBytesByHealth[health];
     }
-    double weight =
-        isLongFlow(byteCount, bytesPerSecond)
-            ? getLongFlowWeight(priority.trafficClass())
-            : getWeight(getQueue(priority), nowNanos);
-    double bytesPerWeight = (aheadBytes + byteCount) / weight;
-    long backlogBytes = aheadBytes + inFlightBytes;
+    double bytesPerWeight =
+        (backlogBytes + byteCount)
+            / computeWeight(ownQueue.trafficClass, byteCount, bytesPerSecond);
     for (ClassQueue queue : queues.values()) {
-      backlogBytes +=
-          Math.min(
-              bytesByClass.getOrDefault(queue.trafficClass, 0L),
-              (long) (bytesPerWeight * getWeight(queue, nowNanos)));
+      if (queue != ownQueue && queue.waitingBytes > 0) {
+        // A new urgent flow takes over the reservation of routine repair.
+        int flowBytes =
+            queue.readyFlows.isEmpty() || ownQueue.trafficClass == TrafficClass.URGENT_REPAIR
+                ? 0
+                : queue.readyFlows.first().totalBytes;
+        double weight = computeWeight(queue.trafficClass, flowBytes, bytesPerSecond);
+        backlogBytes += Math.min(queue.waitingBytes, (long) (bytesPerWeight * weight));
+      }
     }
     return backlogBytes;
   }
 
-  private double getWeight(ClassQueue queue, long nowNanos) {
-    TrafficClass promoted = hasUrgentFlows() ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR;
-    if (queue.trafficClass != promoted || queue.flowCount == 0) {
-      return queue.trafficClass.weight;
+  /** Returns the weight of trafficClass while it moves a flow of flowBytes. */
+  private double computeWeight(TrafficClass trafficClass, int flowBytes, long bytesPerSecond) {
+    if (bytesPerSecond == 0 || !hasReservation(trafficClass)) {
+      return trafficClass.weight;
     }
-    if (!queue.readyFlows.isEmpty() && queue.readyFlows.first().longRunning) {
-      return getLongFlowWeight(promoted);
-    }
-    int doublingCount = countDoublings(nowNanos - queue.completionTimeNanos);
-    ClassQueue clients = queues.get(TrafficClass.CLIENT);
-    int competingCount =
-        promoted != TrafficClass.URGENT_REPAIR || clients == null || clients.flowCount == 0
-            ? 0
-            : Math.min(doublingCount, countDoublings(nowNanos - clients.busyTimeNanos));
-    int limitDoublingCount =
-        Math.clamp(competingCount + 1L - EQUAL_SHARE_INTERVAL_COUNT, 0, MAX_LIMIT_DOUBLING_COUNT);
-    return Math.min(
-        TrafficClass.CLIENT.weight << limitDoublingCount,
-        queue.trafficClass.weight << doublingCount);
+    double share =
+        Math.min(MAX_RESERVED_SHARE, flowBytes / MAX_REPAIR_FLOW_SECONDS / bytesPerSecond);
+    return Math.max(trafficClass.weight, TrafficClass.CLIENT.weight * share / (1 - share));
   }
 
-  private int getLongFlowWeight(TrafficClass trafficClass) {
+  private boolean hasReservation(TrafficClass trafficClass) {
     return switch (trafficClass) {
-      case URGENT_REPAIR -> LONG_URGENT_FLOW_WEIGHT;
-      case REPAIR -> hasUrgentFlows() ? trafficClass.weight : TrafficClass.CLIENT.weight;
-      case CLIENT, MAINTENANCE -> trafficClass.weight;
+      case URGENT_REPAIR -> true;
+      case REPAIR -> {
+        ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
+        yield urgent == null || urgent.waitingBytes == 0;
+      }
+      case CLIENT, MAINTENANCE -> false;
     };
   }
 
-  private boolean hasUrgentFlows() {
-    ClassQueue urgent = queues.get(TrafficClass.URGENT_REPAIR);
-    return urgent != null && urgent.flowCount > 0;
-  }
-
-  private static int countDoublings(long elapsedNanos) {
-    return Math.clamp(elapsedNanos / PROMOTION_INTERVAL_NANOS, 0, MAX_DOUBLING_COUNT);
+  private void countWaitingBytes(Flow flow, int byteCount) {
+    ClassQueue queue = getQueue(flow.priority);
+    queue.waitingBytes += byteCount - flow.countedBytes;
+    queue.waitingBytesByHealth[flow.priority.health()] += byteCount - flow.countedBytes;
+    flow.countedBytes = byteCount;
   }
 
   private ClassQueue getQueue(Priority priority) {

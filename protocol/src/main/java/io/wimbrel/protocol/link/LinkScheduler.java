@@ -59,8 +59,7 @@ public final class LinkScheduler {
     }
     var flow = new Flow(this, peer, priority, arrivalCount++, totalBytes, grantListener);
     flow.grantTimeNanos = nowNanos;
-    flow.longRunning = FlowQueue.isLongFlow(totalBytes, controller.getBytesPerSecond(nowNanos));
-    queue.addFlow(flow, nowNanos);
+    queue.addFlow(flow);
     scheduleTick();
     return flow;
   }
@@ -82,8 +81,11 @@ public final class LinkScheduler {
   public synchronized LinkLoad computeLoad(Priority priority, int byteCount) {
     long nowNanos = timer.getTimeNanos();
     long bytesPerSecond = controller.getBytesPerSecond(nowNanos);
+    // The other bytes in flight have left the link.
+    long queuedBytes = Math.min(inFlightBytes, (long) (bucketBytes + controller.getQueuedBytes()));
     return new LinkLoad(
-        queue.computeBacklogBytes(priority, byteCount, bytesPerSecond, nowNanos), bytesPerSecond);
+        queuedBytes + queue.computeBacklogBytes(priority, byteCount, bytesPerSecond),
+        bytesPerSecond);
   }
 
   synchronized void setLimit(Flow flow, int offset) {
@@ -127,16 +129,14 @@ public final class LinkScheduler {
 
   synchronized void setPriority(Flow flow, Priority priority) {
     if (!flow.closed) {
-      queue.moveFlow(flow, priority, timer.getTimeNanos());
+      queue.moveFlow(flow, priority);
     }
   }
 
   synchronized void closeFlow(Flow flow) {
     if (!flow.closed) {
-      long nowNanos = timer.getTimeNanos();
       changeFlow(flow, () -> flow.closed = true);
-      queue.removeFlow(flow, nowNanos);
-      grantSlices(nowNanos);
+      grantSlices(timer.getTimeNanos());
     }
   }
 
@@ -155,7 +155,8 @@ public final class LinkScheduler {
         scheduleGrant((long) (excessBytes / controller.getBytesPerNano()));
         return;
       }
-      queue.chargeGrant(flow, grantBytes(flow, controller.getSliceBytes(), nowNanos), nowNanos);
+      int byteCount = grantBytes(flow, controller.getSliceBytes(), nowNanos);
+      queue.chargeGrant(flow, byteCount, controller.getBytesPerSecond(nowNanos));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  */
 public record Priority(TrafficClass trafficClass, int health) {
   private static final int HEALTH_BITS = 6;
-  private static final int MAX_HEALTH = (1 << HEALTH_BITS) - 1;
+  static final int MAX_HEALTH = (1 << HEALTH_BITS) - 1;
   private static final List<Priority> PRIORITIES_BY_RANK =
       IntStream.range(0, 256)
           .mapToObj(

@@ -31,7 +31,7 @@ final class QueueMeter {
 
   /** Returns the whole standing delay, if several peers show a queue on this link; otherwise 0. */
   long getSharedDelayNanos() {
-    return settings.minPeerCount() > 1 && getQueueNanos() > 0 ? standingDelayNanos : 0;
+    return !settings.trustsSingleDelays() && getQueueNanos() > 0 ? standingDelayNanos : 0;
   }
 
   /** Records the first slice on an idle link, which meets no queue of this link's own making. */
@@ -62,7 +62,7 @@ final class QueueMeter {
     }
   }
 
-  private long computeOwnDelay(long delayNanos) {
+  long computeOwnDelay(long delayNanos) {
     return Math.max(0, delayNanos - Math.max(externalNanos, settings.peerDelayNanos()));
   }
 

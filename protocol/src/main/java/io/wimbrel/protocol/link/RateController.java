@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  * separately, and needs no configured bandwidth (journal/link-scheduling.md).
  *
  * <p>The delay corrects the rate at once. The capacity follows the delivery rate slowly, in
- * <em>rounds</em>, because TCP delivers in bursts after a loss.
+ * <em>rounds</em>, because TCP delivers in bursts after a loss. Until a round confirms it, a host
+ * takes it from the {@link BurstMeter}.
  */
 final class RateController {
   /**
@@ -32,7 +33,13 @@ final class RateController {
       int maxIdleWindowBytes,
       double windowGain,
       double idleGrowth,
-      double minProgressFraction) {}
+      double minProgressFraction) {
+
+    /** Returns whether one slice's delay is evidence about this link, and not about its peer's. */
+    boolean trustsSingleDelays() {
+      return minPeerCount == 1;
+    }
+  }
 
   /** Well below the buffers of common links, which would otherwise drop packets first. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
@@ -46,6 +53,9 @@ final class RateController {
   private static final double MIN_LATENCY = 5;
   private static final double ROUND_LENGTH = 10;
 
+  /** Above most round trips, so that a new link's first flows do not count as stalled. */
+  private static final double INITIAL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** The time in which the estimates follow a change, and in which probing doubles the rate. */
   private static final double ADAPTATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
@@ -56,6 +66,20 @@ final class RateController {
   private static final double MIN_GAIN = 0.5;
   private static final double MAX_GAIN = 2;
 
+  /** A rate below this fraction of the capacity replaces it, instead of entering its average. */
+  private static final double COLLAPSE_FRACTION = 1.0 / 3;
+
+  /**
+   * A client takes a queue for its own only at this fraction of its peak rate. The last transfers
+   * of a burst come from the slowest hosts, and would otherwise limit the next burst to their rate.
+   */
+  private static final double PEAK_RATE_FRACTION = 0.8;
+
+  private static final double PEAK_DECAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A process that compiles its code or collects garbage delays all flows for fewer rounds. */
+  private static final int MIN_COLLAPSE_ROUNDS = 3;
+
   private static final double BUSY_RATE_FRACTION = 0.6;
 
   /** A delay that outlasts a fall of the delivery rate to this fraction is external. */
@@ -63,14 +87,16 @@ final class RateController {
 
   /**
    * An older capacity is reported as unknown, so that peers try a link again that once was slow.
+   * Audits renew a host's outbound capacity well before that.
    */
-  private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final Settings settings;
   private final QueueMeter queue;
+  private final BurstMeter burst = new BurstMeter();
   private final DecayingSum deliveredBytes;
   private double capacity = MAX_CAPACITY;
-  private double latencyNanos = MIN_LATENCY * TARGET_DELAY_NANOS;
+  private double latencyNanos = INITIAL_LATENCY_NANOS;
 
   /** How long the rate has limited the flows without building a queue. */
   private double probingNanos;
@@ -80,15 +106,20 @@ final class RateController {
   private boolean idle = true;
   private boolean measured;
 
+  /** Whether a round has shown a queue at about this capacity. */
+  private boolean confirmed;
+
   /** The capacity and the delay when the queue, above its target, last grew. */
   private double congestedCapacity;
 
   private long congestedDelayNanos;
-  private double previousRate = MAX_CAPACITY;
+  private double previousRate;
 
   /** Shorter than ADAPTATION_NANOS while the capacity rests on few rounds. */
   private double adaptationNanos = ADAPTATION_NANOS;
 
+  private double peakRate;
+  private int queuedRoundCount;
   private double roundNanos;
   private double roundQueuedNanos;
   private long roundBytes;
@@ -149,6 +180,11 @@ final class RateController {
     return rate > BUSY_RATE_FRACTION * capacity ? queue.getSharedDelayNanos() : 0;
   }
 
+  /** Returns the bytes that wait in the network's queue. */
+  double getQueuedBytes() {
+    return capacity * queue.getQueueNanos();
+  }
+
   /** Returns the measured capacity, or 0 if it is unknown. */
   long getBytesPerSecond(long nowNanos) {
     return !measured || nowNanos - deliveryTimeNanos > EXPIRY_NANOS ? 0 : (long) (1e9 * capacity);
@@ -193,11 +229,15 @@ final class RateController {
     idleWindowBytes = Math.min(settings.maxIdleWindowBytes(), idleWindowBytes + byteCount / 4);
     if (idle) {
       idle = false;
+      burst.clearSamples();
       queue.recordFirstDelay(delayNanos, deliveryTimeNanos);
       return;
     }
     queue.recordDelay(
         flow, byteCount, delayNanos, INTERVAL_LENGTH * getTargetNanos(), deliveryTimeNanos);
+    if (settings.trustsSingleDelays()) {
+      measureBurst(byteCount, elapsedNanos, queue.computeOwnDelay(delayNanos));
+    }
     roundBytes += byteCount;
     roundNanos += elapsedNanos;
     if (queue.getQueueNanos() >= getTargetNanos() / 2) {
@@ -209,6 +249,39 @@ final class RateController {
     if (roundNanos >= Math.min(ADAPTATION_NANOS, ROUND_LENGTH * getTargetNanos())) {
       finishRound(roundBytes / roundNanos);
     }
+  }
+
+  /** Takes the capacity from a burst that built a queue, if it is unconfirmed or has collapsed. */
+  private void measureBurst(int byteCount, long elapsedNanos, long delayNanos) {
+    burst.recordSlice(byteCount, elapsedNanos, delayNanos);
+    if (delayNanos < TARGET_DELAY_NANOS / 2
+        || !burst.hasMeasurement(confirmed ? 4 * TARGET_DELAY_NANOS : TARGET_DELAY_NANOS / 2)) {
+      return;
+    }
+    double rate = Math.clamp(burst.getBytesPerNano(), MIN_CAPACITY, MAX_CAPACITY);
+    if (confirmed && rate >= COLLAPSE_FRACTION * capacity) {
+      burst.clearSamples();
+      return;
+    }
+    if (confirmed || !measured) {
+      resetCapacity(rate, 2 * Math.max(latencyNanos, ROUND_LENGTH * TARGET_DELAY_NANOS));
+      confirmed = false;
+      previousRate = rate;
+      probingNanos = 0;
+      startRound();
+    }
+    capacity = rate;
+    idleWindowBytes =
+        (int) Math.clamp(capacity * latencyNanos, idleWindowBytes, settings.maxIdleWindowBytes());
+  }
+
+  /** Replaces the capacity with a first measurement, which further ones correct within nanos. */
+  private void resetCapacity(double rate, double nanos) {
+    capacity = rate;
+    adaptationNanos = Math.min(ADAPTATION_NANOS, nanos);
+    measured = true;
+    // The former capacity must not return as that of a link with external delay.
+    congestedCapacity = 0;
   }
 
   private double getTargetNanos() {
@@ -223,29 +296,33 @@ final class RateController {
     double weight = Math.min(0.5, roundNanos / adaptationNanos);
     double average = MovingAverage.addSample(capacity, Math.min(rate, MAX_GAIN * capacity), weight);
     adaptationNanos = Math.min(ADAPTATION_NANOS, adaptationNanos + roundNanos / 2);
-    if (roundQueuedNanos > roundNanos / 2) {
-      // While a queue stands, the delivery rate is the capacity. Two low rounds are no noise.
-      double sustainedRate = Math.max(rate, previousRate);
-      if (sustainedRate < capacity / 3) {
-        // TCP starts slowly, so the first rounds of a transfer understate a new capacity.
-        capacity = 1.5 * sustainedRate;
-        adaptationNanos = 2 * roundNanos;
-        measured = true;
-        // The former capacity must not return as that of a link with external delay.
-        congestedCapacity = 0;
-      } else {
-        capacity = average;
-      }
-    } else if (rate > capacity) {
-      // Two high rounds are no burst.
-      capacity = Math.max(Math.min(rate, previousRate), average);
+    // Two low rounds are no noise, and two high rounds no burst.
+    double upperRate = Math.max(rate, previousRate);
+    double lowerRate = Math.min(rate, previousRate);
+    peakRate = Math.max(lowerRate, peakRate * Math.exp(-roundNanos / PEAK_DECAY_NANOS));
+    boolean ownQueue = settings.trustsSingleDelays() || rate >= PEAK_RATE_FRACTION * peakRate;
+    queuedRoundCount = ownQueue && roundQueuedNanos > roundNanos / 2 ? queuedRoundCount + 1 : 0;
+    if (queuedRoundCount == 0) {
+      capacity = rate > capacity ? Math.max(lowerRate, average) : capacity;
+    } else if (upperRate >= COLLAPSE_FRACTION * capacity) {
+      // While a queue stands, the delivery rate is the capacity.
+      capacity = average;
+      confirmed = true;
+      burst.clearSamples();
+    } else if (queuedRoundCount >= MIN_COLLAPSE_ROUNDS) {
+      // TCP starts slowly, so the first rounds of a transfer understate a new capacity.
+      resetCapacity(1.5 * upperRate, 2 * roundNanos);
     }
-    detectExternalDelay(Math.max(rate, previousRate));
+    detectExternalDelay(upperRate);
     // Below the rate of the smallest slices that count, no delay can show that a limit is needed.
     double minCapacity =
         Math.max(MIN_CAPACITY, (double) settings.minSampleBytes() / TARGET_DELAY_NANOS);
     capacity = Math.clamp(capacity, minCapacity, MAX_CAPACITY);
     previousRate = rate;
+    startRound();
+  }
+
+  private void startRound() {
     roundNanos = 0;
     roundQueuedNanos = 0;
     roundBytes = 0;

@@ -5,7 +5,7 @@ public enum TrafficClass {
   CLIENT(96),
   /** The repair of a chunk that has fewer than min_upload_pieces live pieces. */
   URGENT_REPAIR(32),
-  REPAIR(3),
+  REPAIR(1),
   /** Audits, listings and garbage collection. */
   MAINTENANCE(1);
 

@@ -128,11 +128,15 @@ final class SimulatedLink {
   }
 
   final Link link;
-  final double mbit;
+
+  /** A change applies to the frames that are sent after it. */
+  double mbit;
+
   private final VirtualTime time;
   private final long propagationNanos;
   private long outboundFreeNanos;
   private long inboundFreeNanos;
+  private long outboundBusyNanos;
   private boolean down;
 
   /** An mbit of 0 is unlimited. */
@@ -151,6 +155,16 @@ final class SimulatedLink {
     down = true;
   }
 
+  /** Returns the time for which the outbound direction has transmitted so far. */
+  long getSendingNanos() {
+    return outboundBusyNanos - getOutboundQueueNanos();
+  }
+
+  /** Returns how long a frame that is sent now waits for earlier ones. */
+  long getOutboundQueueNanos() {
+    return Math.max(0, outboundFreeNanos - time.getTimeNanos());
+  }
+
   void sendFrame(SimulatedLink receiver, Runnable arrivalListener) {
     sendFrame(receiver, 0, _ -> arrivalListener.run());
   }
@@ -161,6 +175,7 @@ final class SimulatedLink {
     long sendingNanos = getTransmissionNanos(payloadBytes);
     long departureNanos = Math.max(sentNanos, outboundFreeNanos);
     outboundFreeNanos = departureNanos + sendingNanos;
+    outboundBusyNanos += sendingNanos;
     time.scheduleAction(
         outboundFreeNanos - sentNanos + propagationNanos + receiver.propagationNanos,
         () -> {

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.wimbrel.protocol.link.Flow;
 import io.wimbrel.protocol.link.Link;
@@ -12,11 +13,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The production link schedulers, in virtual time. */
 class LinkSchedulingTest {
   private static final int PIECE_BYTES = 768 << 10;
   private static final Priority REPAIR = Priority.ofRepair(25, 20);
+  private static final Priority URGENT_REPAIR = Priority.ofRepair(19, 20);
 
   private final VirtualTime time = new VirtualTime(1);
 
@@ -46,11 +50,47 @@ class LinkSchedulingTest {
     SimulatedLink.Stream repair = startTransfer(host, createClient(0), REPAIR, PIECE_BYTES);
     time.advanceTime(Duration.ofSeconds(5));
 
-    repair.updateFlow(host, flow -> flow.setPriority(Priority.ofRepair(19, 20)));
+    repair.updateFlow(host, flow -> flow.setPriority(URGENT_REPAIR));
     // The piece takes 10.8 s on the idle link.
     time.advanceTime(Duration.ofSeconds(12));
 
     assertThat(repair.getReceivedBytes()).isEqualTo(PIECE_BYTES);
+  }
+
+  @Test
+  void routineRepairTakesAlmostNothingFromUrgentRepair() {
+    SimulatedLink host = createHosts(1, 0.6).getFirst();
+    SimulatedLink.Stream routine = startTransfer(host, createClient(0), REPAIR, PIECE_BYTES);
+    time.advanceTime(Duration.ofSeconds(3));
+    int earlierBytes = routine.getReceivedBytes();
+
+    SimulatedLink.Stream urgent = startTransfer(host, createClient(0), URGENT_REPAIR, PIECE_BYTES);
+    time.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(routine.getReceivedBytes() - earlierBytes)
+        .isLessThan(urgent.getReceivedBytes() / 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 19, 0.25", "50, 25, 0.021", "2, 19, 0.54", "2, 25, 0.54", "0.5, 25, 0.94"})
+  void repairGetsItsWeightOrItsReservationBesideClients(
+      double mbit, int health, double expectedShare) {
+    SimulatedLink host = createHosts(1, mbit).getFirst();
+    SimulatedLink.Stream read = startTransfer(host, createClient(0), Priority.CLIENT, 1 << 30);
+    time.advanceTime(Duration.ofSeconds(5));
+    int earlierBytes = read.getReceivedBytes();
+
+    SimulatedLink worker = createClient(0);
+    List<SimulatedLink.Stream> repairs =
+        Stream.generate(
+                () -> startTransfer(host, worker, Priority.ofRepair(health, 20), PIECE_BYTES))
+            .limit(200)
+            .toList();
+    time.advanceTime(Duration.ofSeconds(60));
+
+    double repairBytes = repairs.stream().mapToInt(SimulatedLink.Stream::getReceivedBytes).sum();
+    assertThat(repairBytes / (repairBytes + read.getReceivedBytes() - earlierBytes))
+        .isCloseTo(expectedShare, withinPercentage(10));
   }
 
   @Test
