@@ -94,6 +94,7 @@ final class DefaultChunkWriter implements ChunkWriter {
     UploadTargets targets = placement.getUploadTargets();
     if (options.spreadRequired()) {
       placement.requireSpread();
+      placement.preferOversizedHosts();
     }
     // Each attempt that cannot succeed would leave garbage on the hosts that still have space.
     Optional<String> refusal =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,6 +76,31 @@ class UploadSpreadTest {
     assertThat(write.join().getPiecesList())
         .hasSizeGreaterThanOrEqualTo(20)
         .allMatch(piece -> piece.getHostId() > HOSTS_PER_PROVIDER);
+  }
+
+  @Test
+  void writesNoChunkThatNeedsRepairWhileRebalancingMakesRoom() {
+    addProviders(1);
+    fixture.changeStatus(
+        List.of(30),
+        status -> status.setBalance(HostBalance.newBuilder().setRole(HostBalance.Role.SOURCE)));
+    int repairThreshold = TransferFixture.CONFIG.repairThreshold();
+    fillHostsAfter(repairThreshold);
+    assertThatThrownBy(this::uploadChunk).hasMessageContaining("while rebalancing makes room");
+    assertThat(fixture.hosts.writeCount).hasValue(0);
+
+    fillHostsAfter(repairThreshold + 1);
+    assertThat(uploadChunk()).filteredOn(hostId -> hostId != 0).hasSize(repairThreshold + 1);
+  }
+
+  @Test
+  void usesOversizedHostsFirst() {
+    addProviders(10);
+    List<Integer> oversizedIds = List.of(1, 2, 3, 31, 32, 33);
+    fixture.changeStatus(
+        oversizedIds, status -> status.setBalance(HostBalance.newBuilder().setOversized(true)));
+
+    assertThat(uploadChunk()).containsAll(oversizedIds);
   }
 
   @Test

@@ -33,10 +33,7 @@ public record SpreadStatus(
         shards.stream().mapToLong(ShardStatus::getMisplacedChunks).sum(),
         shards.stream().mapToLong(ShardStatus::getConcentratedChunks).sum(),
         shards.stream().mapToLong(ShardStatus::getDependentChunks).sum(),
-        hosts.stream()
-            .map(HostRecord::getStatus)
-            .filter(status -> HostStatuses.isLive(status) && HostStatuses.isBalanceSource(status))
-            .count(),
+        hosts.stream().map(HostRecord::getStatus).filter(HostStatuses::isBalanceSource).count(),
         shards.stream().anyMatch(ShardStatus::getRecountingProviders));
   }
 }

@@ -44,6 +44,9 @@ public final class BalancePlanner {
   /** Chunks differ in size and location, so the last moves need targets at their share too. */
   private static final double TARGET_SHARE_FACTOR = 1.05;
 
+  /** A host or provider is oversized if it has this multiple of the space that it can use. */
+  private static final double OVERSIZE_FACTOR = 1.1;
+
   /** A smaller relative change of a share is not worth a host event. */
   private static final double SHARE_TOLERANCE = 0.01;
 
@@ -121,13 +124,20 @@ public final class BalancePlanner {
       plan.put(
           host,
           assignRole(host, share, stripeBytes, imbalanced)
+              .setOversized(
+                  hasRoom(host)
+                      && (getSizeBytes(host) > OVERSIZE_FACTOR * capacityBytes
+                          || providerShare > OVERSIZE_FACTOR * cap))
               .setProviderCap(
                   Math.clamp((long) Math.ceil(providerShare), config.maxPiecesPerProvider(), cap))
               .build());
     }
     if (plan.values().stream().map(HostBalance::getRole).noneMatch(Role.SOURCE::equals)) {
       plan.replaceAll((_, balance) -> balance.toBuilder().clearRole().build());
-      return cap > minCap ? plan : Map.of();
+      boolean steersUploads =
+          (imbalanced || publishedCap > 0)
+              && plan.values().stream().anyMatch(HostBalance::getOversized);
+      return cap > minCap || steersUploads ? plan : Map.of();
     }
     return plan;
   }
@@ -162,13 +172,15 @@ public final class BalancePlanner {
       boolean changed = Math.abs(share - publishedShare) > SHARE_TOLERANCE * share;
       return balance.setRole(Role.SOURCE).setPieceShare(changed ? (float) share : publishedShare);
     }
-    boolean hasRoom =
-        HostStatuses.acceptsRoutineRepair(status)
-            && !HostSpace.of(host).isLow()
-            && computeFill(host) < SOURCE_FILL;
-    return hasRoom && host.getStoredBytes() < TARGET_SHARE_FACTOR * share * stripeBytes
+    return hasRoom(host) && host.getStoredBytes() < TARGET_SHARE_FACTOR * share * stripeBytes
         ? balance.setRole(Role.TARGET)
         : balance;
+  }
+
+  private static boolean hasRoom(HostRecord host) {
+    return HostStatuses.acceptsRoutineRepair(host.getStatus())
+        && !HostSpace.of(host).isLow()
+        && computeFill(host) < SOURCE_FILL;
   }
 
   /**

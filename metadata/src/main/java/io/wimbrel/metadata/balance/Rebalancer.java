@@ -101,15 +101,11 @@ public final class Rebalancer {
       return false;
     }
     selector = new MoveSelector(config, hosts);
-    sources = hosts.getStatuses().stream().filter(Rebalancer::isLiveSource).toList();
+    sources = hosts.getStatuses().stream().filter(HostStatuses::isBalanceSource).toList();
     passOutdated |=
-        gainsHost(previous, hosts, Rebalancer::isLiveSource)
+        gainsHost(previous, hosts, HostStatuses::isBalanceSource)
             || gainsHost(previous, hosts, HostStatuses::isBalanceTarget);
     return true;
-  }
-
-  private static boolean isLiveSource(HostStatus status) {
-    return HostStatuses.isLive(status) && HostStatuses.isBalanceSource(status);
   }
 
   private static boolean gainsHost(

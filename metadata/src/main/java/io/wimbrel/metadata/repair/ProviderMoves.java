@@ -37,28 +37,23 @@ final class ProviderMoves {
     this.config = config;
   }
 
-  /** Returns the pieces beyond cap. A chunk at risk moves none, which would delay its repair. */
-  static long selectPieces(
-      ClusterConfig config, HostStatusTable hosts, ChunkRecord record, int cap) {
-    return hosts.computeHealth(record)
-            < Math.min(config.minUploadPieces(), config.repairThreshold() + 1)
-        ? 0
-        : new ProviderRules(hosts, config.totalPieces()).selectExcessPieces(record, cap);
-  }
-
-  /** Returns the pieces beyond cap, or else those of requestedMask that rebalancing may move. */
+  /**
+   * Returns the pieces beyond cap, or else those of requestedMask. A chunk at risk moves none,
+   * which would delay its repair.
+   */
   static long selectPieces(
       ClusterConfig config,
       HostStatusTable hosts,
       ChunkRecord record,
       int cap,
       long requestedMask) {
-    long excessMask = selectPieces(config, hosts, record, cap);
-    return excessMask == 0
-            && requestedMask != 0
-            && MoveSelector.isMovable(config, hosts.computeHealth(record))
-        ? requestedMask
-        : excessMask;
+    int health = hosts.computeHealth(record);
+    if (health < Math.min(config.minUploadPieces(), config.repairThreshold() + 1)) {
+      return 0;
+    }
+    long excessMask =
+        new ProviderRules(hosts, config.totalPieces()).selectExcessPieces(record, cap);
+    return excessMask == 0 && MoveSelector.isMovable(config, health) ? requestedMask : excessMask;
   }
 
   /**

@@ -89,7 +89,7 @@ class BalancePlannerTest {
   }
 
   @Test
-  void endsWhenTheSourcesHaveTheirShares() {
+  void steersUploadsAfterTheMovesUntilNoHostIsOversized() {
     addHosts("old", 10, 40, 1, 0.95);
     addHosts("new", 5, 15, 4, 0);
     long stripeBytes = computeStripeBytes();
@@ -100,6 +100,13 @@ class BalancePlannerTest {
     hosts.subList(40, 55).forEach(host -> setStoredBytes(host, stripeBytes));
     applyPlan(stripeBytes);
 
+    assertThat(hosts).allMatch(host -> host.getStatus().getBalance().getRole() == Role.NONE);
+    assertThat(hosts)
+        .filteredOn(host -> host.getStatus().getBalance().getOversized())
+        .isEqualTo(hosts.subList(40, 55));
+
+    addHosts("later", 5, 15, 4, 0);
+    applyPlan(stripeBytes);
     assertThat(hosts)
         .allMatch(host -> host.getStatus().getBalance().equals(HostBalance.getDefaultInstance()));
   }

@@ -52,7 +52,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00001);
     assertThat(commitMove(0, 1, 7)).isEqualTo(1);
     assertNothingWaits();
-    assertThat(fixture.getRepairReadCount()).isBetween(1L, 2L);
+    assertThat(fixture.getRepairReadCount()).isOne();
   }
 
   @Test

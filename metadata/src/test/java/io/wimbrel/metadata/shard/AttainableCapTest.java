@@ -7,7 +7,6 @@ import io.wimbrel.protocol.v1.HostStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A chunk is wholly at provider 1, and provider 2 has as many empty hosts. */
 class AttainableCapTest {
@@ -21,14 +20,6 @@ class AttainableCapTest {
   @Test
   void chunkAtNearlyFullProviderIsMisplaced() {
     assertChunkMisplaced(HostStatus.newBuilder().setDefersRoutineRepair(true).build());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A provider that accepts no moves raises the cap for its own pieces too",
-      withExceptions = AssertionError.class)
-  void chunkAtFullProviderIsMisplaced() {
-    assertChunkMisplaced(HostStatus.newBuilder().setFull(true).build());
   }
 
   private static void assertChunkMisplaced(HostStatus sourceStatus) {

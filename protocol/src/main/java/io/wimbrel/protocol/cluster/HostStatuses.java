@@ -28,7 +28,7 @@ public final class HostStatuses {
 
   /** Returns whether rebalancing moves pieces away from the host. */
   public static boolean isBalanceSource(HostStatus status) {
-    return status.getBalance().getRole() == HostBalance.Role.SOURCE;
+    return status.getBalance().getRole() == HostBalance.Role.SOURCE && isLive(status);
   }
 
   /** Returns whether rebalancing may choose the host. */

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 public final class UploadTargets {
   private final ClusterConfig config;
   private final boolean spreadRequired;
+  private final boolean rebalancing;
   private final int targetCount;
   private final boolean spreadAttainable;
   private final boolean spreadAttainableWithSpace;
@@ -24,6 +25,7 @@ public final class UploadTargets {
     spreadRequired =
         config.maxPiecesPerProvider() < config.totalPieces()
             && survivesProviderLoss(spreadPieces(hosts, UploadTargets::isMember));
+    rebalancing = hosts.stream().map(HostRecord::getStatus).anyMatch(HostStatuses::isBalanceSource);
     List<String> providers = spreadPieces(hosts, UploadTargets::acceptsUploads);
     targetCount = providers.size();
     spreadAttainable = survivesProviderLoss(providers);
@@ -42,7 +44,20 @@ public final class UploadTargets {
 
   /** Returns why uploads are refused, if they are. */
   public Optional<String> findRefusal() {
-    return findHostShortage(config.minUploadPieces()).or(this::findProviderShortage);
+    return findHostShortage(config.minUploadPieces())
+        .or(this::findProviderShortage)
+        .or(this::findRebalancingShortage);
+  }
+
+  /**
+   * A chunk that needs repair from the start would use up the full hosts' reserve. It would then be
+   * blocked, and so would the moves that make room for it, because their chunks are healthier.
+   */
+  private Optional<String> findRebalancingShortage() {
+    return rebalancing
+        ? findHostShortage(config.repairThreshold() + 1)
+            .map(message -> "while rebalancing makes room, " + message)
+        : Optional.empty();
   }
 
   /** Returns a message if fewer than pieceCount live hosts have space for uploads. */

@@ -81,6 +81,7 @@ public final class Placement {
 
   private int maxProviderPieceCount = Integer.MAX_VALUE;
   private boolean spreadRequired;
+  private List<TrackedHost> firstSlots = List.of();
 
   /**
    * Creates an empty placement.
@@ -133,6 +134,14 @@ public final class Placement {
     if (spreadRequired) {
       maxProviderPieceCount = pool.getConfig().totalPieces() - pool.getConfig().dataPieces();
     }
+  }
+
+  /**
+   * Makes each choice take an oversized host if one is within the caps. Drawn like the others, such
+   * hosts would get less than their shares, and rebalancing would move the difference.
+   */
+  public void preferOversizedHosts() {
+    firstSlots = pool.getOversizedSlots();
   }
 
   /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
@@ -354,6 +363,12 @@ public final class Placement {
       return null;
     }
     Predicate<TrackedHost> preferred = other -> filter.test(other) && isPreferred(other, nowNanos);
+    for (int sample = 0; sample < MAX_SAMPLE_COUNT && !firstSlots.isEmpty(); sample++) {
+      TrackedHost first = firstSlots.get(random.get().nextInt(firstSlots.size()));
+      if (preferred.test(first)) {
+        return first;
+      }
+    }
     TrackedHost host =
         searchWithinAgeGroupCap(preferred, rule -> Iterables.find(rankedHosts, rule::test, null));
     if (host == null) {

@@ -44,6 +44,7 @@ final class PlacementPool {
   /** Each host appears in proportion to its bounded free space, and at least once. */
   private final List<TrackedHost> slots = new ArrayList<>();
 
+  private final List<TrackedHost> oversizedSlots;
   private final List<List<TrackedHost>> hostsByProvider;
   private final Caps caps;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
@@ -69,6 +70,10 @@ final class PlacementPool {
     for (int slot = 0; slot < slots.size(); slot++) {
       ageGroupsByHostId.put(slots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / slots.size());
     }
+    oversizedSlots =
+        slots.stream()
+            .filter(host -> host.getRecord().getStatus().getBalance().getOversized())
+            .toList();
     ageGroupCap = (int) Math.ceil(AGE_GROUP_CAP_FACTOR * config.totalPieces() / AGE_GROUP_COUNT);
     this.config = config;
     uploadTargets =
@@ -87,6 +92,11 @@ final class PlacementPool {
 
   TrackedHost sampleHost(RandomGenerator random, SlidingWindow window, int byteCount) {
     return slots.get(window.drawNumber(slots.size(), byteCount, random));
+  }
+
+  /** Returns the hosts that can never fill, each repeated in proportion to its weight. */
+  List<TrackedHost> getOversizedSlots() {
+    return oversizedSlots;
   }
 
   List<List<TrackedHost>> getHostsByProvider() {
