@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.ClientInvoked;
 import io.wimbrel.protocol.v1.ScenarioFaultPhase;
@@ -151,8 +152,10 @@ class DistributedScenarioIT {
     CommandResult.runCommand(List.of(arguments)).assertSuccess();
   }
 
-  @Test
-  void checksEveryGuaranteeFromGatheredLogs() throws IOException {
+  /** Returns the output directory. */
+  private Path runScenario(String content) throws IOException {
+    Scenario scenario =
+        Scenario.readScenario(Files.writeString(directory.resolve("scenario.json"), content));
     String configFile = directory.resolve("wimbrel.json").toString();
     Path outputDirectory = directory.resolve("output");
     try (PortRange ports = PortRange.reserveFreePorts(70)) {
@@ -162,7 +165,7 @@ class DistributedScenarioIT {
           "init",
           "--output-dir=" + directory,
           "--metadata-nodes=127.0.0.1:" + firstNodePort,
-          "--set=piece_bytes=1024");
+          "--set=piece_bytes=" + scenario.pieceBytes());
       List<CompletableFuture<Integer>> exitStatuses =
           NODE_NAMES.stream()
               .map(name ->
@@ -175,15 +178,50 @@ class DistributedScenarioIT {
                               runnerAddress),
                       Thread::startVirtualThread))
               .toList();
-      Path file = Files.writeString(directory.resolve("scenario.json"), SCENARIO);
       ScenarioRunner.runDistributed(
-          Scenario.readScenario(file),
+          scenario,
           ConfigFiles.readConfig(Path.of(configFile)),
           Endpoint.parse(runnerAddress),
           outputDirectory,
           this::emulateMachineFailure);
       assertThat(exitStatuses).map(CompletableFuture::join).containsOnly(0);
     }
+    return outputDirectory;
+  }
+
+  @Test
+  void replaysAnOutageAndReportsTheUseOfEachLinkClass() throws IOException {
+    Path outputDirectory =
+        runScenario(
+            """
+            {"name": "replay", "seed": 1, "piece_bytes": 65536, "hosts": {"count": 60},
+             "cluster": {"metadata": 1, "scheduler": 1, "worker": 1, "host": 2},
+             "namespace": {"files": 6, "chunks": 12, "endangered_chunks": 12},
+             "events": [{"at_s": 1, "action": "hosts_offline", "count": 12}], "duration_s": 20}
+            """);
+    CommandResult result =
+        CommandResult.runCommand(
+            List.of(
+                "scenario", "merge", outputDirectory.toString(), "--host-links=1-30:10,31-60:4"));
+
+    result.assertSuccess();
+    assertThat(result.output())
+        .containsSubsequence(
+            "12 chunks at risk", "safety", "granted", "10 Mbit/s", "host 4 Mbit/s");
+    JsonNode report = Json.readFile(outputDirectory.resolve("report.json"), JsonNode.class);
+    assertThat(report.at("/chunks_by_code/product_matrix").asInt()).isEqualTo(12);
+    assertThat(report.at("/outages/0/plan_limit_s").asDouble()).isPositive();
+    assertThat(report.at("/usage/links"))
+        .hasSize(2)
+        .allMatch(links -> links.path("uplink_percent").asDouble() > 0);
+    assertThat(report.at("/usage/roles"))
+        .hasSize(6)
+        .allMatch(role -> role.path("machine_cpu_percent").asDouble() > 0);
+  }
+
+  @Test
+  void checksEveryGuaranteeFromGatheredLogs() throws IOException {
+    Path outputDirectory = runScenario(SCENARIO);
     assertSuccess(
         "scenario", "merge", outputDirectory.toString(), directory.resolve("events").toString());
     String gatheredHistory = Files.readString(outputDirectory.resolve("history.jsonl"));
