@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Saves files with real pieces and a chosen health, in batches that bypass the gateway. */
@@ -42,6 +43,8 @@ public final class NamespaceLoader {
   private static final int MAX_BATCH_CHUNKS = 768;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_WRITE_ATTEMPTS = 5;
+  private static final Pattern TRANSIENT_ERROR =
+      Pattern.compile("(ServiceUnavailable|TooFewLivePieces):");
 
   private final ClusterClient client;
   private final EventSink events;
@@ -197,7 +200,7 @@ public final class NamespaceLoader {
           putSmallFiles();
         }
       } catch (IllegalStateException | StatusRuntimeException e) {
-        if (attemptNumber == MAX_WRITE_ATTEMPTS || !e.toString().contains("ServiceUnavailable:")) {
+        if (attemptNumber == MAX_WRITE_ATTEMPTS || !TRANSIENT_ERROR.matcher(e.toString()).find()) {
           throw e;
         }
         storedFiles.clear();
