@@ -11,7 +11,6 @@ import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
-import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.PieceReplacement;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -39,8 +38,6 @@ final class RepairAttempt {
 
   /** The margin above safety is this fraction of the pieces that a safe chunk may lack. */
   private static final int MARGIN_DIVISOR = 5;
-
-  private static final long SLOW_READ_NANOS = 5_000_000_000L;
 
   private final TransferContext context;
   private final RepairRequest request;
@@ -141,10 +138,7 @@ final class RepairAttempt {
 
   private Priority computePriority() {
     int health = Long.bitCount(liveMask & ~getOfflineMask());
-    // On such links, the share of routine repair would commit nothing for a minute.
-    return context.hosts().getReportedReadNanos() >= SLOW_READ_NANOS
-        ? new Priority(TrafficClass.URGENT_REPAIR, health)
-        : Priority.ofRepair(health, context.config().minUploadPieces());
+    return Priority.ofRepair(health, context.config().minUploadPieces());
   }
 
   private long getOfflineMask() {
