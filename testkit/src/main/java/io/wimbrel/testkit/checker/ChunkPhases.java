@@ -29,7 +29,10 @@ final class ChunkPhases {
   private static final class Timeline {
     final ChunkModel chunk;
     final int health;
-    final long atRiskTime;
+
+    /** The start of the last period at risk. */
+    long atRiskTime;
+
     long knownTime = Times.NEVER;
     long firstGrantTime = Times.NEVER;
     long lastGrantTime = Times.NEVER;
@@ -71,7 +74,7 @@ final class ChunkPhases {
         Math.min(safeTime, endTime)
       };
       for (int index = times.length - 2; index > 0; index--) {
-        times[index] = Math.min(times[index], times[index + 1]);
+        times[index] = Math.min(Math.max(times[index], atRiskTime), times[index + 1]);
       }
       return times;
     }
@@ -92,7 +95,10 @@ final class ChunkPhases {
     if (chunk.committed && model.totals.isAtRisk(chunk)) {
       Timeline timeline =
           timelines.computeIfAbsent(chunk, _ -> new Timeline(chunk, time - outageTime));
-      timeline.safeTime = Times.NEVER;
+      if (timeline.safeTime != Times.NEVER) {
+        timeline.safeTime = Times.NEVER;
+        timeline.atRiskTime = time - outageTime;
+      }
       if (chunk.unsafeSince != Times.NEVER) {
         timeline.knownTime = Math.min(timeline.knownTime, time - outageTime);
       }

@@ -63,8 +63,9 @@ public record OutageReport(
    *
    * @param health when it came to be at risk
    * @param cause the step whose duration exceeded that of the median chunk the most: "later_fault"
-   *     (until it was at risk), "detection", "queue" (until the first grant), "retry" (until the
-   *     last grant), "first_piece" (download and first upload), or "commit" (further uploads too)
+   *     (until it was last at risk), "detection", "queue" (until the first grant), "retry" (until
+   *     the last grant), "first_piece" (download and first upload), or "commit" (further uploads
+   *     too)
    */
   public record LateChunk(
       int shardId,

@@ -48,6 +48,8 @@ final class HostPlanner {
       Scenario.HostClass hostClass = hosts.classes().get(classIndex);
       spec.setLatencyMs(hostClass.latencyMs())
           .setBandwidthMbit(requireNonNullElse(hostClass.bandwidthMbit(), 0.0))
+          .setDiskSeekMs(hostClass.diskSeekMs())
+          .setDiskMbPerS(hostClass.diskMbPerS())
           .setCapacityBytes(
               Math.round(requireNonNullElse(hostClass.capacityMib(), 0.0) * (1 << 20)));
     }

@@ -115,17 +115,23 @@ public record Scenario(
     }
   }
 
-  /** The limits of a fraction of the hosts. An absent bandwidth or capacity is unlimited. */
+  /**
+   * The limits of a fraction of the hosts. An absent bandwidth, capacity or disk rate is unlimited.
+   */
   public record HostClass(
       Double fraction,
       Double latencyMs,
       @Nullable Double bandwidthMbit,
-      @Nullable Double capacityMib) {
+      @Nullable Double capacityMib,
+      Double diskSeekMs,
+      Double diskMbPerS) {
     public HostClass {
       requireRange("fraction", fraction, 0, 1);
       latencyMs = requireNonNullElse(latencyMs, 0.0);
       checkLink(latencyMs, bandwidthMbit);
       checkRange("capacity_mib", capacityMib, 0.001, 1e9);
+      diskSeekMs = requireRange("disk_seek_ms", requireNonNullElse(diskSeekMs, 0.0), 0, 60_000);
+      diskMbPerS = requireRange("disk_mb_per_s", requireNonNullElse(diskMbPerS, 0.0), 0, 1e6);
     }
 
     static void checkLink(@Nullable Double latencyMs, @Nullable Double bandwidthMbit) {

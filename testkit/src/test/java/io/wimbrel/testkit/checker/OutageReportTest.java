@@ -90,6 +90,28 @@ final class OutageReportTest {
   }
 
   @Test
+  void blamesALaterFaultForAChunkThatIsAtRiskAgain() {
+    history.addChunk(1, 20);
+    history.addChunk(2, 20);
+    history.addChunk(3, 20);
+    history.startHostFault("hosts_offline", 1, 1);
+    history.commitOnline(1, 1, false);
+    TestHistory.listRange(1, 3).forEach(chunkId -> history.beginRepair(chunkId, 19));
+    history.advanceTime(1);
+    history.replacePieces(1, 0, 0);
+    history.changePiece(HostPiecesChanged.Change.STORED, 2, 20, 51);
+    history.commitReplacement(2, 1L << 20, List.of(51));
+    history.advanceTime(5);
+    history.startHostFault("churn", 31, 31);
+    history.replacePieces(3, 21, 21);
+    history.advanceTime(1);
+    history.replacePieces(1, 21, 21);
+    OutageReport.LateChunk last = getOutage().chunks().last().getFirst();
+    assertThat(last.chunkId()).isEqualTo("1");
+    assertThat(last.cause()).isEqualTo("later_fault");
+  }
+
+  @Test
   void measuresLinksAndProcessesBetweenOutageAndSafety() {
     history.addChunk(1, 29);
     history.addEvent("host-0", createTraffic(7777, 7777));

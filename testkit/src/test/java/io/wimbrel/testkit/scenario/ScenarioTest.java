@@ -90,6 +90,16 @@ class ScenarioTest {
   }
 
   @Test
+  void givesHostsTheDiskOfTheirClass() {
+    Scenario scenario =
+        parseScenario(
+            "'hosts': {'count': 40, 'classes': [{'fraction': 0.25, 'disk_seek_ms': 8, 'disk_mb_per_s': 150}]}");
+    assertThat(ScenarioRunner.createOptions(scenario).getHosts())
+        .filteredOn(host -> host.getDiskSeekMs() == 8 && host.getDiskMbPerS() == 150)
+        .hasSize(10);
+  }
+
+  @Test
   void replacesKeysByTheirDottedNames() {
     Path file = Path.of("../scenarios/limits/outage-400.json");
     var values = Map.of("config.erasure_code", "reed_solomon", "cluster.worker", "7");
