@@ -9,6 +9,8 @@ import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.BackupSchedule;
 import io.wimbrel.metadata.backup.KeyBackup;
 import io.wimbrel.metadata.backup.KnownBackups;
+import io.wimbrel.metadata.balance.BalancePublisher;
+import io.wimbrel.metadata.balance.Rebalancer;
 import io.wimbrel.metadata.cluster.ClusterReplica;
 import io.wimbrel.metadata.cluster.ClusterRpcService;
 import io.wimbrel.metadata.cluster.ClusterStateMachine;
@@ -186,6 +188,7 @@ public final class MetadataNode implements Node {
         shards.addShard(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine));
     repairService.addShard(shard);
     maintenance.addShard(shard);
+    group.services().addResource(Rebalancer.start(shard, context.config()));
     group
         .services()
         .<AutoCloseable>addResource(() -> {
@@ -201,6 +204,7 @@ public final class MetadataNode implements Node {
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
     groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findIssuedRecords));
     groupServices.addResource(HostExpiry.start(context, replica));
+    groupServices.addResource(BalancePublisher.start(context, view, replica::isLeader));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
     // The channels of a new cluster may still be connecting at its first request.
     var featureLevels =
