@@ -1,5 +1,7 @@
 # The erasure kernel and the piece buffers
 
+[The product-matrix code](product-matrix-code.md) changed both kernels' passes and operands.
+
 ## Problem
 
 One code path must suit 768 KiB pieces, where copies and cache misses dominate, and 128-byte pieces,
