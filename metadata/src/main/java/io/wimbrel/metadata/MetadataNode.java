@@ -42,7 +42,6 @@ import io.wimbrel.protocol.rpc.RelayService;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.NamespaceServiceGrpc;
 import io.wimbrel.raft.RaftRuntime;
-import io.wimbrel.transfer.Transfers;
 import io.wimbrel.transfer.host.NettyHostClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,8 +98,7 @@ public final class MetadataNode implements Node {
         resources.addResource(
             ClusterView.start(context.metadata(), ClusterView.Scope.SETTINGS_AND_HOSTS));
     probeClient = resources.addResource(NettyHostClient.open(context, view));
-    NettyHostClient hostClient = NettyHostClient.open(context, view);
-    Transfers transfers = resources.addResource(Transfers.open(context, view, hostClient));
+    NettyHostClient hostClient = resources.addResource(NettyHostClient.open(context, view));
     raft = new RaftRuntime(context, alerts);
     groups = resources.addResource(new LocalGroups(context, raft, alerts, this::openGroup));
     shards = resources.addResource(new ShardReplicas(context, view));
@@ -108,8 +106,7 @@ public final class MetadataNode implements Node {
         new FeatureLevelGuard(
             () -> Math.max(view.getSnapshot().getFeatureLevel(), shards.getHighestFeatureLevel()));
     detector = resources.addResource(new FailureDetector(context, view, probeClient, alerts));
-    repairService =
-        new ShardRepairService(context.config(), view, alerts, transfers.getVerifier(), hostClient);
+    repairService = new ShardRepairService(context.config(), view, alerts, hostClient);
     maintenance =
         resources.addResource(Maintenance.start(context, view, hostClient, probeClient, alerts));
   }
@@ -186,7 +183,7 @@ public final class MetadataNode implements Node {
                     context.events()));
     Shard shard =
         shards.addShard(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine));
-    repairService.addShard(shard);
+    repairService.addShard(shard, maintenance.createSourceConfirmer(shard)::checkSources);
     maintenance.addShard(shard);
     group.services().addResource(Rebalancer.start(shard, context.config()));
     group

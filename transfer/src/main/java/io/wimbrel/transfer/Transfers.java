@@ -145,10 +145,6 @@ public final class Transfers implements AutoCloseable {
     return new DefaultChunkRepairer(context);
   }
 
-  public PieceVerifier getVerifier() {
-    return new DefaultPieceVerifier(context);
-  }
-
   private synchronized void applySnapshot(ClusterSnapshot snapshot) {
     updateHosts(snapshot.getHosts());
     setFeatureLevel(snapshot.getFeatureLevel());

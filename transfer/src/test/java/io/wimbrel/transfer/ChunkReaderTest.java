@@ -1,6 +1,5 @@
 package io.wimbrel.transfer;
 
-import static io.wimbrel.transfer.TransferFixture.SHARD_ID;
 import static io.wimbrel.transfer.TransferFixture.createPlaintext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,12 +8,10 @@ import static org.awaitility.Awaitility.await;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.transfer.InMemoryHosts.Fault;
-import io.wimbrel.transfer.PieceVerifier.Verdict;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -181,25 +178,5 @@ class ChunkReaderTest {
           .isEqualTo(Arrays.copyOfRange(plaintext, 6000, 12_000));
     }
     assertThat(firstResult).isEqualTo(plaintext);
-  }
-
-  @Test
-  void verifierClassifiesEachFault() {
-    fixture.injectFault(record, 1, 2, Fault.MISSING);
-    fixture.injectFault(record, 2, 3, Fault.CORRUPT);
-    fixture.injectFault(record, 3, 4, Fault.UNREACHABLE);
-    assertThat(
-            IntStream.range(0, 4)
-                .mapToObj(index ->
-                    fixture
-                        .transfers
-                        .getVerifier()
-                        .verifyPiece(
-                            SHARD_ID,
-                            record,
-                            index,
-                            fixture.hostRecords.get(record.getHostIds(index)))
-                        .join()))
-        .containsExactly(Verdict.VALID, Verdict.MISSING, Verdict.CORRUPT, Verdict.TRANSPORT_ERROR);
   }
 }

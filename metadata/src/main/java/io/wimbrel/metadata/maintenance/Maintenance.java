@@ -106,6 +106,10 @@ public final class Maintenance implements AutoCloseable {
             new WorstChunkChecks(context, shard, auditor::addSamples)));
   }
 
+  public SourceConfirmer createSourceConfirmer(Shard shard) {
+    return new SourceConfirmer(context, shard);
+  }
+
   public void removeShard(Shard shard) {
     inventories.removeIf(inventory -> inventory.getShard().equals(shard));
     jobsByShardId.remove(shard.getShardId());

@@ -75,11 +75,16 @@ final class PieceChecker {
   }
 
   CompletableFuture<Verdict> checkWholePiece(PieceLocation piece, HostDeadline deadline) {
+    return checkWholePiece(piece, Priority.MAINTENANCE, deadline);
+  }
+
+  CompletableFuture<Verdict> checkWholePiece(
+      PieceLocation piece, Priority priority, HostDeadline deadline) {
     ChunkCodec codec = createCodec(piece);
     return startCheck(
         piece,
         deadline,
-        () -> readWholePiece(piece, codec),
+        () -> readWholePiece(piece, codec, priority),
         bytes -> codec.isAuthenticPiece(piece.pieceIndex(), bytes));
   }
 
@@ -87,20 +92,22 @@ final class PieceChecker {
   byte @Nullable [] readVerifiedPiece(PieceLocation piece, HostDeadline deadline) {
     ChunkCodec codec = createCodec(piece);
     try {
-      byte[] sealedPiece = deadline.awaitResponse(readWholePiece(piece, codec));
+      byte[] sealedPiece =
+          deadline.awaitResponse(readWholePiece(piece, codec, Priority.MAINTENANCE));
       return codec.isAuthenticPiece(piece.pieceIndex(), sealedPiece.clone()) ? sealedPiece : null;
     } catch (HostException e) {
       return null;
     }
   }
 
-  private CompletableFuture<byte[]> readWholePiece(PieceLocation piece, ChunkCodec codec) {
+  private CompletableFuture<byte[]> readWholePiece(
+      PieceLocation piece, ChunkCodec codec, Priority priority) {
     return client.readPiece(
         piece.host(),
         piece.getKey(),
         0,
         codec.getLayout().getSealedBytes(),
-        Priority.MAINTENANCE,
+        priority,
         HostClient.NO_DEADLINE);
   }
 

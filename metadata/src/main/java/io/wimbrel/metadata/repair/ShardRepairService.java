@@ -19,7 +19,6 @@ import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RenewLeasesRequest;
 import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
-import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
 import java.time.Duration;
 import java.util.Map;
@@ -30,26 +29,17 @@ import java.util.function.Supplier;
 
 /** Exposes the {@link RepairCoordinator} of each local shard replica over gRPC. */
 public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepairServiceImplBase {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-
   private final Map<Integer, RepairCoordinator> coordinators = new ConcurrentHashMap<>();
   private final ClusterConfig config;
   private final CapacityCheck capacityCheck;
   private final ClusterView view;
   private final AlertRegistry alerts;
-  private final PieceVerifier verifier;
   private final HostClient hostClient;
 
-  /** The verifier and hostClient confirm workers' transport errors. */
   public ShardRepairService(
-      ClusterConfig config,
-      ClusterView view,
-      AlertRegistry alerts,
-      PieceVerifier verifier,
-      HostClient hostClient) {
+      ClusterConfig config, ClusterView view, AlertRegistry alerts, HostClient hostClient) {
     this.view = view;
     this.alerts = alerts;
-    this.verifier = verifier;
     this.hostClient = hostClient;
     this.config = config;
     capacityCheck =
@@ -66,17 +56,10 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
         : hostClient.probeHost(host, timeout);
   }
 
-  public void addShard(Shard shard) {
-    var confirmer =
-        new SourceConfirmer(
-            shard,
-            hostId -> view.getSnapshot().findHost(hostId),
-            verifier,
-            host -> hostClient.probeHost(host, PROBE_TIMEOUT),
-            Thread::startVirtualThread);
+  public void addShard(Shard shard, RepairCoordinator.SourceChecker sourceChecker) {
     coordinators.put(
         shard.getShardId(),
-        new RepairCoordinator(shard, config, System::nanoTime, alerts, confirmer));
+        new RepairCoordinator(shard, config, System::nanoTime, alerts, sourceChecker));
   }
 
   public void removeShard(Shard shard) {

@@ -7,14 +7,11 @@ import com.google.common.collect.Iterables;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.BegunRepair;
-import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.ShardReadCounts;
-import io.wimbrel.transfer.PieceVerifier;
 import io.wimbrel.transfer.host.HostClient;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -260,31 +257,5 @@ class RepairCoordinatorTest extends CoordinatorTestBase {
 
     timeNanos += Duration.ofSeconds(1).toNanos();
     assertThat(pollShard(1).getRefill().getHealthsList()).containsExactly(3);
-  }
-
-  @Test
-  void onlyAHostThatAnswersProbesButFailsReadsLosesItsPiece() {
-    fixture.putFile("a", 1, 1, 2, 3);
-    var confirmer =
-        new SourceConfirmer(
-            fixture.shard,
-            hostId ->
-                HostRecord.newBuilder()
-                    .setStatus(fixture.shard.getHostTable().getStatus(hostId))
-                    .build(),
-            (_, _, pieceIndex, _) ->
-                CompletableFuture.completedFuture(
-                    pieceIndex == 0
-                        ? PieceVerifier.Verdict.VALID
-                        : PieceVerifier.Verdict.TRANSPORT_ERROR),
-            host ->
-                host.getStatus().getHostId() == 3
-                    ? CompletableFuture.failedFuture(new IOException("timeout"))
-                    : CompletableFuture.completedFuture(host),
-            Runnable::run);
-
-    confirmer.checkSources(0, beginRepair(3).getRecord(), 0b111);
-
-    assertThat(beginRepair(3).getRecord().getUnreadableMask()).isEqualTo(0b010);
   }
 }
