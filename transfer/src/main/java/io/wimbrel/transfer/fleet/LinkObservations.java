@@ -91,9 +91,14 @@ public final class LinkObservations {
     return factor > toleratedFactor ? TOLERATED_ERROR_FACTOR * factor / toleratedFactor : 1;
   }
 
-  /** Records that a request took factor times as long as the host's report predicted. */
-  public void recordReportError(TrafficClass trafficClass, double factor, long nowNanos) {
-    double maxHostFactor = MAX_ERROR_STEP * error.getFactor(trafficClass, nowNanos);
+  /**
+   * Records that a request took factor times as long as the host's report predicted. Only an
+   * overdue request counts against its host, because transfers that begin together make honest
+   * reports wrong.
+   */
+  public void recordReportError(
+      TrafficClass trafficClass, double factor, boolean overdue, long nowNanos) {
+    double maxHostFactor = overdue ? MAX_ERROR_STEP * error.getFactor(trafficClass, nowNanos) : 1;
     error.addSample(trafficClass, Math.min(factor, maxHostFactor), nowNanos);
     // The bound keeps one host from raising the tolerance for all.
     double maxFactor = TOLERATED_ERROR_FACTOR * getFleetErrorFactor(trafficClass, nowNanos);

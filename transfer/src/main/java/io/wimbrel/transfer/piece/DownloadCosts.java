@@ -10,7 +10,9 @@ import java.util.random.RandomGenerator;
 /**
  * The costs of one choice of a plan. Frames that have arrived or are expected cost nothing, so a
  * new plan reuses them. A read minimizes its own duration. A repair minimizes the growth of the
- * squared backlogs of its sources, which balances the links; see journal/repair-plans.md.
+ * squared backlogs of its sources, which balances the links. A link's weight rises with the square
+ * root of its time per byte, because a slow link takes long to correct an overload; see
+ * journal/repair-plans.md.
  */
 final class DownloadCosts implements SourceCosts {
   /** The cost to a read of each byte, which keeps short ranges from being decoded needlessly. */
@@ -67,14 +69,17 @@ final class DownloadCosts implements SourceCosts {
     if (!PieceMasks.containsIndex(sources.reliableMask(), pieceIndex)) {
       return Double.POSITIVE_INFINITY;
     }
-    HostSurvey.Prediction prediction =
-        predictor.predictRequest(pieceIndex, layout.countBytes(missingFrames));
+    int byteCount = layout.countBytes(missingFrames);
+    HostSurvey.Prediction prediction = predictor.predictRequest(pieceIndex, byteCount);
     double nanos = 1 + random.nextInt(JITTER_NANOS);
     if (PieceMasks.containsIndex(sources.unansweredMask(), pieceIndex)) {
       nanos += UNANSWERED_NANOS;
     }
     if (sources.directMask() == 0) {
-      return prediction.linkNanos() * (nanos + prediction.nanos() - prediction.linkNanos() / 2.0);
+      double linkNanos = (double) prediction.linkNanos();
+      return linkNanos
+          * Math.sqrt(linkNanos / byteCount)
+          * (nanos + prediction.backlogNanos() + linkNanos / 2);
     }
     if (!PieceMasks.containsIndex(sources.directMask(), pieceIndex)) {
       return nanos + prediction.nanos();

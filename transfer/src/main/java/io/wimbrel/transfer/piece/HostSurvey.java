@@ -22,8 +22,8 @@ final class HostSurvey {
   /** Waiting for further answers may cost this fraction of the transfer's predicted duration. */
   private static final int WAIT_DIVISOR = 4;
 
-  /** A write that is not urgent waits at least this long, which covers a distant round trip. */
-  private static final long MIN_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** Covers the round trip to a distant host. */
+  private static final long DISTANT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** The answers of one in this many queried hosts are never needed, so none of them is awaited. */
   private static final int QUERIES_PER_OPTIONAL_ANSWER = 10;
@@ -40,8 +40,10 @@ final class HostSurvey {
    * @param reportedNanos what the host's report alone implies; 0 without a report
    * @param idleNanos the part of reportedNanos that remains on an idle link
    * @param linkNanos the part of nanos for which the request occupies the host's link
+   * @param backlogNanos the part of nanos for which other requests do
    */
-  record Prediction(long nanos, long reportedNanos, long idleNanos, long linkNanos) {}
+  record Prediction(
+      long nanos, long reportedNanos, long idleNanos, long linkNanos, long backlogNanos) {}
 
   /**
    * A load report, and the bytes that this process had requested from the host before its query.
@@ -135,7 +137,7 @@ final class HostSurvey {
     Answer answer = answers.get(host);
     if (answer == null) {
       long nanos = host.predictNanos(direction, byteCount, nowNanos);
-      return new Prediction(nanos, 0, 0, Math.max(1, nanos));
+      return new Prediction(nanos, 0, 0, Math.max(1, nanos), 0);
     }
     LinkObservations link = host.getLink(direction);
     double nanosPerByte = 1e9 / getBytesPerSecond(answer.load());
@@ -143,26 +145,33 @@ final class HostSurvey {
         (link.getRequestedBytes() - answer.requestedBytes()) * nanosPerByte
             - (nowNanos - startNanos);
     double idleNanos = answer.roundTripNanos() + byteCount * nanosPerByte;
-    double reportedNanos =
-        idleNanos + answer.load().backlogBytes() * nanosPerByte + Math.max(0, unreportedNanos);
+    double backlogNanos =
+        answer.load().backlogBytes() * nanosPerByte + Math.max(0, unreportedNanos);
+    double reportedNanos = idleNanos + backlogNanos;
     double penaltyFactor = link.getPenaltyFactor(trafficClass, nowNanos);
     return new Prediction(
         limitNanos(reportedNanos * penaltyFactor),
         limitNanos(reportedNanos),
         limitNanos(idleNanos),
-        limitNanos(byteCount * nanosPerByte * penaltyFactor));
+        limitNanos(byteCount * nanosPerByte * penaltyFactor),
+        limitNanos(backlogNanos * penaltyFactor));
   }
 
   /**
-   * Only hosts that answer in time get pieces. A write that is not urgent waits as long as a
-   * transfer takes, or all pieces would go to the nearest hosts; see
-   * journal/piece-concentration.md.
+   * Only hosts that answer in time are used. A client's read and an urgent write need only the
+   * fastest. A repair's plan needs most of its sources, and other writes would all go to the
+   * nearest hosts (journal/piece-concentration.md), so they wait for distant hosts too.
    */
   private long computeWaitNanos(Prediction lastNeeded) {
     long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
-    return direction == Direction.WRITE && trafficClass != TrafficClass.URGENT_REPAIR
-        ? Longs.max(waitNanos, lastNeeded.idleNanos(), MIN_WRITE_WAIT_NANOS)
-        : waitNanos;
+    if (direction == Direction.READ) {
+      return trafficClass == TrafficClass.CLIENT
+          ? waitNanos
+          : Math.max(waitNanos, DISTANT_ANSWER_NANOS);
+    }
+    return trafficClass == TrafficClass.URGENT_REPAIR
+        ? waitNanos
+        : Longs.max(waitNanos, lastNeeded.idleNanos(), DISTANT_ANSWER_NANOS);
   }
 
   /** A host that does not know its rate counts as fast, so that a transfer measures it. */

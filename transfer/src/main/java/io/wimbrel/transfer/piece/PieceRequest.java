@@ -108,6 +108,6 @@ final class PieceRequest {
 
   private void recordReportError(long elapsedNanos, long nowNanos) {
     link.recordReportError(
-        trafficClass, (double) elapsedNanos / prediction.reportedNanos(), nowNanos);
+        trafficClass, (double) elapsedNanos / prediction.reportedNanos(), overdue, nowNanos);
   }
 }
