@@ -158,16 +158,16 @@ final class HostSurvey {
   }
 
   /**
-   * Only hosts that answer in time are used. A client's read and an urgent write need only the
-   * fastest. A repair's plan needs most of its sources, and other writes would all go to the
-   * nearest hosts (journal/piece-concentration.md), so they wait for distant hosts too.
+   * Only hosts that answer in time are used. An urgent read needs most of its sources, and writes
+   * that are not urgent would all go to the nearest hosts (journal/piece-concentration.md), so
+   * those wait for distant hosts too.
    */
   private long computeWaitNanos(Prediction lastNeeded) {
     long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
     if (direction == Direction.READ) {
-      return trafficClass == TrafficClass.CLIENT
-          ? waitNanos
-          : Math.max(waitNanos, DISTANT_ANSWER_NANOS);
+      return trafficClass == TrafficClass.URGENT_REPAIR
+          ? Math.max(waitNanos, DISTANT_ANSWER_NANOS)
+          : waitNanos;
     }
     return trafficClass == TrafficClass.URGENT_REPAIR
         ? waitNanos

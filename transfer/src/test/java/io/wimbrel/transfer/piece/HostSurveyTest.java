@@ -22,9 +22,10 @@ class HostSurveyTest {
     "WRITE, REPAIR, 180",
     "WRITE, URGENT_REPAIR, 10",
     "WRITE, CLIENT, 180",
-    "READ, REPAIR, 10"
+    "READ, REPAIR, 10",
+    "READ, URGENT_REPAIR, 180"
   })
-  void onlyWritesThatAreNotUrgentAwaitDistantHosts(
+  void onlyUrgentReadsAndOtherWritesAwaitDistantHosts(
       Direction direction, TrafficClass trafficClass, long expectedRemainingMs) {
     HostTracker hosts = TransferFixture.createHostTracker();
     hosts.updateHosts(List.of(TransferFixture.createHostRecord(1, "near", 1000)));
