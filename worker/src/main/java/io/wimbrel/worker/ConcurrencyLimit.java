@@ -8,7 +8,9 @@ import java.time.Duration;
  * The admission rule: how many repairs a worker may have in progress. By Little's law, a limit of a
  * few times the repairs that finish in one unloaded repair duration keeps the bottleneck busy, and
  * lets a repair wait for only a few such durations. Until repairs finish, the limit is the worker's
- * share of about a second of work for every host.
+ * share of about a second of work for every host. For chunks at risk that share grows at the rate
+ * that the hosts report, so the links fill before any repair finishes, and stay full beside repairs
+ * that wait for a slow host.
  */
 final class ConcurrencyLimit {
   private static final int MIN_REPAIR_COUNT = 4;
@@ -32,6 +34,9 @@ final class ConcurrencyLimit {
   /** Less for other repairs, which compete with clients and with the next outage. */
   private static final Depth OTHER_DEPTH = new Depth(0.2, Duration.ofSeconds(1), 2);
 
+  /** The paced limit ends at this much work for every host. */
+  private static final long MAX_HOST_QUEUE_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** About one request per host, however slow the hosts are. */
   private static final double MIN_REPAIRS_PER_HOST = 0.1;
 
@@ -52,10 +57,13 @@ final class ConcurrencyLimit {
   private double meanChunkBytes;
   private double meanDurationNanos;
   private double hostShare;
+  private double pacedLimit;
+  private long pacedNanos;
   private long reportedDownloadNanos;
 
   ConcurrencyLimit(long fullChunkBytes, long nowNanos) {
     assumedDownloadNanos = ASSUMED_NANOS_PER_BYTE * fullChunkBytes;
+    pacedNanos = nowNanos;
     finishedServiceNanos = new DecayingSum(MIN_DURATION_NANOS, nowNanos);
   }
 
@@ -65,21 +73,42 @@ final class ConcurrencyLimit {
     hostShare = hostCount;
   }
 
+  /** Raises the limit of chunks at risk, as far as urgentCount running repairs use it. */
+  void advanceTime(int urgentCount, long nowNanos) {
+    double repairsPerNano = hostShare / getDownloadNanos();
+    double initialCount = countInitialRepairs(URGENT_DEPTH);
+    double maxCount =
+        Math.min(
+            repairsPerNano * MAX_HOST_QUEUE_NANOS, hostShare * URGENT_DEPTH.maxRepairsPerHost());
+    double raisedCount =
+        Math.max(pacedLimit, initialCount) + repairsPerNano * (nowNanos - pacedNanos);
+    pacedLimit = Math.min(raisedCount, Math.min(maxCount, urgentCount + initialCount));
+    pacedNanos = nowNanos;
+  }
+
   int getLimit(boolean urgent, long nowNanos) {
     Depth depth = urgent ? URGENT_DEPTH : OTHER_DEPTH;
-    long downloadNanos =
-        reportedDownloadNanos == 0 && meanDurationNanos == 0
-            ? assumedDownloadNanos
-            : reportedDownloadNanos;
-    double repairsPerHost =
-        Math.clamp(
-            (double) depth.hostQueue().toNanos() / Math.max(1, downloadNanos),
+    double repairCount =
+        countInitialRepairs(depth)
+            + depth.durationFactor() * finishedServiceNanos.getRatePerNano(nowNanos);
+    return Math.clamp(
+        (long) Math.ceil(urgent ? Math.max(repairCount, pacedLimit) : repairCount),
+        MIN_REPAIR_COUNT,
+        MAX_REPAIR_COUNT);
+  }
+
+  private double countInitialRepairs(Depth depth) {
+    return hostShare
+        * Math.clamp(
+            (double) depth.hostQueue().toNanos() / getDownloadNanos(),
             MIN_REPAIRS_PER_HOST,
             depth.maxRepairsPerHost());
-    double repairCount =
-        repairsPerHost * hostShare
-            + depth.durationFactor() * finishedServiceNanos.getRatePerNano(nowNanos);
-    return Math.clamp((long) Math.ceil(repairCount), MIN_REPAIR_COUNT, MAX_REPAIR_COUNT);
+  }
+
+  private long getDownloadNanos() {
+    return reportedDownloadNanos == 0 && meanDurationNanos == 0
+        ? assumedDownloadNanos
+        : Math.max(1, reportedDownloadNanos);
   }
 
   /** Records a repair that took durationNanos, and would have taken serviceNanos on idle links. */

@@ -49,8 +49,8 @@ final class RepairSlots {
     return runningCount;
   }
 
-  boolean hasUrgentRepairs() {
-    return urgentCount > 0;
+  int getUrgentCount() {
+    return urgentCount;
   }
 
   long getUsedBytes() {

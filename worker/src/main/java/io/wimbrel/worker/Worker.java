@@ -91,6 +91,7 @@ public final class Worker {
     long nowNanos = environment.getTimeNanos();
     concurrency.setHostShare(
         (double) hostCount / workerCount, environment.operations().estimateDownloadNanos());
+    concurrency.advanceTime(slots.getUrgentCount(), nowNanos);
     if (executor.getActiveCount() == 0) {
       failures.expireFailures(nowNanos);
     }
@@ -169,7 +170,7 @@ public final class Worker {
             .setSafeHealth(environment.config().minUploadPieces())
             .setMaxWaitMs(executor.getActiveCount() == 0 ? IDLE_WAIT_MS : BUSY_WAIT_MS)
             .addAllResults(unacknowledgedResults)
-            .setConcurrencyLimit(concurrency.getLimit(slots.hasUrgentRepairs(), nowNanos))
+            .setConcurrencyLimit(concurrency.getLimit(slots.getUrgentCount() > 0, nowNanos))
             .setRunningCount(slots.getRunningCount())
             .setFailing(failures.isFailing())
             .build();

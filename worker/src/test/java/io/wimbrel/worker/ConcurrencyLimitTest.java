@@ -1,6 +1,7 @@
 package io.wimbrel.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,22 @@ class ConcurrencyLimitTest {
     concurrency.setHostShare(100, (long) (1e9 * downloadS));
 
     assertThat(concurrency.getLimit(true, 0)).isEqualTo(expectedLimit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1, 14", "true, 5, 30", "true, 60, 40", "false, 60, 10"})
+  void limitGrowsAtTheHostsRateWhileItIsUsedAndNoRepairEnds(
+      boolean used, int elapsedS, int expectedLimit) {
+    var concurrency = new ConcurrencyLimit(10_000_000, 0);
+    concurrency.setHostShare(100, 25_000_000_000L);
+
+    long nowNanos = 0;
+    for (int stepIndex = 0; stepIndex < elapsedS; stepIndex++) {
+      nowNanos += 1_000_000_000;
+      concurrency.advanceTime(used ? concurrency.getLimit(true, nowNanos) : 0, nowNanos);
+    }
+
+    assertThat(concurrency.getLimit(true, nowNanos)).isCloseTo(expectedLimit, within(1));
   }
 
   @Test
