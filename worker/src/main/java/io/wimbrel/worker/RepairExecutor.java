@@ -327,11 +327,13 @@ final class RepairExecutor {
 
   private void sendReport(
       ActiveRepair repair, AttemptReport.Builder report, ResultCallback<CommitResult> callback) {
+    Grant grant = repair.grant;
     commits.addAttempt(
-        repair.grant.getShardId(),
+        grant.getShardId(),
         report.build(),
         answer -> {
-          repair.committed |= answer != null && answer.replacedPieceCount() > 0;
+          repair.committed |=
+              grant.equals(repair.grant) && answer != null && answer.replacedPieceCount() > 0;
           callback.handleResult(answer);
         },
         environment.getTimeNanos());

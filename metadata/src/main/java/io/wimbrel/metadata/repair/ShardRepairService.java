@@ -2,7 +2,6 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -42,9 +41,10 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
     this.alerts = alerts;
     this.hostClient = hostClient;
     this.config = config;
+    // A code has fewer than data_pieces spare indexes.
     capacityCheck =
         new CapacityCheck(
-            ErasureScheme.MAX_TOTAL_PIECES,
+            config.toErasureScheme().getMaxPieces() + config.dataPieces(),
             hostId -> probeHost(hostId, CapacityCheck.PROBE_TIMEOUT));
   }
 
