@@ -1,6 +1,6 @@
 # No piece moves away from a nearly full provider
 
-Status: fixed for providers with 5 to 7.5% free; open for those with no free byte
+Status: fixed; for providers with no free byte, by [rebalancing](rebalancing.md)
 
 Found by the tester of [the space for uploads](bug-repair-fills-hosts.md) (a model), in two runs. One provider with 6.1% free held 191 chunks, and the operator imported an empty one. No chunk counted as misplaced, and none moved. After the first provider was killed, 8 of 8 reads failed. 905709d moved them all.
 
@@ -22,7 +22,7 @@ Moves can use a provider's space for uploads and its reserve, as at 905709d.
 
 The original case was rerun once, with 40 uploads after the import. Moves of the new chunks took the old provider to 0% free, which stopped all moves for about 40 s, until collection had freed it. All then finished, and 235 of 235 files survived its death. One upload got a 503 as that provider passed 5%.
 
-## Why the rest is open
+## Why the cap does not solve the rest
 
 A provider with no free byte still raises the cap. Uploads stop at 5%, so that takes repairs or moves which have used the whole reserve of all but nine of its hosts, and at most one other provider with space. Three fixes were compared by reading, and none was built.
 
@@ -34,4 +34,4 @@ A provider with no free byte still raises the cap. Uploads stop at 5%, so that t
 
 ## Tests
 
-`AttainableCapTest.chunkAtNearlyFullProviderIsMisplaced` was the expected failure. It and `MultiAddressPlacementTest.movesAPieceToAThirdMachineThatDefersRoutineRepair` failed without the fix. `AttainableCapTest.chunkAtFullProviderIsMisplaced` is expected to fail.
+`AttainableCapTest.chunkAtNearlyFullProviderIsMisplaced` was the expected failure. It and `MultiAddressPlacementTest.movesAPieceToAThirdMachineThatDefersRoutineRepair` failed without the fix. `RebalancerTest.movesExactlyTheExcessOfAProviderWithoutAFreeByte` replaced the expected failure for the rest.

@@ -1,6 +1,6 @@
 # An acknowledged upload could depend on one provider
 
-Status: fixed
+Status: fixed; [full providers](bug-full-providers-waive-spread.md) were a further case
 
 Found in the journal by a model that listed the known bugs. It is the rest of [an earlier bug](bug-upload-exceeds-provider-cap.md).
 

@@ -143,11 +143,11 @@ public final class BalancePlanner {
   }
 
   /**
-   * Returns the lowest cap with which stripeBytes fit. Space never raises it so far that a chunk
-   * depends on one provider.
+   * Returns the lowest cap with which stripeBytes fit. Space raises it only so far that a chunk
+   * just above the repair threshold still survives the loss of a provider.
    */
   private int findCap(SpaceModel space, int minCap, double stripeBytes) {
-    int maxCap = Math.max(minCap, config.totalPieces() - config.dataPieces());
+    int maxCap = Math.max(minCap, config.repairThreshold() + 1 - config.dataPieces());
     double neededBytes = Math.min(stripeBytes, SUFFICIENT_CAPACITY * space.computeCapacity(maxCap));
     int cap = minCap;
     while (space.computeCapacity(cap) < neededBytes) {

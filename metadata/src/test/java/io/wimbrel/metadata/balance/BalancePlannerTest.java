@@ -70,7 +70,7 @@ class BalancePlannerTest {
     applyPlan(stripeBytes * 6 / 5);
     assertThat(getBalance(40).getProviderCap()).isEqualTo(10);
     applyPlan(stripeBytes * 10);
-    assertThat(getBalance(40).getProviderCap()).isEqualTo(20);
+    assertThat(getBalance(40).getProviderCap()).isEqualTo(18);
     applyPlan(stripeBytes / 2);
     assertThat(getBalance(40).getProviderCap()).isEqualTo(5);
   }

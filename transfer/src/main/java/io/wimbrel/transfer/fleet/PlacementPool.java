@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -67,13 +68,18 @@ final class PlacementPool {
       int slotCount = (int) Math.round(MEAN_SLOTS_PER_HOST * weights[index] / meanWeight);
       slots.addAll(Collections.nCopies(Math.max(1, slotCount), hosts.get(index)));
     }
-    for (int slot = 0; slot < slots.size(); slot++) {
-      ageGroupsByHostId.put(slots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / slots.size());
-    }
-    oversizedSlots =
+    Map<Boolean, List<TrackedHost>> slotsByOversize =
         slots.stream()
-            .filter(host -> host.getRecord().getStatus().getBalance().getOversized())
-            .toList();
+            .collect(
+                Collectors.partitioningBy(
+                    host -> host.getRecord().getStatus().getBalance().getOversized()));
+    oversizedSlots = slotsByOversize.getOrDefault(true, List.of());
+    // Oversized hosts are chosen first, and would use up the cap of a group that they shared.
+    List<TrackedHost> groupedSlots = slotsByOversize.getOrDefault(false, List.of());
+    for (int slot = 0; slot < groupedSlots.size(); slot++) {
+      ageGroupsByHostId.put(
+          groupedSlots.get(slot).getHostId(), slot * AGE_GROUP_COUNT / groupedSlots.size());
+    }
     ageGroupCap = (int) Math.ceil(AGE_GROUP_CAP_FACTOR * config.totalPieces() / AGE_GROUP_COUNT);
     this.config = config;
     uploadTargets =
@@ -108,8 +114,8 @@ final class PlacementPool {
   }
 
   /**
-   * Returns the host's group, or -1 if it is not in the pool. Groups are ranges of host ids, and so
-   * of registration times, with equal weights.
+   * Returns the host's group, or -1 if it is oversized or not in the pool. Groups are ranges of
+   * host ids, and so of registration times, with equal weights.
    */
   int getAgeGroup(TrackedHost host) {
     return ageGroupsByHostId.getOrDefault(host.getHostId(), -1);
