@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.maintenance;
 
+import com.google.common.collect.Iterables;
 import io.wimbrel.metadata.maintenance.PieceChecker.Verdict;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -57,24 +58,33 @@ record AuditVisit(
     int answeredCount = 0;
     List<PieceLocation> badPieces = new ArrayList<>();
     List<PieceLocation> unansweredPieces = new ArrayList<>();
-    for (PieceLocation piece : plan.samples) {
+    // The first read of a final attempt runs beside the others, which show whether the host
+    // answers.
+    CompletableFuture<Verdict> finalRead =
+        plan.finalAttempt
+            ? checker.checkRandomFrame(plan.samples.getFirst(), plan.priority, firstDeadline)
+            : null;
+    for (PieceLocation piece : Iterables.skip(plan.samples, finalRead == null ? 0 : 1)) {
       Verdict verdict = Rpcs.await(checker.checkRandomFrame(piece, plan.priority, timers.get()));
       if (verdict == Verdict.UNKNOWN) {
         unansweredPieces.add(piece);
-        if (plan.finalAttempt && answeredCount == 0 && unansweredPieces.size() == 1) {
-          continue;
-        }
         break;
       }
       answeredCount++;
-      // Only the first sample of a final attempt can be unanswered here.
-      unansweredPieces.forEach(unanswered -> markPiece(unanswered, badPieces));
-      unansweredPieces.clear();
       if (verdict.isBad()) {
         markPiece(piece, badPieces);
       }
       if (!badPieces.isEmpty() && firstDeadline.hasExpired()) {
         break;
+      }
+    }
+    if (finalRead != null) {
+      Verdict verdict = Rpcs.await(finalRead);
+      answeredCount += verdict == Verdict.UNKNOWN ? 0 : 1;
+      if (answeredCount == 0) {
+        unansweredPieces.addFirst(plan.samples.getFirst());
+      } else if (verdict != Verdict.VALID) {
+        markPiece(plan.samples.getFirst(), badPieces);
       }
     }
     boolean failedPieceValid =
