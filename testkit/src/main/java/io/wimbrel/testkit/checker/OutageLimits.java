@@ -3,7 +3,6 @@ package io.wimbrel.testkit.checker;
 import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.protocol.node.Role;
-import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ScenarioHostFault;
 import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.ArrayList;
@@ -39,7 +38,7 @@ final class OutageLimits implements EventHandler {
       double downloadSeconds,
       double newDownloadSeconds) {}
 
-  private record PlanKey(ChunkCode code, long chunkBytes, int sourceCount) {}
+  private record PlanKey(RepairPlans plans, int sourceCount) {}
 
   private final ClusterModel model;
   private final RunOutline outline;
@@ -123,7 +122,7 @@ final class OutageLimits implements EventHandler {
               .mapToInt(host -> linkIndexes.computeIfAbsent(host, _ -> linkIndexes.size()))
               .toArray();
       if (sources.length < model.parameters.getMinUploadPieces()) {
-        var key = new PlanKey(chunk.code, traffic.getChunkBytes(chunk), sources.length);
+        var key = new PlanKey(traffic.getRepairPlans(chunk), sources.length);
         repairs.add(
             new DownloadBound.Repair(sources, plansByKey.computeIfAbsent(key, this::listPlans)));
       }
@@ -135,24 +134,9 @@ final class OutageLimits implements EventHandler {
     return DownloadBound.computeSeconds(repairs, rates, workerBytesPerSecond);
   }
 
-  /**
-   * With k data pieces, the product-matrix code rebuilds n pieces from 2k - 1 - n sources, each of
-   * which sends n / (k - 1) of a piece.
-   */
   private List<DownloadBound.Plan> listPlans(PlanKey key) {
-    int dataPieces = model.parameters.getDataPieces();
-    double pieceBytes = (double) key.chunkBytes() / dataPieces;
-    var plans = new ArrayList<>(List.of(new DownloadBound.Plan(dataPieces, pieceBytes)));
-    if (key.code() == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX) {
-      int missingCount = model.parameters.getMinUploadPieces() - key.sourceCount();
-      for (int count = missingCount; count < dataPieces - 1; count++) {
-        int sourceCount = 2 * dataPieces - 1 - count;
-        if (sourceCount <= key.sourceCount()) {
-          plans.add(new DownloadBound.Plan(sourceCount, pieceBytes * count / (dataPieces - 1)));
-        }
-      }
-    }
-    return plans;
+    int missingCount = model.parameters.getMinUploadPieces() - key.sourceCount();
+    return key.plans().listPlans(missingCount, key.sourceCount());
   }
 
   private static Double roundSeconds(double seconds) {

@@ -6,6 +6,7 @@ import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * repair although a host could accept a piece, and the chunk is still in that state.
  */
 final class RepairCounter implements EventHandler {
-  private record Stage(long commitTime, boolean blocked) {}
+  private record Stage(long commitTime, boolean blocked, int totalPieceCount) {}
 
   private final ClusterModel model;
   private final Adoptions adoptions;
@@ -58,12 +59,17 @@ final class RepairCounter implements EventHandler {
       }
       ChunkModel chunk = replacement.chunk();
       commitCount++;
-      traffic.addUploads(chunk, replacement.countNewPieces());
-      if (lastStages.put(chunk, new Stage(time, chunk.needsRepair && isBlocked(shard, chunk)))
-          == null) {
-        repairCount++;
-        traffic.addRepairDownload(chunk);
-      }
+      Stage previous = lastStages.get(chunk);
+      repairCount += previous == null ? 1 : 0;
+      OptionalInt earlierCount =
+          previous == null ? OptionalInt.empty() : OptionalInt.of(previous.totalPieceCount());
+      traffic.addRepairStage(chunk, earlierCount, replacement.countNewPieces());
+      lastStages.put(
+          chunk,
+          new Stage(
+              time,
+              chunk.needsRepair && isBlocked(shard, chunk),
+              earlierCount.orElse(0) + replacement.countNewPieces()));
     }
   }
 

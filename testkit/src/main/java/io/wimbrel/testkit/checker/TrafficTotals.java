@@ -9,10 +9,12 @@ import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * Compares the bytes that crossed the hosts' sockets with those that the committed work required:
- * one download per repair and per successful read, and one upload per committed piece.
+ * the smallest download of each repair's code, one download per successful read, and one upload per
+ * committed piece.
  */
 final class TrafficTotals implements EventHandler, ClientOperations.Listener {
   private final ClusterModel model;
@@ -68,11 +70,19 @@ final class TrafficTotals implements EventHandler, ClientOperations.Listener {
     }
   }
 
-  void addRepairDownload(ChunkModel chunk) {
-    requiredBytes += getChunkBytes(chunk);
+  RepairPlans getRepairPlans(ChunkModel chunk) {
+    return new RepairPlans(chunk.code, model.parameters.getDataPieces(), getChunkBytes(chunk));
   }
 
-  void addUploads(ChunkModel chunk, long pieceCount) {
+  /** Adds a commit of pieceCount pieces to a repair whose earlier stages had earlierCount. */
+  void addRepairStage(ChunkModel chunk, OptionalInt earlierCount, int pieceCount) {
+    RepairPlans plans = getRepairPlans(chunk);
+    requiredBytes += plans.computeLeastBytes(earlierCount.orElse(0) + pieceCount);
+    earlierCount.ifPresent(count -> requiredBytes -= plans.computeLeastBytes(count));
+    addUploads(chunk, pieceCount);
+  }
+
+  private void addUploads(ChunkModel chunk, long pieceCount) {
     requiredBytes +=
         pieceCount * Math.ceilDiv(getChunkBytes(chunk), model.parameters.getDataPieces());
   }

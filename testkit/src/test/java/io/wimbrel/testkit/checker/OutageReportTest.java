@@ -156,6 +156,16 @@ final class OutageReportTest {
   }
 
   @Test
+  void requiresOnlyTheContributionsToAllStagesOfARepair() {
+    addCompleteChunk(1, ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
+    repairToIndex(40);
+    history.replacePieces(1, 1, 2);
+    history.addEvent("host-0", HostTrafficSampled.newBuilder().setSentBytes(1000));
+    // Three pieces need a third of 16 pieces, and their uploads.
+    assertThat(history.assertViolations().traffic().wastedBytes()).isEqualTo(1000 - 533 - 300);
+  }
+
+  @Test
   void acceptsSpareIndexesOfTheProductMatrixCode() {
     addCompleteChunk(1, ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
     repairToIndex(48);
