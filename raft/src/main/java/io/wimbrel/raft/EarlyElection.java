@@ -73,7 +73,8 @@ final class EarlyElection {
         requiredSilence.minusMillis(
             voters.stream().mapToLong(ReplicaStatus::getLeaderSilenceMs).min().orElseThrow());
     if (missingSilence.isPositive()) {
-      nextSurveyNanos = startNanos + missingSilence.toNanos();
+      // Without the margin, a survey that is answered faster than this one would come too early.
+      nextSurveyNanos = startNanos + missingSilence.plus(surveyTimeout.dividedBy(8)).toNanos();
     } else if (node.getLeaderSilence().compareTo(requiredSilence) >= 0
         && ReplicaStatuses.findMostAdvanced(voters)
             .map(ReplicaStatus::getReplicaId)
