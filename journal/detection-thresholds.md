@@ -1,6 +1,6 @@
 # Detecting outages of any size, on saturated links
 
-This replaces the thresholds in [failure-detection.md](failure-detection.md).
+This replaces the thresholds in [failure-detection.md](failure-detection.md). [fast-detection.md](fast-detection.md) has since changed the sweep and the required silence.
 
 ## Problems
 

@@ -1,5 +1,7 @@
 # Host failure detection
 
+Its thresholds are superseded by [fast-detection.md](fast-detection.md).
+
 ## Problem
 
 Detection is most of the time to safety in `mass-outage.json`: 3.3 to 3.4 s at the baseline. A false positive costs repair traffic, and a paused or isolated observer could mark thousands of hosts offline at once.

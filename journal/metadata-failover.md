@@ -1,5 +1,7 @@
 # Time without a metadata leader
 
+[fast-failover.md](fast-failover.md) has since shortened the election after a silent leader.
+
 ## Problem
 
 A shard without a leader stops its clients and holds repair dispatch. A short election timeout would shorten that, but lets a stall on an overloaded machine depose a healthy leader. The timeout stays at 2 s; shorter ones were not measured.

@@ -1,0 +1,63 @@
+# Detection in 2 s
+
+This replaces the sweep of [failure-detection.md](failure-detection.md), and the required silence of [detection-thresholds.md](detection-thresholds.md).
+
+## Problem
+
+Detection took 2.6 to 2.8 s among 5,000 hosts, of a time to safety that should be 8 s. No slow or busy host may be marked offline for the gain.
+
+## Steps
+
+Seconds from the start of the outage, on 8 cores of an AMD EPYC VM that other work kept busy. Injecting the fault took up to 0.08 s of each figure. A cell lists each outage of a run; semicolons separate runs.
+
+| Outage | Version | Last host marked | Applied by all shards | Reported | Next grant |
+| --- | --- | --- | --- | --- | --- |
+| 400 of 5,000, `variants/detection-5000.json` | c54e3a56 | 2.53, 2.54, 2.50 | 2.71, 2.76, 2.64 | 2.72, 2.80, 2.63 | 2.81, 2.83, 2.65 |
+| | New | 2.25, 1.99, 2.07 | 2.52, 2.21, 2.27 | 2.45, 2.16, 2.19 | 2.46, 2.16, 2.19 |
+| 2 of 100, `outage-400` | c54e3a56 | 2.07 | 2.18 | 2.19 | 3.41 |
+| | New | 1.96 | 2.06 | 2.07 | 3.00 |
+
+"Reported" is the first shard's report, which can precede the last shard's update.
+
+The commit, the shards' health update and their report take 0.1 to 0.3 s together. The rest is silence, and the wait for a host's first unanswered probe. In `outage-400` the first grant then waited another second for a worker with a free slot, which is not a matter of detection.
+
+## Changes
+
+- **The sweep follows delayed probes, not suspects.** It needed 25 suspects, each 250 ms late. Now a probe counts once it is 40 ms late, and the count must exceed its moving mean by 4 plus five standard deviations.
+- **Latency overlaps the silence.** The required silence was the latency plus 1.75 s. It is now the latency plus 1.5 s, and at least 1.75 s. A nearby host may stall as long as before; one with 250 ms or more has 0.25 s less.
+- **A host that has stalled gets longer:** 1.5 times its longest stall. This more than offsets the previous change for hosts that stall repeatedly.
+- The second observer waits 1.2 s instead of 1.5, so that its answer arrives before the silence ends. A tick takes 25 ms instead of 50.
+
+Virtual time, without the commit. Cells are the median and maximum seconds until the last host is marked, over 60 outages among 100 hosts and 12 among 5,000. Reference links have 20, 80 and 160 ms; saturated ones are those of `ProbeTrackerTest`, with up to 400 ms of queueing and 1% loss.
+
+| Hosts | Reference, before | After | Saturated, before | After |
+| --- | --- | --- | --- | --- |
+| 2 of 100 | 2.0; 2.05 | 1.9; 2.0 | 2.5; 3.4 | 2.2; 2.8 |
+| 400 of 5,000 | 2.35; 2.4 | 1.9; 1.9 | 3.45; 4.05 | 2.8; 3.8 |
+| 50 of 5,000 | 3.3; 3.45 | 2.05; 2.2 | 3.7; 4.1 | 3.45; 3.7 |
+| 2 of 5,000 | 3.45; 3.75 | 2.9; 3.7 | 3.5; 4.3 | 3.55; 3.9 |
+
+No running host was marked. The last row causes no sweep, so it mostly shows where the outage fell in the probe interval. Both versions sent 2,500 to 2,530 probes per second among 5,000 hosts, and 300 to 400 among 100. The changes were not measured apart.
+
+Four nearby hosts that stall every 30 s on average, for log-normal times with σ = 0.6, over two hours:
+
+| Median stall | Stalls | Marked offline before | After |
+| --- | --- | --- | --- |
+| 0.3 s | 970 | 1 | 1 |
+| 0.6 s | 964 | 29 | 9 |
+| 1.2 s | 943 | 224 | 12 |
+
+## What failed
+
+- **An earlier sweep was slower:** up to 3.7 s. It skipped hosts with an outstanding probe. A distant host's last answer can still be in flight 0.1 s after its outage, and that host then waited for its regular probe. A sweep now also covers such hosts once they answer.
+- **A mean that ignored sweeps locked in.** When links became congested, every eligible tick started a sweep, so the mean hardly rose: two sweeps per second for over 10 s.
+- **Setting the mean to the count of each sweep** fixed that, and passed every model. On real processes, one stall of the machine then hid the next outage, which took 4.1 s. The mean now rises only to the threshold that was exceeded, and the old count of suspects also starts a sweep.
+- **Counting every late answer as a stall** made the last of 400 hosts take over 5 s, because some host had always returned from a short absence or lost a packet twice. A stall now needs answers to two old probes.
+
+## Not chosen
+
+| Option | Assessment |
+| --- | --- |
+| A silence of 1.5 s for every host | In the model, 0.1 s faster for 2 of 100. But it marks nearby hosts that stall for 1.5 to 1.75 s, which stayed online before. |
+| Probing 5,000 hosts every 0.25 s | Not built. It would bring single failures to 2 s too, with eight times the probes. |
+| Reading TCP acknowledgements, which a busy host's kernel still sends | Not built. It could not shorten the wait for a host whose process hangs, and an emulated outage could not test it. |
