@@ -73,7 +73,7 @@ public final class LinkObservations {
     requestedBytes.addAndGet(byteCount);
   }
 
-  /** Records the duration on an idle link that the host's report implies for a request. */
+  /** Records the duration on an idle link that the host's report implies for a whole piece. */
   public void recordReportedNanos(long idleNanos) {
     double mean = addFleetSample(fleet.reportedNanos, (double) idleNanos);
     fleet.reportedNanos = mean;

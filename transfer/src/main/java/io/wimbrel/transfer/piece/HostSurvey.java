@@ -6,10 +6,14 @@ import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.transfer.fleet.LinkObservations;
 import io.wimbrel.transfer.fleet.TrackedHost;
 import io.wimbrel.transfer.host.Direction;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,9 +57,12 @@ final class HostSurvey {
   private final Direction direction;
   private final TrafficClass trafficClass;
   private final Map<TrackedHost, Answer> answers = new LinkedHashMap<>();
-  private int knownRateCount;
-  private long maxBytesPerSecond;
-  private long secondBytesPerSecond;
+  private final Set<TrackedHost> repeatedHosts = new HashSet<>();
+
+  /** Sorted. Each host's first known rate. */
+  private final LongList knownBytesPerSecond = new LongArrayList();
+
+  private boolean repeated;
   private int unansweredCount;
   private int neededCount;
   private int pieceBytes;
@@ -79,6 +86,28 @@ final class HostSurvey {
     open = true;
   }
 
+  /** Returns the hosts to query again. Their earlier answers stand until new ones arrive. */
+  List<TrackedHost> repeatSurvey(long nowNanos) {
+    repeated = true;
+    repeatedHosts.clear();
+    unansweredCount += answers.size();
+    startNanos = nowNanos;
+    return List.copyOf(answers.keySet());
+  }
+
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - startNanos;
+  }
+
+  int getPieceBytes() {
+    return pieceBytes;
+  }
+
+  /** Returns whether host has answered the latest repetition of the survey. */
+  boolean hasAnsweredAgain(TrackedHost host) {
+    return repeatedHosts.contains(host);
+  }
+
   /** Records the end of a query; answer is null if it failed. */
   void recordAnswer(TrackedHost host, @Nullable Answer answer) {
     unansweredCount--;
@@ -87,9 +116,11 @@ final class HostSurvey {
     } else {
       long bytesPerSecond = answer.load().bytesPerSecond();
       if (answers.put(host, answer) == null && bytesPerSecond > 0) {
-        knownRateCount++;
-        secondBytesPerSecond = Math.clamp(bytesPerSecond, secondBytesPerSecond, maxBytesPerSecond);
-        maxBytesPerSecond = Math.max(maxBytesPerSecond, bytesPerSecond);
+        knownBytesPerSecond.add(bytesPerSecond);
+        knownBytesPerSecond.unstableSort(null);
+      }
+      if (repeated) {
+        repeatedHosts.add(host);
       }
     }
   }
@@ -165,21 +196,29 @@ final class HostSurvey {
   private long computeWaitNanos(Prediction lastNeeded) {
     long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
     if (direction == Direction.READ) {
-      return trafficClass == TrafficClass.URGENT_REPAIR
-          ? Math.max(waitNanos, DISTANT_ANSWER_NANOS)
-          : waitNanos;
+      return isUrgentRead() ? Math.max(waitNanos, 2 * DISTANT_ANSWER_NANOS) : waitNanos;
     }
     return trafficClass == TrafficClass.URGENT_REPAIR
         ? waitNanos
         : Longs.max(waitNanos, lastNeeded.idleNanos(), DISTANT_ANSWER_NANOS);
   }
 
-  /** A host that does not know its rate counts as fast, so that a transfer measures it. */
+  /**
+   * A host that does not know its rate counts as fast, so that a transfer measures it. For urgent
+   * reads it counts as slow, because thousands that begin together would overload a slow host.
+   */
   private long getBytesPerSecond(LinkLoad load) {
     if (load.bytesPerSecond() > 0) {
       return load.bytesPerSecond();
     }
-    return knownRateCount >= MIN_SAMPLE_COUNT ? secondBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
+    if (knownBytesPerSecond.size() < MIN_SAMPLE_COUNT) {
+      return DEFAULT_BYTES_PER_SECOND;
+    }
+    return knownBytesPerSecond.getLong(isUrgentRead() ? 1 : knownBytesPerSecond.size() - 2);
+  }
+
+  private boolean isUrgentRead() {
+    return direction == Direction.READ && trafficClass == TrafficClass.URGENT_REPAIR;
   }
 
   /** Keeps sums and multiples of an untrusted report from overflowing. */

@@ -174,12 +174,22 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       candidateMask = 0;
       return pendingRequests.isEmpty() || hasTooManyOfflineSources() ? createResult(null) : null;
     }
+    withdrawQueuedRequests();
     requestRuns(newPlan.runs(), reliableMask, nowNanos);
     if (addsSparePieces) {
       long expectedMask = expectedFrames.getPieceMask() | FrameRun.getPieceMask(newPlan.runs());
       requestRuns(selectSpareRuns(costs, reliableMask, expectedMask), reliableMask, nowNanos);
     }
     return null;
+  }
+
+  /** Frees the links on which replaced requests still wait. Their pieces remain candidates. */
+  private void withdrawQueuedRequests() {
+    for (PieceRequest request : pendingRequests) {
+      candidateMask |=
+          request.overdue && request.queued ? (1L << request.pieceIndex) & ~badMask : 0;
+    }
+    withdrawRequests(request -> request.overdue && request.queued);
   }
 
   private SourceCosts createCosts(FrameSets expectedFrames, long reliableMask, long nowNanos) {
@@ -336,6 +346,11 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     int byteCount = layout.getRunBytes(run);
     PieceRequest request = beginRequest(index, hosts[index], byteCount, reliable, nowNanos);
     request.run = run;
+    if (request.hasReport()) {
+      long pieceNanos =
+          survey.predictRequest(request.host, layout.getSealedBytes(), nowNanos).idleNanos();
+      request.host.getLink(Direction.READ).recordReportedNanos(pieceNanos);
+    }
     HostRecord host = request.host.getRecord();
     PieceKey key = chunk.createKey(index);
     boolean whole = byteCount == layout.getSealedBytes();

@@ -9,8 +9,6 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.transfer.fleet.TrackedHost;
 import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.host.HostException;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,12 +52,6 @@ public abstract class PieceOperation<R> {
 
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A request that is late by this further factor is hedged even without budget. */
-  private static final int UNBUDGETED_HEDGE_FACTOR = 4;
-
-  /** No request is expected to take more than this multiple of what other hosts take. */
-  private static final int MAX_EXPECTED_SLOWDOWN = 4;
-
   /** A request fails at this age plus the time that its bytes would take at 1 kB/s. */
   private static final long TOTAL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -78,7 +70,7 @@ public abstract class PieceOperation<R> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
   private final AtomicInteger eventCount = new AtomicInteger();
-  private final LongList predictionsNanos = new LongArrayList();
+  private final ReplacementRule replacementRule;
   private Supplier<Priority> prioritySource;
   private @Nullable Runnable timerCancellation;
   private long timerDeadlineNanos;
@@ -89,10 +81,6 @@ public abstract class PieceOperation<R> {
   private int reviewedOfflineVersion;
   private boolean deadlinesChanged;
   private boolean released;
-  private long medianNanos;
-
-  /** The median prediction of the candidates; 0 if they are too few, and -1 until it is needed. */
-  private long medianPredictionNanos = -1;
 
   private int sentCount;
   private int succeededCount;
@@ -108,6 +96,7 @@ public abstract class PieceOperation<R> {
     priority = policy.priority();
     prioritySource = policy::priority;
     survey = new HostSurvey(direction, priority.trafficClass());
+    replacementRule = new ReplacementRule(policy, survey, context.hedgeBudget());
     counters = context.metrics().getCounters(direction);
     reviewedOfflineVersion = context.hosts().getOfflineVersion();
     reviewTimeNanos = context.getTimeNanos() + MAX_REVIEW_INTERVAL_NANOS;
@@ -156,12 +145,17 @@ public abstract class PieceOperation<R> {
   final void startSurvey(
       List<TrackedHost> candidates, int hostCount, int pieceBytes, long nowNanos) {
     survey.openSurvey(candidates.size(), hostCount, pieceBytes, nowNanos);
+    queryHosts(candidates, nowNanos);
+  }
+
+  private void queryHosts(List<TrackedHost> candidates, long nowNanos) {
     for (TrackedHost host : candidates) {
       long requestedBytes = host.getLink(direction).getRequestedBytes();
       var _ =
           context
               .client()
-              .queryLoad(host.getRecord(), direction, pieceBytes, policy.priority(), QUERY_TIMEOUT)
+              .queryLoad(
+                  host.getRecord(), direction, survey.getPieceBytes(), priority, QUERY_TIMEOUT)
               .whenComplete((load, failure) -> {
                 long answerNanos = context.getTimeNanos();
                 if (failure == null) {
@@ -198,8 +192,7 @@ public abstract class PieceOperation<R> {
             nowNanos);
     request.overdue = !reliable;
     pendingRequests.add(request);
-    predictionsNanos.add(request.prediction.nanos());
-    medianPredictionNanos = -1;
+    replacementRule.recordRequest(request);
     sentCount++;
     deadlinesChanged = true;
     return request;
@@ -265,36 +258,7 @@ public abstract class PieceOperation<R> {
   }
 
   long getHedgeDelayNanos(PieceRequest request, long nowNanos) {
-    long expectedNanos = policy.computeExpectedNanos(request, medianNanos, nowNanos);
-    return policy.computeHedgeDelayNanos(
-        limitExpectedNanos(expectedNanos, request, nowNanos),
-        medianNanos > 0 || request.hasReport());
-  }
-
-  /**
-   * A host controls the prediction for itself, through its load report, its probe latency and its
-   * earlier delays. So values that no single host controls bound it, if there are any.
-   */
-  private long limitExpectedNanos(long expectedNanos, PieceRequest request, long nowNanos) {
-    long referenceNanos = Math.max(medianNanos, request.getFleetTypicalNanos());
-    if (expectedNanos > MAX_EXPECTED_SLOWDOWN * referenceNanos) {
-      referenceNanos = Math.max(referenceNanos, getMedianPredictionNanos(nowNanos));
-    }
-    return referenceNanos == 0
-        ? expectedNanos
-        : Math.min(expectedNanos, MAX_EXPECTED_SLOWDOWN * referenceNanos);
-  }
-
-  private long getMedianPredictionNanos(long nowNanos) {
-    if (medianPredictionNanos < 0) {
-      medianPredictionNanos = survey.getMedianNanos(nowNanos);
-      if (predictionsNanos.size() >= HostSurvey.MIN_SAMPLE_COUNT) {
-        predictionsNanos.unstableSort(null);
-        medianPredictionNanos =
-            Math.max(medianPredictionNanos, predictionsNanos.getLong(predictionsNanos.size() / 2));
-      }
-    }
-    return medianPredictionNanos;
+    return replacementRule.getHedgeDelayNanos(request, nowNanos);
   }
 
   /** Makes advanceOperation run again after at most delayNanos. */
@@ -363,9 +327,8 @@ public abstract class PieceOperation<R> {
     serviceNanos = Math.max(serviceNanos, request.recordSuccess(nowNanos));
     byteCount += request.byteCount;
     succeededCount++;
-    if (medianNanos == 0 && succeededCount >= pendingRequests.size()) {
-      medianNanos = Math.max(1, nowNanos - request.startNanos);
-      deadlinesChanged = true;
+    if (succeededCount >= pendingRequests.size()) {
+      deadlinesChanged |= replacementRule.recordMedian(nowNanos - request.startNanos);
     }
   }
 
@@ -398,7 +361,10 @@ public abstract class PieceOperation<R> {
     for (PieceRequest request : pendingRequests) {
       if (!request.overdue) {
         long ageNanos = nowNanos - request.startNanos;
-        long remainingNanos = getHedgeDelayNanos(request, nowNanos) - ageNanos;
+        long remainingNanos =
+            Math.min(
+                getHedgeDelayNanos(request, nowNanos) - ageNanos,
+                getSurveyDelayNanos(request, nowNanos));
         delayNanos = Math.min(delayNanos, Math.max(remainingNanos, ageNanos / 8));
       }
       if (request.overdue || !request.host.isOnline()) {
@@ -433,18 +399,41 @@ public abstract class PieceOperation<R> {
     reviewTimeNanos = nowNanos + MAX_REVIEW_INTERVAL_NANOS;
     deadlinesChanged = true;
     raisePriority(prioritySource.get());
-    for (PieceRequest request : pendingRequests) {
-      if (!request.overdue && needsHedge(request, nowNanos)) {
-        request.overdue = true;
-        handleOverdue(request);
-        counters.overdueRequests().increment();
-        context.suspects().suspectHost(request.host, request.startNanos);
-      }
-    }
+    reviewRequests(nowNanos);
     expireTricklingRequests(nowNanos);
     if (!policy.awaitsOfflineHosts()) {
       expireOfflineRequests(nowNanos);
     }
+  }
+
+  private void reviewRequests(long nowNanos) {
+    boolean surveyDue = false;
+    for (PieceRequest request : pendingRequests) {
+      if (request.overdue) {
+        continue;
+      }
+      long delayNanos = getHedgeDelayNanos(request, nowNanos);
+      if (replacementRule.isOverdue(request, delayNanos, getTransferredBytes(request), nowNanos)) {
+        request.overdue = true;
+        handleOverdue(request);
+        counters.overdueRequests().increment();
+        if (!request.queued) {
+          context.suspects().suspectHost(request.host, request.startNanos);
+        }
+      } else {
+        surveyDue |= getSurveyDelayNanos(request, nowNanos) <= 0;
+      }
+    }
+    if (surveyDue) {
+      queryHosts(survey.repeatSurvey(nowNanos), nowNanos);
+    }
+  }
+
+  /** A write has its own choice of hosts, so it rarely joins a queue that it did not expect. */
+  private long getSurveyDelayNanos(PieceRequest request, long nowNanos) {
+    return direction == Direction.READ
+        ? replacementRule.getSurveyDelayNanos(request, getTransferredBytes(request), nowNanos)
+        : Long.MAX_VALUE;
   }
 
   private void raisePriority(Priority current) {
@@ -454,28 +443,6 @@ public abstract class PieceOperation<R> {
         context.client().changePriority(requireNonNull(request.response), current);
       }
     }
-  }
-
-  /** A late request needs a hedge unless, at its own rate, it ends before a new one would. */
-  private boolean needsHedge(PieceRequest request, long nowNanos) {
-    if (!request.host.isOnline()) {
-      return true;
-    }
-    long ageNanos = nowNanos - request.startNanos;
-    long delayNanos = getHedgeDelayNanos(request, nowNanos);
-    int transferredBytes = getTransferredBytes(request);
-    double remainingNanos =
-        (double) ageNanos * (request.byteCount - transferredBytes) / transferredBytes;
-    if (ageNanos / UNBUDGETED_HEDGE_FACTOR >= delayNanos) {
-      // A host may also take all bytes of a write and never confirm it, or trickle the last bytes,
-      // which its mean rate hides. So that rate defers the hedge by at most one further delay.
-      return remainingNanos == 0
-          || remainingNanos >= delayNanos
-          || ageNanos / (UNBUDGETED_HEDGE_FACTOR + 1) >= delayNanos;
-    }
-    return ageNanos >= delayNanos
-        && remainingNanos * policy.hedgeFactor() >= delayNanos
-        && context.hedgeBudget().trySpendBytes(request.byteCount);
   }
 
   /** One byte per progress timeout would otherwise hold an operation that has no other host. */

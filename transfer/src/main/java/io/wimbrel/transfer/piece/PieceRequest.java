@@ -32,6 +32,9 @@ final class PieceRequest {
   /** What a read fetches; null for a write. */
   @Nullable FrameRun run;
 
+  /** A later report of the host has shown a backlog that explains the request's age. */
+  boolean queued;
+
   private int observedBytes;
   private long progressNanos;
 
@@ -52,9 +55,6 @@ final class PieceRequest {
     progressNanos = startNanos;
     link = host.getLink(direction);
     link.addRequestedBytes(byteCount);
-    if (hasReport()) {
-      link.recordReportedNanos(prediction.idleNanos());
-    }
     initialCost = link.getEstimate(byteCount).beginRequest(byteCount);
   }
 
@@ -108,6 +108,9 @@ final class PieceRequest {
 
   private void recordReportError(long elapsedNanos, long nowNanos) {
     link.recordReportError(
-        trafficClass, (double) elapsedNanos / prediction.reportedNanos(), overdue, nowNanos);
+        trafficClass,
+        (double) elapsedNanos / prediction.reportedNanos(),
+        overdue && !queued,
+        nowNanos);
   }
 }

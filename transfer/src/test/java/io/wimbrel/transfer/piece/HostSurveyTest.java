@@ -23,7 +23,7 @@ class HostSurveyTest {
     "WRITE, URGENT_REPAIR, 10",
     "WRITE, CLIENT, 180",
     "READ, REPAIR, 10",
-    "READ, URGENT_REPAIR, 180"
+    "READ, URGENT_REPAIR, 380"
   })
   void onlyUrgentReadsAndOtherWritesAwaitDistantHosts(
       Direction direction, TrafficClass trafficClass, long expectedRemainingMs) {
