@@ -37,7 +37,7 @@ final class SchedulingDefects {
   /** Gives every chunk the same priority, so the upload heap is ordered by arrival alone. */
   static NodeContext useFifoOrder(NodeContext context) {
     int health = context.config().repairThreshold();
-    return new RpcRewriter()
+    return openReadGate()
         // The health in a worker's result would make the scheduler evict queued chunks.
         .rewriteRequests(
             SchedulerServiceGrpc.getPollGrantsMethod(),
@@ -89,7 +89,15 @@ final class SchedulingDefects {
   static NodeContext removeQueueBound(NodeContext context) {
     BytecodePatches.replaceConstant(
         "io.wimbrel.scheduler.UploadHeap", "getFreeCapacity", 1000, Integer.MAX_VALUE);
-    return context;
+    return openReadGate().openContext(context);
+  }
+
+  /** A new shard's read gate keeps the queue short, which would hide the queue's defects. */
+  private static RpcRewriter openReadGate() {
+    return new RpcRewriter()
+        .rewriteRequests(
+            ShardRepairServiceGrpc.getPollShardMethod(),
+            request -> request.toBuilder().setWorkerCount(10_000).build());
   }
 
   /** Reads every chunk record for each refill. The scenario's files are all in one directory. */
