@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The fix below is superseded by [repair leases](repair-leases.md).
+
 Found by a review of the journal (a model); [repair retries](repair-retries.md) listed it under "What remains".
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The fix below is superseded by [repair leases](repair-leases.md).
+
 Found by a review of the code (a model), and shown in the simulation: two new workers read 96 records instead of 8 after a change of leader.
 
 ## Cause

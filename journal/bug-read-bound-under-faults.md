@@ -2,6 +2,8 @@
 
 Status: open
 
+The fix below is superseded by [repair leases](repair-leases.md).
+
 Fixed except for runs in which almost every repair is ended before its commit, for which no fix is possible. Found by a tester (a model): `slow-hosts-4002.json` violated `bounded_reads` once at 905709d.
 
 ## Cause

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The fix below is superseded by [repair leases](repair-leases.md).
+
 Found by a review of [the read budget](bug-read-bound-under-faults.md) (a model), and shown in the simulation: with eight transfers that take ten minutes, two new workers repaired none of 100 other chunks in 29 s.
 
 ## Cause

@@ -1,6 +1,8 @@
 # A worker with a slow link holds the worst chunks
 
-Status: open after an early commit, and for a delay that the fix causes; otherwise fixed
+Status: fixed
+
+The fix below is superseded by [repair leases](repair-leases.md).
 
 Found by the tester of the recorded histories (a model), on real processes. With 32 of 70 hosts offline and one of two workers limited to 1 Mbit/s, four chunks at 13 to 17 pieces got no commit for 100 s. The other worker was idle, or repaired healthier chunks. A second outage took two of them to 10 and 11.
 

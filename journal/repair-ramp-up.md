@@ -1,5 +1,7 @@
 # The first repairs of an outage
 
+Superseded by [repair concurrency](repair-concurrency.md).
+
 ## Problem
 
 The first repairs are the most urgent, and start before a worker has measured anything. They shared the CPU with every other repair that the worker had room for. All figures are single runs on an 8-core AMD EPYC VM.

@@ -1,5 +1,7 @@
 # Bounding the reads of failed repairs
 
+Superseded by [repair leases](repair-leases.md).
+
 ## Problem
 
 [Seed 1037](../scenarios/random-1037.json) made 4.3 and 6.6 metadata reads per committed repair; the limit is 4. Every failed attempt returned its chunk to the scheduler, the next grant read the record again, and the leader's check of the failed sources read it once more. Two earlier patches only slowed that loop: a backoff after three failures, and a wait of up to 6 s for failure detection.

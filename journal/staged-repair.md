@@ -1,5 +1,7 @@
 # Staged repair
 
+The choice of a stage and its reads are superseded by [repair leases](repair-leases.md).
+
 ## Problem
 
 A chunk at 18 pieces is safe after 2 uploads, but a repair made 12 and committed them together. So safety waited for the slowest of 12 hosts, and for six times the upload bytes.
