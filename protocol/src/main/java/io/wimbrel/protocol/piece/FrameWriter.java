@@ -51,7 +51,7 @@ public final class FrameWriter {
    */
   public void writeRegion(FileRegion region) {
     // The header and the region are separate system calls, which would otherwise be two packets.
-    corked = corked || channel.config().setOption(EpollChannelOption.TCP_CORK, true);
+    corked = corked || setCork(true);
     writeBuffer();
     var _ = channel.write(region, channel.voidPromise());
   }
@@ -65,7 +65,7 @@ public final class FrameWriter {
     ChannelFuture flushed = channel.writeAndFlush(Unpooled.EMPTY_BUFFER);
     if (corked) {
       corked = false;
-      channel.config().setOption(EpollChannelOption.TCP_CORK, false);
+      var _ = setCork(false);
     }
     return flushed;
   }
@@ -76,6 +76,11 @@ public final class FrameWriter {
       writeBuffer();
       channel.flush();
     }
+  }
+
+  /** Returns whether the option was set. A channel closes before its streams learn of it. */
+  private boolean setCork(boolean enabled) {
+    return channel.isOpen() && channel.config().setOption(EpollChannelOption.TCP_CORK, enabled);
   }
 
   private ByteBuf reserveBytes(int frameBytes) {
