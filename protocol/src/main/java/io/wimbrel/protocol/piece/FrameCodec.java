@@ -203,9 +203,11 @@ public final class FrameCodec {
     decodeBytes(Unpooled.EMPTY_BUFFER);
   }
 
-  /** Returns the bytes that a partly received large slice lacks, or 0. */
-  int getMissingLargeBytes() {
-    return frame != null && hasLargePayloads() ? frame.getInlineLength() - payloadOffset : 0;
+  /** Returns the bytes that a partly received slice lacks, or 0 if a handler may hold them. */
+  int getMissingBytes() {
+    return frame != null && frame.type().isSlice() && directReads
+        ? frame.getInlineLength() - payloadOffset
+        : 0;
   }
 
   /** Returns whether the last payload was large, and bypasses the pipeline. */

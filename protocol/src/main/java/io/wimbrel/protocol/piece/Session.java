@@ -84,7 +84,7 @@ public final class Session implements FrameCodec.Listener {
   /** Runs {@link FrameCodec#readLargePayload}, and then waits for the rest of its slice. */
   public void readLargePayload(ChannelHandler handler) {
     codec.readLargePayload(channel, handler);
-    watermarks.awaitBytes(codec.getMissingLargeBytes());
+    watermarks.awaitBytes(codec.getMissingBytes());
   }
 
   public void writeControlFrame(

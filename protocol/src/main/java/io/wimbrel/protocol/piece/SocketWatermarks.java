@@ -6,7 +6,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.wimbrel.protocol.link.LinkScheduler;
 
 /**
- * Fits a socket's low watermarks to the slices, so that a large slice takes one write and wakes its
+ * Fits a socket's low watermarks to the slices, so that a slice takes one write and wakes its
  * receiver at most twice (journal/cpu-bound-repair.md). Confined to the event loop.
  */
 final class SocketWatermarks {
