@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "links",
     description = "Simulate an outage with full-size pieces over wide-area links, in virtual time.")
 final class LinksBenchCommand implements Callable<Integer> {
+  private static final int MAX_PRINTED_SAMPLES = 30;
+
   @Option(names = "--seed", description = "Seed of every random draw.")
   long seed = 1;
 
@@ -90,6 +92,7 @@ final class LinksBenchCommand implements Callable<Integer> {
     Simulated: %d chunks at risk were safe after %.1f s (limit %.1f s); %.0f chunk-seconds at risk
     Reads: p50 %.2f s, p99 %.2f s, %d failed
     Repair until drained: %.1f GiB, %.1f%% unused, %.2f metadata reads per commit
+    Uplink use in each 100 ms after detection, in %%: %s
     """
         .formatted(
             result.chunksAtRisk(),
@@ -101,6 +104,7 @@ final class LinksBenchCommand implements Callable<Integer> {
             result.failedReads(),
             result.drainedGib(),
             100 * result.unusedFraction(),
-            result.readsPerRepair());
+            result.readsPerRepair(),
+            result.uplinkPercents().stream().limit(MAX_PRINTED_SAMPLES).toList());
   }
 }

@@ -38,6 +38,7 @@ public final class LinkSimulation implements EvidenceReporter {
   private static final Duration DETECTION = Duration.ofSeconds(3);
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(15);
   private static final Duration STEP = Duration.ofMillis(50);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_DURATION = Duration.ofHours(2);
   private static final int CHUNKS_PER_FILE = 10;
 
@@ -59,6 +60,7 @@ public final class LinkSimulation implements EvidenceReporter {
   private final List<SimulatedHostClient> workerClients = new ArrayList<>();
   private final List<Transfers> dataPaths = new ArrayList<>();
   private final List<Double> readLatenciesS = new ArrayList<>();
+  private final List<Integer> uplinkPercents = new ArrayList<>();
   private final byte[] plaintext;
   private final NewChunk template;
   private final SizeOnlyCodecs codecs;
@@ -161,6 +163,7 @@ public final class LinkSimulation implements EvidenceReporter {
       takeHostsDown(options.secondOfflineHosts());
     }
     measuring = true;
+    time.scheduleAction(DETECTION.toNanos(), () -> sampleUplinks(computeSendingNanos()));
     time.advanceTime(DETECTION.plus(STEP));
     Duration elapsed = DETECTION.plus(STEP);
     int initialCount = countChunksAtRisk();
@@ -187,7 +190,28 @@ public final class LinkSimulation implements EvidenceReporter {
         (double) workerClients.stream().mapToLong(client -> client.unusedBytes).sum()
             / Math.max(1, movedBytes),
         (double) movedBytes / (1 << 30),
-        summary.maxReadsPerRepair());
+        summary.maxReadsPerRepair(),
+        uplinkPercents);
+  }
+
+  private void sampleUplinks(double startNanos) {
+    time.scheduleAction(
+        SAMPLE_INTERVAL.toNanos(),
+        () -> {
+          if (reading) {
+            double endNanos = computeSendingNanos();
+            uplinkPercents.add(
+                (int) Math.round(100 * (endNanos - startNanos) / SAMPLE_INTERVAL.toNanos()));
+            sampleUplinks(endNanos);
+          }
+        });
+  }
+
+  /** Returns the mean time for which the surviving hosts have sent, weighted by their rates. */
+  private double computeSendingNanos() {
+    List<SimulatedLink> links = hostLinks.stream().filter(link -> !link.isDown()).toList();
+    return links.stream().mapToDouble(link -> link.mbit * link.getSendingNanos()).sum()
+        / links.stream().mapToDouble(link -> link.mbit).sum();
   }
 
   private double getReadPercentileS(int percent) {

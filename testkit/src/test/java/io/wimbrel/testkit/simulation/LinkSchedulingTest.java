@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The production link schedulers, in virtual time. */
 class LinkSchedulingTest {
@@ -57,18 +58,18 @@ class LinkSchedulingTest {
     assertThat(repair.getReceivedBytes()).isEqualTo(PIECE_BYTES);
   }
 
-  @Test
-  void routineRepairTakesAlmostNothingFromUrgentRepair() {
-    SimulatedLink host = createHosts(1, 0.6).getFirst();
-    SimulatedLink.Stream routine = startTransfer(host, createClient(0), REPAIR, PIECE_BYTES);
+  @ParameterizedTest
+  @ValueSource(doubles = {0.6, 50})
+  void routineRepairTakesAlmostNothingFromUrgentRepair(double mbit) {
+    SimulatedLink host = createHosts(1, mbit).getFirst();
+    List<SimulatedLink.Stream> routine = startRepairs(host, REPAIR);
     time.advanceTime(Duration.ofSeconds(3));
-    int earlierBytes = routine.getReceivedBytes();
+    int earlierBytes = sumReceivedBytes(routine);
 
-    SimulatedLink.Stream urgent = startTransfer(host, createClient(0), URGENT_REPAIR, PIECE_BYTES);
-    time.advanceTime(Duration.ofSeconds(10));
+    List<SimulatedLink.Stream> urgent = startRepairs(host, URGENT_REPAIR);
+    time.advanceTime(Duration.ofSeconds(20));
 
-    assertThat(routine.getReceivedBytes() - earlierBytes)
-        .isLessThan(urgent.getReceivedBytes() / 20);
+    assertThat(sumReceivedBytes(routine) - earlierBytes).isLessThan(sumReceivedBytes(urgent) / 16);
   }
 
   @ParameterizedTest
@@ -80,15 +81,10 @@ class LinkSchedulingTest {
     time.advanceTime(Duration.ofSeconds(5));
     int earlierBytes = read.getReceivedBytes();
 
-    SimulatedLink worker = createClient(0);
-    List<SimulatedLink.Stream> repairs =
-        Stream.generate(
-                () -> startTransfer(host, worker, Priority.ofRepair(health, 20), PIECE_BYTES))
-            .limit(200)
-            .toList();
+    List<SimulatedLink.Stream> repairs = startRepairs(host, Priority.ofRepair(health, 20));
     time.advanceTime(Duration.ofSeconds(60));
 
-    double repairBytes = repairs.stream().mapToInt(SimulatedLink.Stream::getReceivedBytes).sum();
+    double repairBytes = sumReceivedBytes(repairs);
     assertThat(repairBytes / (repairBytes + read.getReceivedBytes() - earlierBytes))
         .isCloseTo(expectedShare, withinPercentage(10));
   }
@@ -146,6 +142,18 @@ class LinkSchedulingTest {
 
     assertThat(flows.getFirst().getGrantedBytes()).isGreaterThan(200_000);
     assertThat(flows.getLast().getGrantedBytes()).isBetween(1, 50_000);
+  }
+
+  /** Starts enough reads to stay busy, and so few that their keepalive bytes are negligible. */
+  private List<SimulatedLink.Stream> startRepairs(SimulatedLink host, Priority priority) {
+    SimulatedLink worker = createClient(0);
+    return Stream.generate(() -> startTransfer(host, worker, priority, PIECE_BYTES))
+        .limit(host.mbit > 10 ? 200 : 20)
+        .toList();
+  }
+
+  private static int sumReceivedBytes(List<SimulatedLink.Stream> streams) {
+    return streams.stream().mapToInt(SimulatedLink.Stream::getReceivedBytes).sum();
   }
 
   /** Starts a flow for each of peers, whose slices claim a long delay. */

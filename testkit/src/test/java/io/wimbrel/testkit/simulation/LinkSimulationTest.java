@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,6 +23,7 @@ class LinkSimulationTest {
     assertThat(result.chunksAtRisk()).isGreaterThan(100);
     assertThat(result.failedReads()).isZero();
     assertThat(result.timeToSafetyS()).isBetween(result.limitS(), 1.5 * result.limitS());
+    assertThat(Collections.max(result.uplinkPercents())).isBetween(90, 100);
     assertThat(result.readP99S()).isLessThan(withoutPriority.readP99S());
   }
 
