@@ -2,6 +2,8 @@
 
 Status: open
 
+[One reservation](class-shares.md) has replaced the promotions of this entry.
+
 In simulation it is fixed up to 12 s per piece, but a real run at 10.5 s still stalled. From 15 s, no fix is possible. Found by `scenarios/slow-hosts-4002.json` and `4005`, which violated `no_stall`: no repair was committed for 30 s.
 
 ## Cause

@@ -1,5 +1,7 @@
 # Link scheduling
 
+[The start of links](link-start.md) and [class shares](class-shares.md) supersede parts of this entry.
+
 ## Problem
 
 With full-size pieces on wide-area links, `deep-outage` took 87.7 s against a limit of 43 s, restores became ten times slower, and busy hosts were marked offline. Priority ended at the grant. After it, whole pieces waited in socket buffers and routers, in arrival order. Seven controllers had been tuned against a [test link that prioritized](link-emulation.md) where real links do not.

@@ -1,5 +1,7 @@
 # Slow, new and capped links
 
+A new link now measures its rate from [its first burst](link-start.md).
+
 [Link scheduling](link-scheduling.md) met its targets on the reference links, and [missed them on others](wide-area-runs.md#other-links). Real runs here are single runs on one 8-core AMD EPYC VM. Simulated figures are means over seeds of `bench links`, with a driver that gives every variant the same failed hosts and reads, unless noted.
 
 ## Running hosts marked offline

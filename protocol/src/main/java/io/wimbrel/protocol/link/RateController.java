@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The rate at which bytes may enter one direction of a link, so that the link is busy and the
  * network's queue holds about the target delay. It measures capacity, latency and queueing delay
- * separately, and needs no configured bandwidth (journal/link-scheduling.md).
+ * separately, and needs no configured bandwidth (journal/link-scheduling.md and link-start.md).
  *
  * <p>The delay corrects the rate at once. The capacity follows the delivery rate slowly, in
  * <em>rounds</em>, because TCP delivers in bursts after a loss. Until a round confirms it, a host
