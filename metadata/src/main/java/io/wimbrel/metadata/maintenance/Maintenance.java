@@ -103,7 +103,7 @@ public final class Maintenance implements AutoCloseable {
         new ShardJobs(
             new UnavailableSweep(context, shard, System.nanoTime()),
             new PieceRechecks(context, shard, System.nanoTime()),
-            new WorstChunkChecks(context, shard, auditor::addSamples)));
+            new WorstChunkChecks(context, shard, auditor::addSamples, System::nanoTime)));
   }
 
   public SourceConfirmer createSourceConfirmer(Shard shard) {
@@ -224,7 +224,7 @@ public final class Maintenance implements AutoCloseable {
     tasks.add(PeriodicTask.start("audits", STEP_DELAY, () -> auditor.runAudits(System.nanoTime())));
     startShardJob("piece-rechecks", (jobs, nowNanos) -> jobs.rechecks.runStep(nowNanos));
     startShardJob("unavailable-chunks", (jobs, nowNanos) -> jobs.sweep.runStep(nowNanos));
-    startShardJob("worst-chunks", (jobs, nowNanos) -> jobs.worstChunks.runStep(nowNanos));
+    startShardJob("worst-chunks", (jobs, _) -> jobs.worstChunks.runStep());
   }
 
   private void startShardJob(String name, ObjLongConsumer<ShardJobs> step) {

@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,12 +21,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one random frame of a suspect host's piece of each chunk whose safety may depend on it,
- * least healthy first, and marks the bad pieces. See journal/suspect-host-checks.md. Confined to
- * one thread.
+ * least healthy first, and marks the bad pieces. A quarantine would cost the host's valid pieces
+ * too, so the samples count toward one only if the sweep cannot finish soon. See
+ * journal/suspect-host-checks.md. Confined to one thread.
  */
 final class WorstChunkChecks {
   /** Each sweep reads the host's list in the host index. */
@@ -36,10 +39,12 @@ final class WorstChunkChecks {
   /** Per host and incident. So many samples quarantine a host with 1% of its pieces corrupt. */
   private static final int MAX_CHECKED_CHUNK_COUNT = 8 * MAX_SWEEP_CHUNK_COUNT;
 
+  private static final Duration TARGET_SWEEP_DURATION = Duration.ofSeconds(10);
+
   private static final int CONCURRENT_READ_COUNT = 4;
   private static final int INDEX_PAGE_CHUNK_COUNT = 1 << 16;
 
-  /** The result of one batch of reads. Missing pieces are left to the host's listing. */
+  /** The result of some reads. Missing pieces are left to the host's listing. */
   record Samples(int hostId, int answeredCount, List<PieceLocation> corruptPieces) {}
 
   /** Only the host's running sweep uses checkedIndexes. */
@@ -55,11 +60,17 @@ final class WorstChunkChecks {
   private final MaintenanceContext context;
   private final Shard shard;
   private final Consumer<Samples> listener;
+  private final LongSupplier clockNanos;
   private final HostRechecks tasks;
   private final Map<Integer, Suspect> suspectsByHostId = new HashMap<>();
 
   /** The listener is called on any thread. */
-  WorstChunkChecks(MaintenanceContext context, Shard shard, Consumer<Samples> listener) {
+  WorstChunkChecks(
+      MaintenanceContext context,
+      Shard shard,
+      Consumer<Samples> listener,
+      LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     this.context = context;
     this.shard = shard;
     this.listener = listener;
@@ -67,7 +78,8 @@ final class WorstChunkChecks {
   }
 
   /** Starts the sweeps that are due. Waits for no host. */
-  void runStep(long nowNanos) {
+  void runStep() {
+    long nowNanos = clockNanos.getAsLong();
     List<Integer> hostIds =
         context.cluster().getSnapshot().getHosts().stream()
             .filter(this::needsCheck)
@@ -110,9 +122,10 @@ final class WorstChunkChecks {
     if (checkedIndexes.size() >= MAX_CHECKED_CHUNK_COUNT) {
       return;
     }
-    for (List<Integer> batch :
-        Lists.partition(
-            listWorstChunks(hostId, checkedIndexes, maxHealth), CONCURRENT_READ_COUNT)) {
+    List<Integer> chunkIndexes = listWorstChunks(hostId, checkedIndexes, maxHealth);
+    var target = HostDeadline.startTimer(TARGET_SWEEP_DURATION, clockNanos);
+    List<Samples> results = new ArrayList<>();
+    for (List<Integer> batch : Lists.partition(chunkIndexes, CONCURRENT_READ_COUNT)) {
       if (!needsCheck(context.cluster().getSnapshot().findHost(hostId))) {
         return;
       }
@@ -121,7 +134,11 @@ final class WorstChunkChecks {
       List<PieceLocation> pieces =
           PieceLocation.readHostPieces(shard, ReadPurpose.AUDIT, host, Ints.toArray(batch));
       pieces.removeIf(piece -> !piece.isLive());
-      checkPieces(hostId, pieces);
+      results.add(checkPieces(hostId, pieces));
+      if (chunkIndexes.size() == MAX_SWEEP_CHUNK_COUNT || target.hasExpired()) {
+        results.forEach(listener);
+        results.clear();
+      }
     }
   }
 
@@ -150,7 +167,7 @@ final class WorstChunkChecks {
     return worst.stream().sorted(worst.comparator()).map(ChunkHealth::chunkIndex).toList();
   }
 
-  private void checkPieces(int hostId, List<PieceLocation> pieces) {
+  private Samples checkPieces(int hostId, List<PieceLocation> pieces) {
     var deadline = HostDeadline.startTimer(AuditVisit.READ_TIMEOUT);
     List<Verdict> verdicts =
         PieceChecker.awaitVerdicts(
@@ -168,10 +185,7 @@ final class WorstChunkChecks {
       }
     }
     PieceChecker.commitReports(shard, reports);
-    listener.accept(
-        new Samples(
-            hostId,
-            verdicts.size() - Collections.frequency(verdicts, Verdict.UNKNOWN),
-            corruptPieces));
+    return new Samples(
+        hostId, verdicts.size() - Collections.frequency(verdicts, Verdict.UNKNOWN), corruptPieces);
   }
 }

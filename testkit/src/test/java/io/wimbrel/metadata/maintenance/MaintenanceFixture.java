@@ -267,12 +267,13 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     shard.addListener(inventory);
     auditor = new Auditor(context, List.of(inventory), timeNanos.get());
     shard.setCorruptionListener(auditor::reportCorruptHost);
+    var worstChunks = new WorstChunkChecks(context, shard, auditor::addSamples, timeNanos::get);
     jobs =
         List.of(
             _ -> context.inventorySlots().revokeSlots(),
             _ -> inventory.reconcileDueHosts(),
             auditor::runAudits,
-            new WorstChunkChecks(context, shard, auditor::addSamples)::runStep,
+            _ -> worstChunks.runStep(),
             new UnavailableSweep(context, shard, timeNanos.get())::runStep,
             new PieceRechecks(context, shard, timeNanos.get())::runStep);
     setLeading(true);

@@ -98,10 +98,7 @@ class UntrustedHostTest {
       fixture.updateHost(HostChange.newBuilder().setHostId(hostId).setBootId(7).build());
     }
     for (int step = 0; step < 6; step++) {
-      long[] histogram = fixture.getHistogram();
-      assertThat(hasUnverifiedAlert() || histogram[3] + histogram[4] == 0)
-          .as("health is unknown, or no chunk counts as safe")
-          .isTrue();
+      assertThat(hasUnverifiedAlert()).isTrue();
       fixture.runJobs(Duration.ofSeconds(1));
     }
     assertThat(fixture.getHost(1).getFailedAuditCount()).isOne();

@@ -23,6 +23,7 @@ class WorstChunkChecksTest {
   @AutoClose private final MaintenanceFixture fixture;
   private final List<Long> checkedChunkIds = new CopyOnWriteArrayList<>();
   private volatile long corruptChunkId;
+  private volatile Duration readDuration = Duration.ZERO;
 
   WorstChunkChecksTest(@TempDir Path directory) {
     fixture = new MaintenanceFixture(directory);
@@ -43,6 +44,7 @@ class WorstChunkChecksTest {
           }
           long chunkId = ((PieceKey) arguments.get(1)).chunkId();
           checkedChunkIds.add(chunkId);
+          fixture.timeNanos.addAndGet(readDuration.toNanos());
           return chunkId == corruptChunkId
               ? CompletableFuture.completedFuture(new byte[(int) arguments.get(3)])
               : null;
@@ -65,7 +67,20 @@ class WorstChunkChecksTest {
   }
 
   @Test
-  void quarantinesAHostWithManyCorruptPiecesOnASaturatedLink() {
+  void keepsTheValidPiecesOfAHostWhoseSweepEndsSoon() {
+    fixture.injectFault(1, Action.CORRUPT, 0.5);
+    fixture.setOnline(false, 5);
+
+    reportPiece(true);
+    fixture.runJobs(Duration.ofSeconds(2));
+
+    assertThat(fixture.getHistogram()[2]).isBetween(5L, 23L);
+    assertThat(fixture.getHost(1).getStatus().getQuarantined()).isFalse();
+  }
+
+  @Test
+  void quarantinesACorruptHostWhoseSweepIsSlow() {
+    readDuration = Duration.ofSeconds(1);
     fixture.injectFault(1, Action.CORRUPT, 1);
     fixture.setOnline(false, 5);
 
@@ -77,6 +92,7 @@ class WorstChunkChecksTest {
 
   @Test
   void leavesMissingPiecesToTheListingInsteadOfQuarantiningTheHost() {
+    readDuration = Duration.ofSeconds(1);
     fixture.injectFault(1, Action.DROP_PIECES, 1);
     fixture.setOnline(false, 5);
     var otherRequests = fixture.interceptor;
