@@ -28,6 +28,6 @@ A waiting write is as slow as the repair of its worst chunk, which gets no prior
 
 ## Runs and tests
 
-RUNS
+With both fixes, `uploads-during-outage.json` and `skewed-links.json` each passed once on a shared machine, without a failed request. The slowest 1% of uploads took 42 s and 6 s. The failing runs were not repeated, and the two fixes were not run separately.
 
 `UploadSpreadTest.replacesConfirmedPiecesWhoseHostsGoOfflineDuringTheUpload`, `OutageDuringWriteTest` and `UploadCommandsTest.recordsADegradedChunkButDoesNotCompleteIt` failed without their fixes. `UploadDuringOutageIT` completes a multipart upload on real processes.
