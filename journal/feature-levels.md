@@ -26,4 +26,6 @@ An old process that is paused for more than about 8 s does not hold the level. I
 
 `RollingRestartIT` starts every trusted process with `getSupportedLevel` patched to 1 in its class file, and replaces them one at a time under clients that never retry. One old worker holds the level until it is replaced. Afterwards an old worker and an old metadata node refuse to start. The old build is this code at level 1, so the test cannot show that a feature lacks its level check; that needs two released builds.
 
+`scripts/audit --upgrade-from` runs two real builds. It upgraded `c54e3a56` to level 4 in two orders, one of them with all metadata nodes first, under clients that never retry. Each mix of builds repaired the loss of 10 of 90 hosts. After the loss of 25, every key was read back, with no violation in 129,000 actions.
+
 `StoredDataIT` reads data and a backup of commit `0529017`, waits for level 2, and reads them again. That archive was written with a multipart upload, an overwrite, a deletion, a drained host and trash, and its processes were killed.

@@ -6,7 +6,7 @@ In `bad-sources`, 3 of 100 hosts corrupt 30% of their pieces, 8 are slow, and 7 
 
 ## What one frame proves
 
-A bad frame proves that its piece is bad, and a valid one only that the host has the piece. That suffices for the faults that reach a large part of a host's pieces, such as a wrong disk or a failing controller: they change every read of a piece. One flipped bit is found with a probability of one in the frame count, but it is rare enough to matter little, and the piece's other frames still serve. Whole pieces would cost 48 times as much at the default size, on a link that repair needs.
+A bad frame proves that its piece is bad, and a valid one only that the host has the piece. That suffices for the faults that reach a large part of a host's pieces, such as a wrong disk or a failing controller: they change every read of a piece. One flipped bit is found with a probability of one in the frame count, but it is rare enough to matter little, and the piece's other frames still serve. Whole pieces would cost 54 times as much at the default size, on a link that repair needs.
 
 ## Options
 
