@@ -62,7 +62,7 @@ final class PlanSelector {
     var selection = new Selection();
     long sourceMask = selection.addDemand(decoded);
     others.forEach(selection::addDemand);
-    if (selection.getCost() < bestCost && solvable.test(sourceMask)) {
+    if (selection.getCost(true) < bestCost && solvable.test(sourceMask)) {
       selection.replaceBestPlan(sourceMask, targetMask);
     }
   }
@@ -73,7 +73,7 @@ final class PlanSelector {
     }
     var selection = new Selection();
     runs.forEach(run -> selection.addDemand(new Demand(run)));
-    if (selection.getCost() < bestCost) {
+    if (selection.getCost(false) < bestCost) {
       selection.replaceBestPlan(0, targetMask);
     }
   }
@@ -82,7 +82,7 @@ final class PlanSelector {
     var selection = new Selection();
     long sourceMask =
         selection.addDemand(new Demand(layout.getWholeRun(0).toFrames(), ~0L, dataPieces));
-    if (selection.getCost() < bestCost) {
+    if (selection.getCost(true) < bestCost) {
       selection.replaceBestPlan(sourceMask, buildsSources ? targetMask : targetMask & ~sourceMask);
     }
   }
@@ -125,8 +125,10 @@ final class PlanSelector {
       return pieceMask;
     }
 
-    double getCost() {
-      return Double.isInfinite(maxCost) ? maxCost : costs.getPlanCost(costSum, maxCost, byteCount);
+    double getCost(boolean decodes) {
+      return Double.isInfinite(maxCost)
+          ? maxCost
+          : costs.getPlanCost(costSum, maxCost, byteCount, decodes);
     }
 
     void replaceBestPlan(long sourceMask, long targetMask) {
@@ -138,7 +140,7 @@ final class PlanSelector {
           }
         }
       }
-      bestCost = getCost();
+      bestCost = getCost(sourceMask != 0);
       bestPlan = new DownloadPlan(runs, sourceMask, targetMask);
     }
   }

@@ -10,7 +10,7 @@ public interface SourceCosts {
   /**
    * Returns the cost of a plan of byteCount bytes, from the sum and maximum of its source costs.
    */
-  default double getPlanCost(double costSum, double maxCost, long byteCount) {
+  default double getPlanCost(double costSum, double maxCost, long byteCount, boolean decodes) {
     return costSum;
   }
 }

@@ -45,6 +45,7 @@ public final class InMemoryHosts implements HostClient {
   final Map<Integer, Integer> delaysMs = new ConcurrentHashMap<>();
   public final AtomicInteger probeCount = new AtomicInteger();
   final AtomicInteger readCount = new AtomicInteger();
+  final Set<Integer> readPieceIndexes = ConcurrentHashMap.newKeySet();
   final AtomicInteger writeCount = new AtomicInteger();
   final AtomicLong requestedBytes = new AtomicLong();
   final Set<CompletableFuture<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
@@ -95,6 +96,7 @@ public final class InMemoryHosts implements HostClient {
   public CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
     readCount.incrementAndGet();
+    readPieceIndexes.add(key.pieceIndex());
     requestedBytes.addAndGet(length);
     return serveRequest(
         host,

@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.link.LinkLoad;
@@ -13,6 +14,7 @@ import io.wimbrel.transfer.RepairResult.Outcome;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +113,29 @@ class ProductMatrixTransferTest {
 
     assertThat(listBuiltIndexes(repairChunk())).containsExactly(40, 41, 42);
     assertDownloadedPieces(3 * 16 / 9.0);
+  }
+
+  @Test
+  void repairLeavesSourcesWhoseQueuesGrewAfterItsSurvey() {
+    fixture.takeOffline(record, 0, 11);
+    fixture.injectFault(record, 11, 13, Fault.STALLED);
+    fixture.hosts.timeoutsEnabled = false;
+    preferSources(11, 13);
+    fixture.hosts.load = new LinkLoad(0, 2_000);
+    CompletableFuture<Boolean> responses = new CompletableFuture<>();
+    fixture.hosts.responseGate = responses;
+    CompletableFuture<RepairResult> repair = fixture.startRepair(record);
+    await().until(() -> fixture.hosts.readPieceIndexes.containsAll(List.of(11, 12)));
+
+    List<CompletableFuture<?>> firstRequests = List.copyOf(fixture.hosts.pendingTransfers);
+    for (int index = 11; index < 13; index++) {
+      fixture.hosts.loadsByHostId.put(record.getHostIds(index), new LinkLoad(1L << 32, 2_000_000));
+    }
+
+    // A hedge would keep its first request until the download ends.
+    await().until(() -> firstRequests.stream().anyMatch(CompletableFuture::isCancelled));
+    responses.complete(true);
+    assertThat(repair.join().outcome()).isEqualTo(Outcome.COMPLETE);
   }
 
   @Test

@@ -36,10 +36,10 @@ final class DownloadCosts implements SourceCosts {
    * Sets of pieces.
    *
    * @param reliableMask those that may be requested
-   * @param unansweredMask those whose hosts have not answered a survey that others have
+   * @param unansweredMask those whose hosts have not answered the survey
    * @param directMask those that hold the range of a read; 0 for a repair
    */
-  record Sources(long reliableMask, long unansweredMask, long directMask) {}
+  record Sources(long reliableMask, boolean surveyed, long unansweredMask, long directMask) {}
 
   private final PieceLayout layout;
   private final FrameSets expectedFrames;
@@ -84,14 +84,25 @@ final class DownloadCosts implements SourceCosts {
     if (!PieceMasks.containsIndex(sources.directMask(), pieceIndex)) {
       return nanos + prediction.nanos();
     }
-    // A piece of the range needs no decoding, and a prediction without a report may be off by half.
     return nanos
-        + Math.max(0, prediction.nanos() - DIRECT_READ_ALLOWANCE_NANOS)
-            / (prediction.reportedNanos() > 0 ? 1.0 : 2.0);
+        + Math.max(0, prediction.nanos() - DIRECT_READ_ALLOWANCE_NANOS) / getDirectReadFactor();
   }
 
+  /** A read decodes only if all its sources together beat the direct read's discounted time. */
   @Override
-  public double getPlanCost(double costSum, double maxCost, long byteCount) {
-    return sources.directMask() == 0 ? costSum : maxCost + (double) BYTE_COST_NANOS * byteCount;
+  public double getPlanCost(double costSum, double maxCost, long byteCount, boolean decodes) {
+    if (sources.directMask() == 0) {
+      return costSum;
+    }
+    double nanos =
+        decodes ? maxCost * getDirectReadFactor() + DIRECT_READ_ALLOWANCE_NANOS : maxCost;
+    return nanos + (double) BYTE_COST_NANOS * byteCount;
+  }
+
+  /**
+   * A piece of the range needs no decoding, and a prediction without a survey may be off by half.
+   */
+  private double getDirectReadFactor() {
+    return sources.surveyed() ? 1 : 2;
   }
 }

@@ -198,7 +198,10 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         layout,
         expectedFrames,
         new DownloadCosts.Sources(
-            reliableMask, unansweredMask, goal instanceof DownloadGoal.Read ? directMask : 0),
+            reliableMask,
+            survey.hasAnswers(),
+            unansweredMask,
+            goal instanceof DownloadGoal.Read ? directMask : 0),
         (index, byteCount) -> survey.predictRequest(hosts[index], byteCount, nowNanos),
         context.random().get());
   }
