@@ -14,11 +14,22 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Pieces on hosts that return](returned-pieces.md)
 - [Pieces concentrate on fast hosts](piece-concentration.md)
 - [Spreading chunks over providers](provider-spread.md)
+- [Repair leases](repair-leases.md), which supersede the read rules of staged repair and of failed repairs
+- [Repair concurrency](repair-concurrency.md)
+- [Keeping spare indexes free](spare-indexes.md)
+- [Making room on full hosts](rebalancing.md)
 - [Control-plane throughput](control-plane-throughput.md)
 
 ## Transfers and coding
 
+- [The product-matrix code and its kernels](product-matrix-code.md)
+- [Piece format 2](piece-format-2.md)
+- [One download path for two codes](download-plans.md)
+- [Choosing a repair's plan](repair-plans.md)
+- [One rule to replace a request](request-replacement.md)
 - [Link scheduling](link-scheduling.md)
+- [Links that start at full speed](link-start.md)
+- [Fixed shares and one reservation](class-shares.md)
 - [Slow, new and capped links](other-links.md)
 - [The piece protocol](piece-protocol.md)
 - [The cost of moving pieces](piece-path-cost.md)
@@ -36,6 +47,9 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 
 - [Host failure detection](failure-detection.md)
 - [Detecting outages of any size, on saturated links](detection-thresholds.md)
+- [Detection in 2 s](fast-detection.md)
+- [The cost of small reads on a host](small-reads.md)
+- [Counting corruption early](suspect-host-checks.md)
 - [The host's store](host-store.md)
 - [A full host on a hard disk](host-index.md)
 - [Upgrading a full host](host-upgrade.md)
@@ -49,6 +63,9 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Shard state machine](shard-state-machine.md)
 - [Control RPC, trust and the scheduler lease](control-rpc.md)
 - [Time without a metadata leader](metadata-failover.md)
+- [Failover of both leaders](fast-failover.md)
+- [Sharing write buffers between stores](write-buffers.md)
+- [Piece keys keep the shard id](piece-key-ownership.md)
 - [Moving replicas between metadata nodes](replica-placement.md)
 - [Metadata groups that survive a dead node](self-healing-metadata.md)
 - [One mechanism for recovery and restore](metadata-restore.md)
@@ -77,6 +94,8 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Running and faulting a cluster on one machine](local-cluster.md)
 - [Recording histories across killed processes](history-recording.md)
 - [The history checker](history-checker.md)
+- [Where the time of an outage goes](time-reports.md)
+- [Replaying a real outage](outage-replay.md)
 - [Deterministic simulation](simulation.md)
 - [Link emulation](link-emulation.md)
 - [Fault campaign](fault-campaign.md)
@@ -94,6 +113,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Wide-area runs](wide-area-runs.md)
 - [Real pieces on many machines](many-machine-runs.md)
 - [The full emergency on many machines](emergency-run.md)
+- [The main job at full size, with Reed-Solomon](full-size-baseline.md)
 - [Scaling repair from 10 to 200 machines](scaling-out.md)
 - [Verifying the control plane at full size](full-size-verification.md)
 - [Replacing every piece several times](sustained-operation.md)

@@ -1,5 +1,7 @@
 # Hedging, host selection and early completion
 
+The hedge conditions are superseded by [one rule](request-replacement.md), and the choice of a repair's sources by [plans](repair-plans.md).
+
 ## Problem
 
 Hosts differ tenfold in bandwidth, and for the first seconds of an outage 8% of them are silent but
