@@ -19,7 +19,8 @@ The open question was whether those samples should count toward a quarantine. Th
 | Audits alone | 35 | 64.5 | |
 | Every sample counts | 35; 35; 36 | 35.0; 39.5; 37.3 | 2,010; 2,063; 2,007 |
 | No sample counts | 35 | 29.0 | 1,615 |
+| **Samples count if the sweep is slow or full** | 35; 36 | 31.2; 29.8 | 1,824; 1,488 |
 
 The first guess was that an early quarantine is best, because it is certain and needs only about 13 reads. It came within 4 s of the first corrupt piece, but it also discards the 70% of valid pieces, and so added a quarter to the repairs. Marking alone is exact, but does not scale: after the loss of 1,000 hosts a host has about 80,000 endangered pieces, and at 0.2 Mbit/s even 130 frames take 85 s.
 
-So samples count only once a sweep has lasted 10 s, or if it is full. Missing pieces never count, because the host's listing gives an exact answer. The ordinary visits of a suspect host still quarantine it later.
+So samples count only once a sweep has lasted 10 s, or if it is full. Missing pieces never count, because the host's listing gives an exact answer. The ordinary visits of a suspect host still quarantine it, but on saturated links that took up to 100 s. Until then its corrupt pieces of healthier chunks count as live: 38 did at the end of the run of 55 s with seed 36.
