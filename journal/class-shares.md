@@ -52,3 +52,15 @@ Both entries' changes together, with no promotion in the worker:
 
 First commits took 12.4 to 12.8 s at 5.1 s per piece, 19.3 to 19.7 s at 8.2 s, and 28.7 to 29.6 s at 12.4 s. Routine repair takes 3% from chunks at risk.
 
+## Scenarios
+
+One run each, two at a time on 8 cores. The later build also has the lease table and the regenerating code. All four passed. Their clients ask for far more than the links carry.
+
+| Scenario | Build | Longest stall, s | Repaired chunks | Read p99; upload p99, s | Failed requests |
+| --- | --- | --- | --- | --- | --- |
+| `slow-hosts-4002` | c54e3a56 | 19.25 | 20 | 40; 49 | 497 |
+| | After | 22.25 | 59 | 37; 97 | 506 |
+| `slow-hosts-4005` | c54e3a56 | 17.25 | 93 | 125; 253 | 142 |
+| | After | 13.5 | 100 | 142; 255 | 118 |
+
+**Two of the four client percentiles are clearly worse.** In `4002`, three times as many repairs ran, and routine repair now holds its reservation throughout, where it had half of the link until its worker stalled. We did not separate those causes. A lower bound than 15/16 would fail the case of 12.4 s per piece, which has under 2 s of slack.

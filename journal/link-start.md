@@ -55,6 +55,8 @@ By itself, opening the window to the measured rate saved 7 ms in the first row a
 
 So a host that cannot tell yet reports no rate. With a processor to spare, 23 of 25 real hosts were within 25% after 0.3 s. Pacing an unconfirmed rate 30 or 60% higher gained nothing under simulated pauses.
 
+On 20 kernel-shaped links with real TCP and no added latency, the median report of new hosts was 0.93 of the rate after 0.3 s, with BBR and with Reno. c54e3a56 reported none then, and 1.38 and 1.75 after 0.5 s. Both builds used 95% of the links in a second burst, which is all that the headers leave. No run had both real TCP and wide-area latency.
+
 **Not built: a request that measures an idle link.** A deployed host learns from audits. In `bench links`, hosts that had never sent were safe after 6.0 and 6.6 s, for limits of 6.0 and 6.7 s, and measured ones after 6.4 and 6.8 s, for 6.9 s. That did not justify a new protocol version.
 
 ## Load reports

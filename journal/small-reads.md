@@ -38,6 +38,15 @@ Every earlier wide-area run used BBR, which hid the restart. No socket option tu
 
 **Wrong guess: that `mmap` and the scan of all flows were the main cost.** Together they took about 10 µs of a request. On emulated links a read of 66 KB with its query takes about 900 µs of the host's time. In a profile, 41% was in `send`, mostly to wake the receiver, and 21% in `epoll_pwait2` and its timers. `PieceService` took 2%.
 
+Without emulation, each pair of builds ran at the same time, with one query per read:
+
+| Host's CPU per read, µs | c54e3a56 | After |
+| --- | --- | --- |
+| Loopback, 87 KB | 111; 108 | 82; 81 |
+| Kernel links at the reference rates, 175 KB on average, BBR; Reno | 1,058; 1,168 | 885; 1,032 |
+
+Loopback throughput rose from 1.2 to 2.6 GB/s. These rows include [the changes of the link scheduler](link-start.md). Further attempts, on emulated links:
+
 | Attempt, in concurrent pairs of runs | Host's CPU per read | Client's | Kept |
 | --- | --- | --- | --- |
 | The emulator puts a slice's header and payload into one packet | No change | −5% | No |
