@@ -95,7 +95,48 @@ Times of the first full-size calls, half a second after it, in two runs:
 
 Twenty chunks saved about 0.5 CPU seconds, and made the first calls a third to a half slower.
 
+## Uploads and restores
+
+`wimbrel bench codec`, for a chunk of 6.25 MiB, one run. Cells are product-matrix / Reed–Solomon, and include
+encryption and the checks.
+
+| | AVX-512 | AVX2 |
+| --- | --- | --- |
+| Encode 30 pieces | 11.9 / 5.9 | 20.0 / 14.7 |
+| Read the data pieces | 3.0 / 1.7 | 5.1 / 2.7 |
+| Read with 7 data pieces missing | 6.3 / 2.6 | 10.8 / 5.2 |
+| Read 64 KiB of a missing piece | 0.3 / 1.7 | 0.7 / 2.9 |
+| Rebuild 1 piece | 0.6 / 1.9 | 1.3 / 2.8 |
+| Rebuild 2 | 1.3 / 1.6 | 3.3 / 3.1 |
+| Rebuild 5 | 4.1 / 2.3 | 10.3 / 5.5 |
+
+`bench client` with 64 MiB objects, in MiB/s, alternating with c54e3a56 on 8 cores of a machine with a load of
+45 to 105. The runs vary too much to confirm the target of 85%.
+
+| | PUT, c54e3a56 | PUT, 10447bb3 | GET, c54e3a56 | GET, 10447bb3 |
+| --- | --- | --- | --- | --- |
+| AVX-512 | 250, 88, 199 | 256, 186, 255 | 3,633, 1,569, 1,617 | 1,704, 2,129, 1,633 |
+| AVX2 | 203, 195 | 134, 160 | 2,352, 2,535 | 1,809, 1,583 |
+
+So we patched one build to switch the code between phases of 1 GiB, on one cluster. Cells are the medians of 3
+PUT and 19 GET phases, product-matrix / Reed–Solomon.
+
+| | MiB/s | CPU ms per 7.5 MiB, all processes |
+| --- | --- | --- |
+| PUT, AVX-512 | 169 / 188 | 154 / 155 |
+| GET, AVX-512 | 1,762 / 1,777 | 28.0 / 28.1 |
+| PUT, AVX2, at a load of 240 | 139 / 141 | 162 / 169 |
+| GET, AVX2, at a load of 240 | 1,193 / 1,122 | 28.9 / 29.9 |
+
+`bench codec` predicts 3 to 6 ms more for the product-matrix code. We did not establish why these runs show
+none. Single PUT phases ranged from 97 to 274 MiB/s.
+
+We suspected that a direct read's [second decryption](piece-format-2.md) slowed restores. But in that cluster
+86% to 97% of the reads decoded at least one piece, with either code, so they needed the ciphertext anyway.
+
 ## Not built
+
+One dense matrix would decode a single data piece with 810 products instead of 1,701, and save about 1 ms.
 
 Points in additive pairs would allow one step of an additive FFT. We counted 13 products instead of 18 in the
 last stage, only for uploads, and with more passes over the temporary rows.
