@@ -172,6 +172,7 @@ final class WorkerPool {
           .setShardId(chunk.shardId())
           .setChunkIndex(chunk.chunkIndex())
           .setHealth(chunk.health());
+      worker.speed.recordGrant(nowNanos);
       worker.startedChunks.put(
           chunk.arrivalNumber(), new StartedChunk(chunk, budget.chargeGrant(), nowNanos));
     }
@@ -371,6 +372,7 @@ final class WorkerPool {
           started.chunk(), result.hasHealth() ? result.getHealth() : shard.getOverallMinimum());
       budget.settleGrant(started.chargedBytes(), result.getTransferredBytes());
       startedCount--;
+      worker.speed.recordGrantEnd(started.grantedNanos());
       if (isCommitted(result)) {
         repairedCount++;
         worker.speed.recordRepair(nowNanos - started.grantedNanos());

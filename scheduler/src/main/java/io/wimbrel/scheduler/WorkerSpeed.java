@@ -22,6 +22,11 @@ final class WorkerSpeed {
   private double meanRepairNanos;
   private long busySinceRepairNanos;
   private long lastBusyNanos;
+  private int runningCount;
+
+  /** May overflow: only its difference from runningCount times the current time is used. */
+  private long grantedNanosSum;
+
   private @Nullable Long lastTimeoutNanos;
 
   /** Returns the lease timeout of a worker if another needs fastestNanos per repair. */
@@ -39,6 +44,16 @@ final class WorkerSpeed {
     lastBusyNanos = nowNanos;
   }
 
+  void recordGrant(long grantedNanos) {
+    runningCount++;
+    grantedNanosSum += grantedNanos;
+  }
+
+  void recordGrantEnd(long grantedNanos) {
+    runningCount--;
+    grantedNanosSum -= grantedNanos;
+  }
+
   void recordRepair(long durationNanos) {
     meanRepairNanos =
         MovingAverage.addSample(meanRepairNanos, (double) durationNanos, SAMPLE_WEIGHT);
@@ -51,9 +66,15 @@ final class WorkerSpeed {
     lastTimeoutNanos = nowNanos;
   }
 
-  /** Returns 0 for a worker without recent grants, so that it is tried. */
+  /**
+   * Returns 0 for a worker without recent grants, so that it is tried. Running repairs count with
+   * their mean age, because the short ones finish first.
+   */
   long estimateRepairNanos(long nowNanos) {
-    return isExpired(nowNanos) ? 0 : Math.max((long) meanRepairNanos, busySinceRepairNanos);
+    long meanAgeNanos = (runningCount * nowNanos - grantedNanosSum) / Math.max(1, runningCount);
+    return isExpired(nowNanos)
+        ? 0
+        : Math.max(meanAgeNanos, Math.max((long) meanRepairNanos, busySinceRepairNanos));
   }
 
   /** Returns whether grants should wait for a worker that needs fastestNanos per repair. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.protocol.config.ConfigFiles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,27 @@ class SlowWorkersTest {
     time.advanceTime(SLOW_DURATION.plusSeconds(30));
 
     assertThat(cluster.model.getRepairedCount()).isOne();
+  }
+
+  @Test
+  void shortRepairsDoNotMakeEquallySlowWorkersRepeatLongOnes() {
+    List<RandomRepairer> repairers =
+        List.of(new RandomRepairer(cluster, 16), new RandomRepairer(cluster, 16));
+    for (RandomRepairer repairer : repairers) {
+      repairer.setMinTransferDuration(SLOW_DURATION);
+      cluster.addProcess(new SimulatedWorker(cluster, repairer));
+    }
+    time.advanceTime(Duration.ofSeconds(1));
+    putChunks(6, 4);
+    repairers.forEach(repairer -> repairer.setMinTransferDuration(Duration.ZERO));
+    for (int fileIndex = 0; fileIndex < 30; fileIndex++) {
+      cluster.putFile(cluster.shards.getFirst(), "short-" + fileIndex, 2, () -> 7);
+      time.advanceTime(Duration.ofSeconds(2));
+    }
+
+    cluster.finishRun();
+
+    assertThat(cluster.checker.getGrantCount()).isEqualTo(66);
   }
 
   @Test
