@@ -26,15 +26,17 @@ function createRecoveryTable({ recovery }) {
   const createRow = (host) => [createHostIdsLink([host.host_id], String(host.host_id)), createName(host.address), createName(host.provider), formatCount(host.files_alone), formatCount(host.files_cumulative)];
   return [
     createElement("p", {}, `Files readable again if every offline host returns: ${formatCount(recovery.recoverable_files)}.`, recovery.estimated ? " Counts are estimated from a sample." : ""),
+    recovery.truncated ? createElement("p", {}, `Only the first ${recovery.hosts.length} hosts are ranked. The other files need further hosts.`) : "",
     createTable(["Host", "Address", "Provider", "Files, alone", "With the hosts above"], recovery.hosts.map(createRow)),
   ];
 }
 
-function createFilePage({ files, next, subscriber }) {
+function createFilePage({ files, next, subscriber, after }) {
+  const createRow = (file) => [file.undecodable ? "undecodable" : createHealthBadge(file.health), formatBytes(file.bytes), createPathLink(file.path)];
   return [
     subscriber ? createElement("p", {}, "Showing ", createElement("b", {}, subscriber), ". ", createPageLink("All subscribers", "")) : "",
-    next ? createElement("p", {}, createPageLink("Next page", subscriber, next)) : "",
-    createTable(["Health", "Size", "Path"], files.map((file) => [file.undecodable ? "undecodable" : createHealthBadge(file.health), formatBytes(file.bytes), createPathLink(file.path)])),
+    createElement("p", { hidden: !after && !next }, after && createPageLink("First page", subscriber), " ", next && createPageLink("Next page", subscriber, next)),
+    after && files.length === 0 ? createElement("p", {}, "No file follows the previous page.") : createTable(["Health", "Size", "Path"], files.map(createRow)),
   ];
 }
 
@@ -56,6 +58,12 @@ function exportCsv(name, parameters) {
     .then((message) => (getElement("loss-export").textContent = message));
 }
 
-getElement("loss-refresh").onclick = () => Promise.all([refreshLossReport(), refreshLossFiles()]);
+// A page token is a position in the earlier list, so a refresh restarts at the first page.
+function refreshLoss() {
+  const { lossPage } = getSelection();
+  return Promise.all([refreshLossReport(), lossPage.after ? updateSelection({ lossPage: { ...lossPage, after: "" } }) : refreshLossFiles()]);
+}
+
+getElement("loss-refresh").onclick = refreshLoss;
 getElement("loss-subscribers-csv").onclick = () => exportCsv("subscribers");
 getElement("loss-files-csv").onclick = () => exportCsv("files", { subscriber: getSelection().lossPage.subscriber });

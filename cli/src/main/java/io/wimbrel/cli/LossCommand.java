@@ -59,7 +59,7 @@ final class LossCommand extends ClientCommand implements Runnable {
       output.printResult(
           cluster.runQuery(
               access -> UnavailableFileQuery.fetchPage(access, subscriber, after, pageLimit)),
-          LossCommand::formatPage);
+          this::formatPage);
     } else {
       output.printResult(
           cluster.runQuery(LossQuery::fetchReport),
@@ -113,7 +113,7 @@ final class LossCommand extends ClientCommand implements Runnable {
     }
     LossQuery.Recovery recovery = report.recovery();
     // The totals follow the subscribers, who can fill thousands of lines.
-    return "%s%nUnavailable files: %,d (%s). Affected subscribers: %,d.%nReadable if all offline hosts return: %,d.%s%n%n%s"
+    return "%s%nUnavailable files: %,d (%s). Affected subscribers: %,d.%nReadable if all offline hosts return: %,d.%s%n%n%s%s"
         .formatted(
             formatUsage(report.subscribers()),
             report.unavailableFiles(),
@@ -137,12 +137,16 @@ final class LossCommand extends ClientCommand implements Runnable {
                         host.provider(),
                         host.address(),
                         host.filesAlone(),
-                        host.filesCumulative())));
+                        host.filesCumulative())),
+            recovery.truncated()
+                ? "Only the first %d hosts are ranked. The other files need further hosts."
+                    .formatted(recovery.hosts().size())
+                : "");
   }
 
-  private static String formatPage(UnavailableFileQuery.Page page) {
+  private String formatPage(UnavailableFileQuery.Page page) {
     if (page.files().isEmpty()) {
-      return "No file matches.";
+      return after.isEmpty() ? "No file matches." : "No file follows the previous page.";
     }
     return TextFormat.formatTable(
             List.of("HEALTH", "SIZE", "PATH"),

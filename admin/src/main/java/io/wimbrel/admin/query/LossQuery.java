@@ -45,8 +45,10 @@ public final class LossQuery {
    *
    * @param estimated whether these counts come from a sample
    * @param recoverableFiles the files that become readable if every offline host returns
+   * @param truncated whether some of those files need more hosts than are ranked
    */
-  public record Recovery(boolean estimated, long recoverableFiles, List<RankedHost> hosts) {}
+  public record Recovery(
+      boolean estimated, long recoverableFiles, List<RankedHost> hosts, boolean truncated) {}
 
   /** Has every affected subscriber, by descending share of unavailable files. */
   public record Report(
@@ -78,6 +80,7 @@ public final class LossQuery {
                     .thenComparing(Usage::name))
             .toList();
     var ranking = new HostRanking(shards);
+    List<HostRanking.Rank> ranks = ranking.rankHosts(MAX_RANKED_HOSTS + 1);
     return new Report(
         subscribers.stream().mapToLong(Usage::unavailableFiles).sum(),
         subscribers.stream().mapToLong(Usage::unavailableBytes).sum(),
@@ -85,9 +88,11 @@ public final class LossQuery {
         new Recovery(
             shards.stream().anyMatch(FileTotals::getSampled),
             ranking.countRecoverableFiles(),
-            ranking.rankHosts(MAX_RANKED_HOSTS).stream()
+            ranks.stream()
+                .limit(MAX_RANKED_HOSTS)
                 .map(rank -> describeHost(snapshot, rank))
-                .toList()),
+                .toList(),
+            ranks.size() > MAX_RANKED_HOSTS),
         certainty);
   }
 
