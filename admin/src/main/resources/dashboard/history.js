@@ -23,6 +23,11 @@ function createIncidentDetails(incident) {
   );
 }
 
+function formatTimeToSafety({ id, time_to_safety_s, counted_from_incident }) {
+  if (time_to_safety_s === null) return "not reached";
+  return formatDuration(time_to_safety_s) + (counted_from_incident === id ? "" : ` from the start of incident ${counted_from_incident}`);
+}
+
 function createIncidentRow(incident) {
   const createPeak = (count, level) => (count > 0 ? createBadge(formatCount(count), level) : "0");
   return [
@@ -32,7 +37,7 @@ function createIncidentRow(incident) {
     createHostIdsLink(incident.hosts, formatCount(incident.hosts.length)),
     createPeak(incident.peak_unsafe_chunks, "unsafe"),
     createPeak(incident.peak_unavailable_chunks, "unavailable"),
-    incident.time_to_safety_s === null ? "not reached" : formatDuration(incident.time_to_safety_s),
+    formatTimeToSafety(incident),
     formatBytes(incident.repair_bytes),
     createIncidentDetails(incident),
   ];

@@ -98,7 +98,10 @@ final class IncidentsCommand extends ClientCommand implements Runnable {
   private static String formatTimeToSafety(HistoryQuery.IncidentRow incident) {
     return incident.timeToSafetyS() == null
         ? "not reached"
-        : TextFormat.formatDuration(incident.timeToSafetyS());
+        : TextFormat.formatDuration(incident.timeToSafetyS())
+            + (incident.countedFromIncident() == incident.id()
+                ? ""
+                : " from the start of incident " + incident.countedFromIncident());
   }
 
   private static String formatProviders(HistoryQuery.IncidentRow incident, int maxCount) {

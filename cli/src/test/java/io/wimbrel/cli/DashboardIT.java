@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.testkit.cluster.ClusterOptions;
 import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.hosts.v1.HostFault;
+import io.wimbrel.testkit.util.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -14,10 +17,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What the dashboard shows during and after outages. */
 @DisabledIfEnvironmentVariable(named = "WIMBREL_NO_BROWSER", matches = "1")
 class DashboardIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int HOST_COUNT = 90;
 
   /** The dashboard lists 100 files on a page. */
@@ -63,6 +68,35 @@ class DashboardIT {
     assertThat(runCommand("loss").output()).contains("Only the first 20 hosts are ranked");
   }
 
+  @Test
+  void historyCountsTimeToSafetyFromFirstOfOverlappingOutages() {
+    queryJson("repair pause");
+    injectFault(1, 36, HostFault.Action.OFFLINE);
+    browser.waitForText("#summary", "chunks at risk");
+    Waits.waitUntil("an incident begins", TIMEOUT, () -> !queryJson("incidents").isEmpty());
+    // Hosts that fail within 30 s belong to the same incident.
+    Instant windowEnd =
+        Instant.parse(queryJson("incidents").at("/0/started_at").asString()).plusSeconds(32);
+    Waits.waitUntil("the outage window ends", TIMEOUT, () -> Instant.now().isAfter(windowEnd));
+    injectFault(37, 39, HostFault.Action.OFFLINE);
+    Waits.waitUntil("a second incident begins", TIMEOUT, () -> queryJson("incidents").size() == 2);
+    queryJson("repair resume");
+    Waits.waitUntil(
+        "the second incident reaches safety",
+        TIMEOUT,
+        () -> queryJson("incidents").at("/0/time_to_safety_s").isNumber());
+
+    browser.clickElement("#history-tab");
+    browser.waitForText("#incidents", "Time to safety");
+    assertThat(browser.evaluateScript("document.querySelector('#incidents').textContent"))
+        .doesNotContain("not reached")
+        .containsOnlyOnce("from the start of incident 1");
+    JsonNode timeToSafety = queryJson("incidents").at("/1/time_to_safety_s");
+    assertThat(timeToSafety.asDouble()).isGreaterThan(32);
+    assertThat(queryJson("incidents --limit 1").at("/0/time_to_safety_s")).isEqualTo(timeToSafety);
+    assertThat(runCommand("incidents 2").output()).contains("from the start of incident 1");
+  }
+
   private void injectFault(int firstHostId, int lastHostId, HostFault.Action action) {
     List<Integer> hostIds = IntStream.rangeClosed(firstHostId, lastHostId).boxed().toList();
     cluster.getHosts().injectFault(hostIds, action);
@@ -70,6 +104,10 @@ class DashboardIT {
 
   private static String formatKey(int index) {
     return "file-%03d".formatted(index);
+  }
+
+  private JsonNode queryJson(String command) {
+    return runCommand(command + " --json").parseJson();
   }
 
   private CommandResult runCommand(String command) {

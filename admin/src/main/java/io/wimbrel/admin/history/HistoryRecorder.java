@@ -143,11 +143,8 @@ public final class HistoryRecorder {
             observation.sample().getUnavailableChunks(),
             Json.MAPPER.writeValueAsString(incident.getUnavailableFilesList()));
       }
-      if (incident.getSafeAtMs() != before.getSafeAtMs()) {
-        LOGGER.info(
-            "Incident {} reached safety after {} ms",
-            entry.getId(),
-            incident.getSafeAtMs() - incident.getStartedAtMs());
+      if (incident.getSafeAtMs() > before.getSafeAtMs()) {
+        LOGGER.info("Incident {} and all earlier ones have reached safety", entry.getId());
       }
       entries.addEntries(entry.toBuilder().setIncident(incident));
     }

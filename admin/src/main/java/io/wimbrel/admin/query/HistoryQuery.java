@@ -9,6 +9,7 @@ import io.wimbrel.protocol.v1.HistoryRequest;
 import io.wimbrel.protocol.v1.HistoryServiceGrpc;
 import io.wimbrel.protocol.v1.Incident;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 /** Reads the recorded incidents, operator actions and health samples. */
 public final class HistoryQuery {
   /**
-   * One incident.
+   * One incident. If the next one begins before it is safe, they share their end and their time to
+   * safety.
    *
-   * @param endedAt when its backlog was repaired or the next incident began; null until then
+   * @param endedAt when its backlog was repaired, or the next incident began after it was safe;
+   *     null until then
    * @param timeToSafetyS null unless it reached a time with no chunk at risk or unavailable
+   * @param countedFromIncident the id of the incident from whose start timeToSafetyS counts
    * @param healthWasUnknown the peaks may be too low
    * @param unavailableFiles a sample
    */
@@ -32,6 +36,7 @@ public final class HistoryQuery {
       Instant startedAt,
       @Nullable Instant endedAt,
       @Nullable Double timeToSafetyS,
+      int countedFromIncident,
       List<Integer> hosts,
       Map<String, Integer> hostsByProvider,
       long peakDegradedChunks,
@@ -57,9 +62,26 @@ public final class HistoryQuery {
 
   /** Lists incidents, newest first. */
   public static List<IncidentRow> listIncidents(ClusterAccess access, int limit) {
-    return fetchEntries(access, ValueCase.INCIDENT, limit)
-        .map(HistoryQuery::convertIncident)
+    checkRange("limit", limit, 1, Integer.MAX_VALUE);
+    // An incident beyond limit can determine the time to safety of a newer one.
+    return convertIncidents(fetchEntries(access, ValueCase.INCIDENT, Integer.MAX_VALUE).toList())
+        .stream()
+        .limit(limit)
         .toList();
+  }
+
+  /** Converts entries, which are ordered newest first. */
+  static List<IncidentRow> convertIncidents(List<HistoryEntry> entries) {
+    List<IncidentRow> rows = new ArrayList<>();
+    while (rows.size() < entries.size()) {
+      int endIndex = rows.size() + 1;
+      while (endIndex < entries.size() && entries.get(endIndex).getIncident().getSafeAtMs() == 0) {
+        endIndex++;
+      }
+      List<HistoryEntry> overlapping = entries.subList(rows.size(), endIndex);
+      overlapping.forEach(entry -> rows.add(convertIncident(entry, overlapping)));
+    }
+    return rows;
   }
 
   /** Lists actions, newest first. */
@@ -121,7 +143,10 @@ public final class HistoryQuery {
     return timeMs == 0 ? null : Instant.ofEpochMilli(timeMs);
   }
 
-  private static IncidentRow convertIncident(HistoryEntry entry) {
+  /** overlapping holds the incidents of one period without safety, newest first. */
+  private static IncidentRow convertIncident(HistoryEntry entry, List<HistoryEntry> overlapping) {
+    Incident newest = overlapping.getFirst().getIncident();
+    HistoryEntry oldest = overlapping.getLast();
     Incident incident = entry.getIncident();
     HealthSample peaks = incident.getPeaks();
     Map<String, Integer> hostsByProvider = new LinkedHashMap<>();
@@ -133,10 +158,11 @@ public final class HistoryQuery {
     return new IncidentRow(
         entry.getId(),
         Instant.ofEpochMilli(incident.getStartedAtMs()),
-        convertTime(incident.getEndedAtMs()),
-        incident.getSafeAtMs() == 0
+        convertTime(newest.getEndedAtMs()),
+        newest.getSafeAtMs() == 0
             ? null
-            : (incident.getSafeAtMs() - incident.getStartedAtMs()) / 1000.0,
+            : (newest.getSafeAtMs() - oldest.getIncident().getStartedAtMs()) / 1000.0,
+        oldest.getId(),
         incident.getHostIdsList(),
         hostsByProvider,
         peaks.getDegradedChunks(),
