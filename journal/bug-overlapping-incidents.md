@@ -18,7 +18,7 @@ Only the chosen option was built.
 
 ## Fix
 
-Incidents with no safe sample between them share their end and one time to safety, counted from the start of the oldest, which the others name. Each keeps its own hosts, and the peaks and repair traffic until the next began. While a chunk stays unavailable, all of them are ongoing.
+Incidents with no safe sample between them share their end and one time to safety, counted from the start of the oldest, which the others name. Each keeps its own hosts, and its peaks until the next began. Its repair traffic counts until the shared end; our first version showed 0 B for the large outage. While a chunk stays unavailable, all of them are ongoing.
 
 The query now reads all 200 retained incidents whatever its limit, because the oldest of a group may lie beyond it.
 

@@ -29,6 +29,7 @@ public final class HistoryQuery {
    * @param timeToSafetyS null unless it reached a time with no chunk at risk or unavailable
    * @param countedFromIncident the id of the incident from whose start timeToSafetyS counts
    * @param healthWasUnknown the peaks may be too low
+   * @param repairBytes from startedAt to endedAt, so overlapping incidents count the same bytes
    * @param unavailableFiles a sample
    */
   public record IncidentRow(
@@ -169,7 +170,10 @@ public final class HistoryQuery {
         peaks.getUnsafeChunks(),
         peaks.getUnavailableChunks(),
         peaks.getHealthUnknown(),
-        incident.getRepairBytes(),
+        overlapping.stream()
+            .filter(other -> other.getId() >= entry.getId())
+            .mapToLong(other -> other.getIncident().getRepairBytes())
+            .sum(),
         incident.getUnavailableFilesList());
   }
 }

@@ -32,6 +32,9 @@ class HistoryQueryTest {
             tuple(205.0, 2, Instant.ofEpochSecond(450)),
             tuple(205.0, 2, Instant.ofEpochSecond(450)),
             tuple(10.0, 1, Instant.ofEpochSecond(200)));
+    assertThat(HistoryQuery.convertIncidents(entries))
+        .map(IncidentRow::repairBytes)
+        .containsExactly(10L, 20L, 10L, 20L, 30L, 10L);
   }
 
   private static HistoryEntry createEntry(int id, long startedAtS, long safeAtS, long endedAtS) {
@@ -41,7 +44,8 @@ class HistoryQueryTest {
             Incident.newBuilder()
                 .setStartedAtMs(startedAtS * 1000)
                 .setSafeAtMs(safeAtS * 1000)
-                .setEndedAtMs(endedAtS * 1000))
+                .setEndedAtMs(endedAtS * 1000)
+                .setRepairBytes(10))
         .build();
   }
 }
