@@ -27,3 +27,14 @@ The cost is disk: a sampled chunk stores 28 to 30 pieces instead of 20. The clus
 ## The code of loaded chunks
 
 A new cluster raises its feature level shortly after it starts, and writers use Reed-Solomon until then. The runner did not wait for that, so a scenario could have measured the wrong code. It now waits, and the report counts `chunks_by_code`.
+
+## Local runs
+
+Each ran once, on 8 cores of a busy machine, with the product-matrix code, and passed every check. Those cores were 83 to 88% busy, so `local-400` says little about a real cluster. `local-1000` kills both leaders 10 s after the outage.
+
+| Scenario | Commit | Chunks at risk | Known, s | Safe: 50%, 90%, last | `plan_limit_s` | `limit_s` | Pieces built until safety | Fast uplinks busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `local-400` | About 67f68ced | 1,160 | 2.4 | 10.1, 12.9, 13.6 | 5.3 | 13.4 | 5,957 | 69% |
+| `local-400` | ba1fedd5 | 1,160 | 2.7 | 10.2, 11.7, 13.1 | 5.5 | 13.4 | 3,093 | 57% |
+| `local-1000` | c25e0915 | 3,056 | 2.1 | 21.7, 30.2, 32.2 | 20.5 | 54.4 | 10,580 | 92% |
+| `local-1000` | ba1fedd5 | 3,044 | 2.1 | 21.2, 28.7, 30.5 | 20.3 | 54.2 | 7,302 | 93% |
