@@ -141,6 +141,7 @@ public final class FailureDetector implements AutoCloseable {
             DetectionStatus.newBuilder()
                 .setActive(snapshot.getVersion() > 0)
                 .setProblem(describeProblem(assessment))
+                .setTotalSilenceMs(current.getTotalSilenceMs())
                 .build(),
             nowNanos);
     isolated = assessment.delegationRequired();

@@ -81,6 +81,7 @@ final class ProbeTracker {
 
   private final SweepTrigger sweepTrigger;
   private long lastTickNanos;
+  private long lastResumeNanos;
   private int featureLevel;
   private long lastStatisticsNanos;
   private long lastOnlineUpdateNanos;
@@ -89,6 +90,7 @@ final class ProbeTracker {
 
   ProbeTracker(long nowNanos) {
     lastTickNanos = nowNanos;
+    lastResumeNanos = nowNanos;
     sweepTrigger = new SweepTrigger(nowNanos);
     lastStatisticsNanos = nowNanos;
     lastOnlineUpdateNanos = nowNanos;
@@ -104,6 +106,7 @@ final class ProbeTracker {
   Actions handleTick(List<HostRecord> allHosts, long nowNanos) {
     if (nowNanos - lastTickNanos > MAX_GAP_NANOS) {
       discardSilence(nowNanos);
+      lastResumeNanos = nowNanos;
     }
     lastTickNanos = nowNanos;
     List<HostRecord> hosts =
@@ -200,6 +203,15 @@ final class ProbeTracker {
   /** Returns how long the host had been silent at the last tick. */
   long getSilenceMs(int hostId) {
     return NANOSECONDS.toMillis(getObservation(hostId).getSilenceNanos(lastTickNanos));
+  }
+
+  /** Returns for how long no host had answered at the last tick, or 0 if hosts answer. */
+  long getTotalSilenceMs() {
+    if (onlineHosts.isEmpty() || (!controls.isEmpty() && !isIsolated(lastTickNanos))) {
+      return 0;
+    }
+    long silenceNanos = Math.min(lastTickNanos - lastAnswerNanos, lastTickNanos - lastResumeNanos);
+    return Math.max(1, NANOSECONDS.toMillis(silenceNanos));
   }
 
   /** Assesses the hosts of the last tick. */

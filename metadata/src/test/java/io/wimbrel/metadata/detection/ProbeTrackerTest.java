@@ -200,6 +200,20 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void measuresTotalSilenceWithoutPauses() {
+    assertThat(tracker.getTotalSilenceMs()).isZero();
+    latencyMs = _ -> SILENT;
+    advanceTime(10_000);
+    assertThat(tracker.getTotalSilenceMs()).isBetween(9900L, 10_100L);
+    nowMs += 60_000;
+    advanceTime(1000);
+    assertThat(tracker.getTotalSilenceMs()).isBetween(900L, 1000L);
+    latencyMs = _ -> 20;
+    advanceTime(3000);
+    assertThat(tracker.getTotalSilenceMs()).isZero();
+  }
+
+  @Test
   void reportsNothingWhileIsolated() {
     latencyMs = _ -> SILENT;
     advanceTime(30_000);
