@@ -8,18 +8,21 @@ Detection took 2.6 to 2.8 s among 5,000 hosts, of a time to safety that should b
 
 ## Steps
 
-Seconds from the start of the outage, on 8 cores of an AMD EPYC VM that other work kept busy. Injecting the fault took up to 0.08 s of each figure. A cell lists each outage of a run; semicolons separate runs.
+Seconds from the start of the outage, on 8 cores of an AMD EPYC VM that other work kept busy. Injecting the fault took up to 0.08 s of each figure. Each row is one run, and a cell lists its outages. The overloaded run had a load average above 150 on 32 cores, and no run of c54e3a56 beside it.
 
 | Outage | Version | Last host marked | Applied by all shards | Reported | Next grant |
 | --- | --- | --- | --- | --- | --- |
 | 400 of 5,000, `variants/detection-5000.json` | c54e3a56 | 2.53, 2.54, 2.50 | 2.71, 2.76, 2.64 | 2.72, 2.80, 2.63 | 2.81, 2.83, 2.65 |
 | | New | 2.25, 1.99, 2.07 | 2.52, 2.21, 2.27 | 2.45, 2.16, 2.19 | 2.46, 2.16, 2.19 |
+| | New, machine overloaded | 4.05, 2.75, 2.63 | 4.30, 2.99, 2.91 | 4.32, 2.92, 2.79 | 4.38, 2.98, 2.84 |
 | 2 of 100, `outage-400` | c54e3a56 | 2.07 | 2.18 | 2.19 | 3.41 |
 | | New | 1.96 | 2.06 | 2.07 | 3.00 |
 
 "Reported" is the first shard's report, which can precede the last shard's update.
 
 The commit, the shards' health update and their report take 0.1 to 0.3 s together. The rest is silence, and the wait for a host's first unanswered probe. In `outage-400` the first grant then waited another second for a worker with a free slot, which is not a matter of detection.
+
+No running host was marked offline in these runs, nor in one of `unreliable-hosts.json`, whose last host took 5.1 s. The target of 2 s among 5,000 hosts is met in virtual time, and missed by 0.2 to 0.5 s on real processes. There, delays are common enough that a sweep needed 20 to 35 delayed probes instead of 5.
 
 ## Changes
 

@@ -21,6 +21,15 @@ In the run on 500 machines, no repair was granted for 5.1 s after the cluster le
 
 The lease was nearly everything. A new cluster leader assumed a renewal at the moment of its election, and waited 4.4 s from there. Finding the new leader, reports, the refill and the workers' switch took under 0.15 s after the new term. Health needs no rebuild, because followers maintain it.
 
+One run each under harder conditions, in seconds until the first grant:
+
+| Condition | Kill | Pause | Partition |
+| --- | --- | --- | --- |
+| 24 busy loops on the 8 cores | 2.3 | 13.3 | 3.6 |
+| Every RPC response delayed by 40 ms, in a temporary build | 2.55 | 4.7 | 3.85 |
+
+Both runs had exactly one new scheduler term per fault, and no election except after a fault or to return leadership. In both, the metadata node was killed 0.7 to 0.8 s after the scheduler, which the first column includes. The 13.3 s had no standby: the scheduler that had been killed needed 21 s to start. In the 4.7 s the election took 3.1 s, probably because a voter was still starting, which prevents an early election.
+
 ## Options for the lease
 
 | Option | Assessment |
@@ -39,7 +48,7 @@ SOFAJRaft checks for a silent leader on a random timer of 2 to 3 s, so an electi
 
 Now the survey waits 0.4 s. If a voter does not answer, the others must have heard no leader for 1.4 s. Together that is the 1.8 s without a majority after which the library's leader steps down by itself, so the stall that a leader survives is about the same. Calling the library's pre-vote on time was not built: all followers would start together and split the vote.
 
-A third of the first elections took 2.3 to 2.4 s. The likely cause is that the decisive survey was timed to the millisecond, and had to be repeated when it was answered faster than the first. It now has a margin of 50 ms.
+A third of the first elections took 2.3 to 2.4 s. The likely cause is that the decisive survey was timed to the millisecond, and had to be repeated when it was answered faster than the first. It now has a margin of 50 ms, which none of these runs had.
 
 The scheduler's calls time out after 1.5 s, exactly when they would have begun to look for a new leader. They now look after a third of their timeout. This was not measured apart.
 
