@@ -29,12 +29,12 @@ function formatTimeToSafety({ id, time_to_safety_s, counted_from_incident }) {
 }
 
 function createIncidentRow(incident) {
-  const createPeak = (count, level) => (count > 0 ? createBadge(formatCount(count), level) : "0");
+  const createPeak = (count, level) => (count > 0 ? createBadge(formatCount(count), level) : incident.all_hosts_were_unreachable ? "unknown" : "0");
   return [
     incident.id,
     formatTime(incident.started_at),
     incident.ended_at ? formatDuration((new Date(incident.ended_at) - new Date(incident.started_at)) / 1000) : createBadge("ongoing", "degraded"),
-    createHostIdsLink(incident.hosts, formatCount(incident.hosts.length)),
+    createElement("span", {}, createHostIdsLink(incident.hosts, formatCount(incident.hosts.length)), " ", incident.all_hosts_were_unreachable ? createBadge("no host answered", "unsafe") : ""),
     createPeak(incident.peak_unsafe_chunks, "unsafe"),
     createPeak(incident.peak_unavailable_chunks, "unavailable"),
     formatTimeToSafety(incident),

@@ -47,7 +47,8 @@ export function renderHostFilters(counts) {
 function createProviderRow(provider) {
   const createCountLink = (count, filter) => (count === 0 ? "0" : createHostLink(formatCount(count), { provider: provider.name, ...filter }));
   const [offline, ...others] = CONDITIONS.slice(0, 5).map((condition) => createCountLink(provider.hosts_by_condition[condition], { condition }));
-  const failureBadge = provider.hosts_by_condition.offline === provider.hosts ? createBadge("all offline", "unsafe") : "";
+  const counts = provider.hosts_by_condition;
+  const failureBadge = counts.offline + counts.unreachable === provider.hosts ? createBadge(counts.unreachable > 0 ? "all unreachable" : "all offline", "unsafe") : "";
   return [createName(provider.name), createCountLink(provider.hosts), createElement("span", {}, offline, " ", failureBadge), ...others, formatBytes(provider.online_free_bytes)];
 }
 

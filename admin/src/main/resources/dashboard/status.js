@@ -34,6 +34,7 @@ function createAlertList(alerts) {
 function listFindings(status) {
   if (status.safety === "safe") return [["No chunk is at risk", "healthy"]];
   return [
+    status.hosts_by_condition.unreachable > 0 && ["No host answers", "unsafe"],
     !status.health_known && [`Safety unknown: ${status.unknown_reasons.join("; ")}`],
     status.unavailable_chunks > 0 && [`${formatChunks(status.unavailable_chunks)} unavailable`, "unavailable"],
     status.unsafe_chunks > 0 && [`${formatChunks(status.unsafe_chunks)} at risk`, "unsafe"],
@@ -87,6 +88,7 @@ export async function refreshStatus() {
     "Repairs per second": formatRepairRate(status),
     "Queued / started": `${formatCount(status.queued_chunks)} / ${formatCount(status.started_chunks)}`,
     "Hosts online / offline": `${formatCount(status.hosts_online)} / ${formatCount(status.hosts_offline)}`,
+    ...(status.hosts_by_condition.unreachable > 0 && { "Hosts unreachable": formatCount(status.hosts_by_condition.unreachable) }),
     ...(status.spread.misplaced_chunks > 0 && { "Misplaced chunks": formatCount(status.spread.misplaced_chunks) }),
     Workers: formatCount(status.workers),
     Data: formatBytes(status.stored_bytes),

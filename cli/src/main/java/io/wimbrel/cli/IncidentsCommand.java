@@ -60,8 +60,8 @@ final class IncidentsCommand extends ClientCommand implements Runnable {
                         TextFormat.formatTime(incident.startedAt()),
                         TextFormat.formatTime(incident.endedAt()),
                         incident.hosts().size(),
-                        incident.peakUnsafeChunks(),
-                        incident.peakUnavailableChunks(),
+                        formatPeak(incident, incident.peakUnsafeChunks()),
+                        formatPeak(incident, incident.peakUnavailableChunks()),
                         formatTimeToSafety(incident),
                         TextFormat.formatBytes(incident.repairBytes()),
                         formatProviders(incident, MAX_TABLE_PROVIDERS)))
@@ -73,7 +73,7 @@ final class IncidentsCommand extends ClientCommand implements Runnable {
     Start:           %s
     End:             %s
     Time to safety:  %s
-    Peak chunks:     %,d to repair, %,d at risk, %,d unavailable%s
+    Peak chunks:     %,d to repair, %s at risk, %s unavailable%s
     Repair traffic:  %s
     Providers:       %s
     Hosts:           %s
@@ -85,14 +85,21 @@ final class IncidentsCommand extends ClientCommand implements Runnable {
             TextFormat.formatTime(incident.endedAt()),
             formatTimeToSafety(incident),
             incident.peakDegradedChunks(),
-            incident.peakUnsafeChunks(),
-            incident.peakUnavailableChunks(),
-            incident.healthWasUnknown() ? "; health was unknown at times" : "",
+            formatPeak(incident, incident.peakUnsafeChunks()),
+            formatPeak(incident, incident.peakUnavailableChunks()),
+            (incident.healthWasUnknown() ? "; health was unknown at times" : "")
+                + (incident.allHostsWereUnreachable() ? "; no host answered" : ""),
             TextFormat.formatBytes(incident.repairBytes()),
             formatProviders(incident, Integer.MAX_VALUE),
             TextFormat.formatCell(incident.hosts()),
             TextFormat.formatTable(
                 List.of("SAMPLE OF UNAVAILABLE FILES"), incident.unavailableFiles(), List::of));
+  }
+
+  private static String formatPeak(HistoryQuery.IncidentRow incident, long chunkCount) {
+    return incident.allHostsWereUnreachable() && chunkCount == 0
+        ? "unknown"
+        : "%,d".formatted(chunkCount);
   }
 
   private static String formatTimeToSafety(HistoryQuery.IncidentRow incident) {

@@ -2,6 +2,7 @@ package io.wimbrel.admin.history;
 
 import io.wimbrel.admin.query.ChunkCounts;
 import io.wimbrel.admin.query.ShardSurvey;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.HealthSample;
 import io.wimbrel.protocol.v1.HostRecord;
 
@@ -21,6 +22,9 @@ final class HealthSamples {
                 .filter(status -> !status.getOnline() && !status.getRemoved())
                 .count())
         .setHealthUnknown(!survey.certainty().isHealthKnown())
+        .setAllHostsUnreachable(
+            survey.detection().areAllHostsUnreachable()
+                && survey.snapshot().getFeatureLevel() >= FeatureLevels.LEVEL_4)
         .build();
   }
 
@@ -32,6 +36,7 @@ final class HealthSamples {
         .setUnavailableChunks(Math.max(first.getUnavailableChunks(), second.getUnavailableChunks()))
         .setHostsOffline(Math.max(first.getHostsOffline(), second.getHostsOffline()))
         .setHealthUnknown(first.getHealthUnknown() || second.getHealthUnknown())
+        .setAllHostsUnreachable(first.getAllHostsUnreachable() || second.getAllHostsUnreachable())
         .build();
   }
 

@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ChunkCounts;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.admin.query.DetectionSurvey;
 import io.wimbrel.admin.query.HealthQuery;
 import io.wimbrel.admin.query.HistoryQuery;
 import io.wimbrel.admin.query.ShardSurvey;
@@ -22,6 +23,7 @@ import io.wimbrel.protocol.v1.HistoryEntry;
 import io.wimbrel.protocol.v1.HistoryEntry.ValueCase;
 import io.wimbrel.protocol.v1.HistoryRequest;
 import io.wimbrel.protocol.v1.HistoryServiceGrpc;
+import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Incident;
 import io.wimbrel.protocol.v1.ProviderTraffic;
 import java.time.Duration;
@@ -103,7 +105,7 @@ public final class HistoryRecorder {
     addIncidents(
         lastEntries.apply(ValueCase.INCIDENT),
         new IncidentRules.Observation(
-            sample, lastSample.getRecentSample(), survey.snapshot().getHosts(), repairBytes),
+            sample, lastSample.getRecentSample(), listObservedHosts(survey), repairBytes),
         entries);
     // Advanced before the write, so that a write with an unknown outcome counts nothing twice.
     observedTraffic = traffic;
@@ -114,6 +116,17 @@ public final class HistoryRecorder {
     if (entries.getEntriesCount() > 0 && !survey.snapshot().getHosts().isEmpty()) {
       callThisNode(HistoryServiceGrpc.getPutHistoryMethod(), entries.build());
     }
+  }
+
+  /** Gives unreachable hosts the offline time that no failure detector commits for them. */
+  private static List<HostRecord> listObservedHosts(ShardSurvey survey) {
+    DetectionSurvey detection = survey.detection();
+    return survey.snapshot().getHosts().stream()
+        .map(host ->
+            detection.areAllHostsUnreachable() && host.getStatus().getOnline()
+                ? host.toBuilder().setOfflineSinceMs(detection.unreachableSinceMs()).build()
+                : host)
+        .toList();
   }
 
   private void addIncidents(

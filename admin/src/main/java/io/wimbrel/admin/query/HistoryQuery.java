@@ -44,6 +44,7 @@ public final class HistoryQuery {
       long peakUnsafeChunks,
       long peakUnavailableChunks,
       boolean healthWasUnknown,
+      boolean allHostsWereUnreachable,
       long repairBytes,
       List<String> unavailableFiles) {}
 
@@ -170,6 +171,7 @@ public final class HistoryQuery {
         peaks.getUnsafeChunks(),
         peaks.getUnavailableChunks(),
         peaks.getHealthUnknown(),
+        peaks.getAllHostsUnreachable(),
         overlapping.stream()
             .filter(other -> other.getId() >= entry.getId())
             .mapToLong(other -> other.getIncident().getRepairBytes())

@@ -24,6 +24,8 @@ public final class HostQuery {
   public enum Condition {
     ONLINE,
     OFFLINE,
+    /** Recorded as online, while no host answers any failure detector. */
+    UNREACHABLE,
     SLOW,
     FULL,
     DEFERS_ROUTINE_REPAIR,
@@ -42,12 +44,14 @@ public final class HostQuery {
                   "condition must be one of " + List.of(values()) + ", but was '" + name + "'"));
     }
 
-    boolean matchesHost(HostRecord host) {
+    boolean matchesHost(HostRecord host, boolean allUnreachable) {
       HostStatus status = host.getStatus();
       return switch (this) {
-        case ONLINE -> status.getOnline();
+        case ONLINE -> status.getOnline() && !allUnreachable;
         case OFFLINE -> !status.getOnline();
-        case SLOW -> status.getOnline() && host.getProbeLatencyMs() >= SLOW_LATENCY_MS;
+        case UNREACHABLE -> status.getOnline() && allUnreachable;
+        case SLOW ->
+            ONLINE.matchesHost(host, allUnreachable) && host.getProbeLatencyMs() >= SLOW_LATENCY_MS;
         case FULL -> status.getFull();
         case DEFERS_ROUTINE_REPAIR -> status.getDefersRoutineRepair();
         case FAILING_AUDITS -> host.getFailedAuditCount() > 0;
@@ -74,11 +78,15 @@ public final class HostQuery {
       int latencyMs,
       @Nullable Instant offlineSince) {
     public static Row fromRecord(HostRecord host) {
+      return fromRecord(host, false);
+    }
+
+    private static Row fromRecord(HostRecord host, boolean allUnreachable) {
       List<Condition> conditions =
           host.getStatus().getRemoved()
               ? List.of(Condition.REMOVED)
               : Stream.of(Condition.values())
-                  .filter(condition -> condition.matchesHost(host))
+                  .filter(condition -> condition.matchesHost(host, allUnreachable))
                   .toList();
       return new Row(
           host.getStatus().getHostId(),
@@ -111,16 +119,22 @@ public final class HostQuery {
       Collection<Condition> conditions,
       Collection<Integer> hostIds,
       Collection<String> providers) {
+    DetectionSurvey detection = DetectionSurvey.surveyDetectors(access);
     Collection<HostRecord> hosts =
         hostIds.isEmpty() && providers.isEmpty()
             ? access.fetchSnapshot().getHosts()
             : selectHosts(access, hostIds, providers);
-    return hosts.stream()
-        .map(Row::fromRecord)
+    return convertHosts(hosts, detection).stream()
         .filter(row ->
             conditions.isEmpty()
                 ? hostIds.contains(row.id()) || !row.conditions().contains(Condition.REMOVED)
                 : !Collections.disjoint(row.conditions(), conditions))
+        .toList();
+  }
+
+  static List<Row> convertHosts(Collection<HostRecord> hosts, DetectionSurvey detection) {
+    return hosts.stream()
+        .map(host -> Row.fromRecord(host, detection.areAllHostsUnreachable()))
         .toList();
   }
 

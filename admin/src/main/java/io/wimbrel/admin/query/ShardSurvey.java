@@ -4,10 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
-import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
-import io.wimbrel.protocol.v1.Empty;
-import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +14,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +26,7 @@ public record ShardSurvey(
     ClusterSnapshot snapshot,
     List<ShardStatus> shards,
     NavigableMap<Integer, String> errorsByShardId,
+    DetectionSurvey detection,
     HealthCertainty certainty) {
   private static final Set<String> AUDIT_ALERTS = Set.of("audits_overdue", "hosts_unverified");
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(8);
@@ -47,9 +43,8 @@ public record ShardSurvey(
 
   /** Reads in the order in which a host event travels: detector, cluster group, shards. */
   static ShardSurvey surveyShards(ClusterAccess access, List<Integer> shardIds) {
-    // The first snapshot of a process supplies the current metadata nodes.
-    access.fetchSnapshot();
-    List<String> reasons = new ArrayList<>(fetchDetectionProblems(access));
+    DetectionSurvey detection = DetectionSurvey.surveyDetectors(access);
+    List<String> reasons = new ArrayList<>(detection.problems());
     ClusterSnapshot snapshot = access.fetchSnapshot();
     Map<Integer, ShardStatus> statuses = new TreeMap<>();
     NavigableMap<Integer, String> errors = new TreeMap<>();
@@ -77,7 +72,7 @@ public record ShardSurvey(
     }
     List<ShardStatus> shards = List.copyOf(statuses.values());
     reasons.addAll(listShardProblems(shards, errors.keySet(), laggingIds));
-    return new ShardSurvey(snapshot, shards, errors, new HealthCertainty(reasons));
+    return new ShardSurvey(snapshot, shards, errors, detection, new HealthCertainty(reasons));
   }
 
   static List<String> listShardProblems(
@@ -95,36 +90,5 @@ public record ShardSurvey(
         .findFirst()
         .ifPresent(alert -> problems.add(alert.getMessage()));
     return problems;
-  }
-
-  /** Returns no problem as soon as one failure detector has evidence for every online host. */
-  private static List<String> fetchDetectionProblems(ClusterAccess access) {
-    var result = new CompletableFuture<List<String>>();
-    Set<String> problems = ConcurrentHashMap.newKeySet();
-    CompletableFuture<?>[] calls =
-        access.listMetadataNodes().stream()
-            .map(node ->
-                access
-                    .startNodeCall(
-                        node,
-                        Role.METADATA,
-                        MetadataNodeServiceGrpc.getGetDetectionStatusMethod(),
-                        Empty.getDefaultInstance())
-                    .thenAccept(status -> {
-                      if (!status.getProblem().isEmpty()) {
-                        problems.add(status.getProblem());
-                      } else if (status.getActive()) {
-                        result.complete(List.of());
-                      }
-                    }))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ =
-        CompletableFuture.allOf(calls)
-            .whenComplete((_, _) ->
-                result.complete(
-                    problems.isEmpty()
-                        ? List.of("no reachable metadata node is probing the hosts")
-                        : problems.stream().sorted().toList()));
-    return Rpcs.await(result);
   }
 }
