@@ -10,7 +10,7 @@ Repairs and their count were both right. The benchmark's synthetic transfers cho
 
 ## Fix
 
-The synthetic transfers keep to the cap, as production placement does. The verification is unchanged.
+The synthetic transfers keep to the cap, as production placement does. The verification is unchanged, and a default run now counts exactly 2,000,000 repairs of 2,000,000 chunks. The cause was inferred from the code; the failing run was not repeated.
 
 ## Test
 

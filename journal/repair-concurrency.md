@@ -55,3 +55,5 @@ These runs used Reed-Solomon and 8 cores of a machine whose load average exceede
 | `outage-400` | 16.6; 15.3 | 12.7; 12.8 | Uplinks were below 80% for the first 6 s. |
 | `outage-1000` | 52.3 | 46.1 | Fast uplinks were 93 to 100% busy after 10 s, and the slowest hosts 14%. |
 | `critical-backlog` | 37.6 | | The cores were 91% busy. The first half of the chunks took 21 s, and the second 13 s. |
+
+With the growth, one run of `outage-400` took 15.0 s, against a `limit_s` of 12.7. **The links were still not full within a second:** the outage was known at 2.5 s, and the fast uplinks were 64 to 75% busy from 3 to 6 s, and over 95% afterwards. The limit grew by 25 repairs per second while the links could serve about 60, so the first estimate of a download is too long, for a reason that we have not found.
