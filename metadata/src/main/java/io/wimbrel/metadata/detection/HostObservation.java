@@ -159,10 +159,12 @@ final class HostObservation {
 
   /** Returns whether the silence suffices to mark the host offline, once it is confirmed. */
   boolean isOverdue(long nowNanos) {
+    // A new observer knows no latency yet, and connects to every host at once.
+    long requiredNanos =
+        lastResult == null ? 2 * MIN_REQUIRED_SILENCE_NANOS : longestStallNanos * 3 / 2;
     return isDelayed(Math.max(latency.getPeakNanos(), TOLERATED_STALL_NANOS), nowNanos)
         && getSilenceNanos(nowNanos)
-            >= Math.clamp(
-                longestStallNanos * 3 / 2, MIN_REQUIRED_SILENCE_NANOS, EXTENDED_SILENCE_NANOS);
+            >= Math.clamp(requiredNanos, MIN_REQUIRED_SILENCE_NANOS, EXTENDED_SILENCE_NANOS);
   }
 
   boolean hasAnsweredLateSince(long startNanos) {

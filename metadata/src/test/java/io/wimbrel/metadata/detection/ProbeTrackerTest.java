@@ -32,7 +32,7 @@ class ProbeTrackerTest {
 
   private record Delivery(long timeMs, Runnable action) {}
 
-  private final ProbeTracker tracker = new ProbeTracker(0);
+  private ProbeTracker tracker = new ProbeTracker(0);
   private final List<HostRecord> hosts = new ArrayList<>();
   private final PriorityQueue<Delivery> deliveries =
       new PriorityQueue<>(Comparator.comparingLong(Delivery::timeMs));
@@ -110,6 +110,16 @@ class ProbeTrackerTest {
     advanceTime(2600);
 
     assertThat(markedOffline).hasSize(400);
+  }
+
+  @Test
+  void newObserverWaitsForSlowFirstAnswers() {
+    tracker = new ProbeTracker(nowMs * NANOS_PER_MS);
+    deliveries.clear();
+    latencyMs = hostId -> hostId == 1 ? SILENT : hostId <= 100 ? 2500 : 20;
+    advanceTime(4000);
+
+    assertThat(markedOffline).containsExactly(1);
   }
 
   @Test
