@@ -15,9 +15,10 @@ Seconds from the start of the outage, on 8 cores of an AMD EPYC VM that other wo
 | 400 of 5,000, `variants/detection-5000.json` | c54e3a56 | 2.53, 2.54, 2.50 | 2.71, 2.76, 2.64 | 2.72, 2.80, 2.63 | 2.81, 2.83, 2.65 |
 | | New | 2.25, 1.99, 2.07 | 2.52, 2.21, 2.27 | 2.45, 2.16, 2.19 | 2.46, 2.16, 2.19 |
 | | New, machine overloaded | 4.05, 2.75, 2.63 | 4.30, 2.99, 2.91 | 4.32, 2.92, 2.79 | 4.38, 2.98, 2.84 |
-| The same, three consecutive runs at a load average near 100 | c54e3a56 | 2.67, 2.76, 2.56 | 2.97, 3.03, 2.74 | 2.85, 2.87, 2.70 | 3.02, 2.87, 2.70 |
+| The same, four alternating runs at a load average near 100 | c54e3a56 | 2.67, 2.76, 2.56 | 2.97, 3.03, 2.74 | 2.85, 2.87, 2.70 | 3.02, 2.87, 2.70 |
 | | New | 4.11, 2.35, 2.49 | 4.32, 2.58, 2.66 | 4.34, 2.49, 2.63 | 4.34, 2.53, 2.66 |
 | | c54e3a56 | 2.81, 2.85, 2.66 | 3.14, 3.15, 2.80 | 3.14, 3.07, 2.81 | 3.21, 3.11, 2.97 |
+| | New | 2.13, 2.28, 2.14 | 2.42, 2.48, 2.29 | 2.32, 2.45, 2.27 | 2.59, 2.47, 2.28 |
 | 2 of 100, `outage-400` | c54e3a56 | 2.07 | 2.18 | 2.19 | 3.41 |
 | | New | 1.96 | 2.06 | 2.07 | 3.00 |
 
@@ -25,9 +26,9 @@ Seconds from the start of the outage, on 8 cores of an AMD EPYC VM that other wo
 
 The commit, the shards' health update and their report take 0.1 to 0.3 s together. The rest is silence, and the wait for a host's first unanswered probe. In `outage-400` the first grant then waited another second for a worker with a free slot, which is not a matter of detection.
 
-In the last new run, a node other than the leader marked 371 running hosts offline for 0.2 s, so the leader must have delegated detection during a stall. A new observer has no connections or latencies, and the shorter confirmation probably made that worse. A host that has never answered an observer now gets 3.5 s; only a unit test checked that fix. No other run marked a running host, including one of `unreliable-hosts.json`, whose last host took 5.1 s.
+In the new run with 4.11 s, a node other than the leader marked 371 running hosts offline for 0.2 s, so the leader must have delegated detection during a stall. A new observer has no connections or latencies, and the shorter confirmation probably made that worse. A host that has never answered an observer now gets 3.5 s; only a unit test checked that fix. No other run marked a running host, including one of `unreliable-hosts.json`, whose last host took 5.1 s.
 
-Under overload, the first outage after loading took over 4 s in both new runs, and in no old one. This is open. We suspect that sweeps during a stall give each host two high latencies, which its peak then reflects for 14 s.
+Under overload, the first outage after loading took over 4 s in two of three new runs, and in no old one. This is open. We suspect that sweeps during a stall give each host two high latencies, which its peak then reflects for 14 s.
 
 The target of 2 s among 5,000 hosts is met in virtual time, and missed by 0.2 to 0.5 s on real processes. There, delays are common enough that a sweep needed 20 to 35 delayed probes instead of 5.
 
