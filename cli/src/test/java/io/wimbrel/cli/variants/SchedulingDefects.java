@@ -156,7 +156,9 @@ final class SchedulingDefects {
         .rewriteRequests(
             ShardRepairServiceGrpc.getPollShardMethod(),
             request ->
-                remainingCount.get() > 0 ? request : request.toBuilder().clearRefillCount().build())
+                request.toBuilder()
+                    .setRefillCount(Math.clamp(remainingCount.get(), 0, request.getRefillCount()))
+                    .build())
         .rewriteResponses(
             ShardRepairServiceGrpc.getPollShardMethod(),
             (_, response) -> {
