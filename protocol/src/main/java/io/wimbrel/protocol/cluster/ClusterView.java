@@ -1,5 +1,7 @@
 package io.wimbrel.protocol.cluster;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataClient;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -32,11 +34,18 @@ public final class ClusterView implements AutoCloseable {
   private ClusterView(MetadataClient metadata, Scope scope) {
     this.scope = scope;
     this.metadata = metadata;
-    pollTask =
-        PeriodicTask.start(
-            "cluster-view",
-            Duration.ofMillis(20),
-            () -> Rpcs.await(pollCluster(!firstSnapshot.isDone())));
+    pollTask = PeriodicTask.start("cluster-view", Duration.ofMillis(20), this::followCluster);
+  }
+
+  private void followCluster() {
+    try {
+      Rpcs.await(pollCluster(!firstSnapshot.isDone()));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+        firstSnapshot.completeExceptionally(e);
+      }
+      throw e;
+    }
   }
 
   public static ClusterView start(MetadataClient metadata) {
@@ -60,7 +69,7 @@ public final class ClusterView implements AutoCloseable {
     return Duration.ofNanos(System.nanoTime() - confirmedAtNanos.get());
   }
 
-  /** Blocks until the cluster group has answered once. */
+  /** Blocks until the cluster group has answered once. Throws if it rejects this build's level. */
   public ClusterSnapshot awaitSnapshot() {
     Rpcs.await(firstSnapshot);
     return snapshot;

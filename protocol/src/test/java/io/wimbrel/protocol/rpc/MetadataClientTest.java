@@ -1,5 +1,10 @@
 package io.wimbrel.protocol.rpc;
 
+import io.grpc.Status;
+import io.wimbrel.protocol.cluster.ClusterView;
+import io.wimbrel.protocol.v1.ClusterUpdate;
+import io.wimbrel.protocol.v1.PollClusterRequest;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -156,6 +161,26 @@ class MetadataClientTest {
       assertThat(client.callCluster(method, HOSTS))
           .succeedsWithin(Duration.ofMinutes(1))
           .isEqualTo(HOSTS);
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void viewFailsInsteadOfWaitingIfTheClusterRejectsTheBuild(@TempDir Path directory)
+      throws IOException {
+    var rejectingService =
+        new ClusterServiceGrpc.ClusterServiceImplBase() {
+          @Override
+          public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+            observer.onError(Status.FAILED_PRECONDITION.withDescription("too old").asException());
+          }
+        };
+    var credentials = Credentials.createCredentials(directory, List.of("127.0.0.1"));
+    try (var transport = new RpcTransport(Role.WORKER, credentials, NetworkInterceptors.NONE);
+        var view =
+            ClusterView.start(
+                new MetadataClient(transport, List.of(startNode(transport, rejectingService)), 1))) {
+      assertThatThrownBy(view::awaitSnapshot).hasMessageContaining("too old");
     }
   }
 
