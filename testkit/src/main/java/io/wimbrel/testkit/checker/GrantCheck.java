@@ -48,6 +48,7 @@ final class GrantCheck implements EventHandler {
     @Nullable ChunkModel begunChunk;
     boolean accepted;
     boolean finished;
+    boolean withdrawn;
 
     GrantState(long time, String workerName, boolean superseded, @Nullable ChunkModel chunk) {
       this.time = time;
@@ -205,6 +206,7 @@ final class GrantCheck implements EventHandler {
             grant.workerName);
       }
       grant.accepted = true;
+      checkWithdrawal(id, grant);
       long delay = event.timeNanos() - grant.time;
       if (grant.superseded) {
         findings.addViolation(
@@ -277,6 +279,10 @@ final class GrantCheck implements EventHandler {
       if (grant == null) {
         continue;
       }
+      if (outcome == GrantOutcome.GRANT_OUTCOME_WITHDRAWN) {
+        grant.withdrawn = true;
+        checkWithdrawal(id, grant);
+      }
       if (impliesCommit(outcome) && !grant.finished) {
         findings.addViolation(
             Rule.CONSISTENT_HISTORY, "%s ended with %s, but no worker finished it", id, outcome);
@@ -284,6 +290,13 @@ final class GrantCheck implements EventHandler {
       if (activeGrants.remove(grant)) {
         countGrant(grant, -1);
       }
+    }
+  }
+
+  /** The priority check excuses a withdrawn grant, because no worker receives it. */
+  private void checkWithdrawal(GrantId id, GrantState grant) {
+    if (grant.accepted && grant.withdrawn) {
+      findings.addViolation(Rule.CONSISTENT_HISTORY, "%s was both withdrawn and accepted", id);
     }
   }
 
