@@ -1,5 +1,9 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.codec.ChunkCodec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.wimbrel.transfer.RepairResult.Outcome;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.config.ClusterConfig;
@@ -11,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Runs each request as a {@link RepairAttempt}. */
 final class DefaultChunkRepairer implements ChunkRepairer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DefaultChunkRepairer.class);
+
   /** Covers hedged reads, and pieces that the download finds corrupt. */
   private static final int SPARE_PIECE_COUNT = 2;
 
@@ -20,25 +26,36 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   private static final double SAMPLE_WEIGHT = 0.2;
 
   private final TransferContext context;
+  private final StagingRule stagingRule;
 
   /** The pieces that recent chunks would download if they were at risk. */
   private double meanDownloadPieces;
 
   DefaultChunkRepairer(TransferContext context) {
     this.context = context;
+    stagingRule = new StagingRule(context.hosts(), context.scheme().totalPieces());
     meanDownloadPieces = context.scheme().dataPieces();
   }
 
   @Override
   public CompletableFuture<RepairResult> repairChunk(
-      RepairRequest request, Consumer<RepairCommit> stageListener) {
+      RepairRequest granted, Consumer<RepairCommit> stageListener) {
+    RepairRequest request = stagingRule.applyRule(granted, context.getTimeNanos());
     double pieceCount =
         SpareIndexes.getMask(request.record()) != 0
             ? SUB_BLOCK_DOWNLOAD_PIECES
             : context.scheme().dataPieces();
     meanDownloadPieces = MovingAverage.addSample(meanDownloadPieces, pieceCount, SAMPLE_WEIGHT);
+    ChunkCodec codec;
+    try {
+      codec = context.createCodec(request.record());
+    } catch (IllegalArgumentException e) {
+      LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
+      return CompletableFuture.completedFuture(
+          new RepairResult(Outcome.CHECKSUM_MISMATCH, request.createCommit().build(), 0, 0, 0, 0, 0, 0));
+    }
     return Futures.runCancellable(
-        owner -> new RepairAttempt(context, request, stageListener, owner).startRepair());
+        owner -> new RepairAttempt(context, request, codec, stageListener, owner).startRepair());
   }
 
   @Override
@@ -47,7 +64,8 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   }
 
   @Override
-  public long estimateRepairMemoryBytes(RepairRequest request) {
+  public long estimateRepairMemoryBytes(RepairRequest granted) {
+    RepairRequest request = stagingRule.applyRule(granted, context.getTimeNanos());
     long targetMask =
         RepairTargets.selectIndexes(
             request.admission(),

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.codec.ChunkCodec;
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
@@ -59,6 +60,7 @@ final class RepairAttempt {
   RepairAttempt(
       TransferContext context,
       RepairRequest request,
+      ChunkCodec codec,
       Consumer<RepairCommit> stageListener,
       CompletableFuture<?> owner) {
     this.context = context;
@@ -73,7 +75,7 @@ final class RepairAttempt {
             request.shardId(),
             request.chunkIndex(),
             request.record(),
-            context.createCodec(request.record()),
+codec,
             liveMask);
     commit = request.createCommit();
   }

@@ -33,7 +33,7 @@ public record RepairResult(
     BLOCKED,
     /** Fewer than data_pieces pieces could be read and verified. */
     TOO_FEW_SOURCES,
-    /** A piece rebuilt from authentic sources differs from its upload-time checksum. */
+    /** The record's key is invalid, or a rebuilt piece differs from its upload-time checksum. */
     CHECKSUM_MISMATCH,
     /** Hosts were eligible, but no write was confirmed. */
     UPLOAD_FAILED

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
@@ -147,6 +148,17 @@ class ProductMatrixTransferTest {
     assertDownloadedPieces(10);
     fixture.takeOffline(record, 20, 30);
     assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @Test
+  void damagedKeyFailsOnlyItsRepairAndBlamesNoHost() {
+    fixture.takeOffline(record, 0, 11);
+    record = record.toBuilder().setWrappedKey(ByteString.copyFrom(new byte[40])).build();
+
+    RepairResult result = fixture.startRepair(record).join();
+
+    assertThat(result.outcome()).isEqualTo(Outcome.CHECKSUM_MISMATCH);
+    assertThat(result.commit().getReportsList()).isEmpty();
   }
 
   @Test
