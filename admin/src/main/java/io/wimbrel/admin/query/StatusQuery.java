@@ -86,8 +86,7 @@ public final class StatusQuery {
                       formatCount(unsafeCount, "recoverable chunk"), config.minUploadPieces())));
     }
     Map<HostQuery.Condition, Long> hostCounts =
-        HostQuery.countConditions(
-            snapshot.getHosts().stream().map(HostQuery.Row::fromRecord).toList());
+        HostQuery.countConditions(HostQuery.convertHosts(snapshot.getHosts(), survey.detection()));
     var safety =
         ClusterStatus.Safety.classifyCounts(survey.certainty(), unavailableCount, unsafeCount);
     return new ClusterStatus(
@@ -158,6 +157,11 @@ public final class StatusQuery {
           createAlert(
               "shard_unreachable",
               "the status omits shards " + errors.keySet() + ": " + errors.lastEntry().getValue()));
+    }
+    if (survey.detection().areAllHostsUnreachable()) {
+      alerts.add(
+          createAlert(
+              "all_hosts_unreachable", "no host answers any metadata node that probes the hosts"));
     }
     if (!survey.certainty().isHealthKnown()) {
       alerts.add(createAlert("health_unknown", survey.certainty().formatReasons()));
