@@ -49,6 +49,21 @@ final class PriorityOrderTest {
     assertInversion(61, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rejectsAWithdrawnGrantThatAWorkerAccepted(boolean acceptedFirst) {
+    addChunks();
+    int grantId = history.grantChunk(2, 24);
+    if (acceptedFirst) {
+      history.receiveGrant(grantId, false);
+    }
+    history.endGrant(grantId, GrantOutcome.GRANT_OUTCOME_WITHDRAWN);
+    if (!acceptedFirst) {
+      history.receiveGrant(grantId, false);
+    }
+    history.assertViolations(Rule.CONSISTENT_HISTORY);
+  }
+
   @Test
   void ignoresHealthClaimedByScheduler() {
     addChunks();
