@@ -97,6 +97,31 @@ class DashboardIT {
     assertThat(runCommand("incidents 2").output()).contains("from the start of incident 1");
   }
 
+  @Test
+  void outageOfAllHostsIsShownAndRecordedWithoutMarkingHostsOffline() {
+    injectFault(1, HOST_COUNT, HostFault.Action.OFFLINE);
+
+    browser.waitForText("#figures", "Hosts online / offline0 / 0Hosts unreachable90");
+    browser.waitForText("#alerts", "all_hosts_unreachable");
+    browser.waitForText("#providers", "all unreachable");
+    browser.waitForText("#hosts table", "unreachable");
+    assertThat(runCommand("status").output()).contains("0 online, 0 offline, 90 unreachable");
+    assertThat(queryJson("host list --condition online")).isEmpty();
+    browser.clickElement("#history-tab");
+    browser.waitForText("#incidents", "no host answered");
+    browser.waitForText("#incidents", "not reached");
+
+    injectFault(1, HOST_COUNT, HostFault.Action.CLEAR);
+    browser.waitForText("#figures", "90 / 0");
+    Waits.waitUntil(
+        "the incident ends", TIMEOUT, () -> queryJson("incidents").at("/0/ended_at").isString());
+    JsonNode incidents = queryJson("incidents");
+    assertThat(incidents).hasSize(1);
+    assertThat(incidents.at("/0/hosts")).hasSize(HOST_COUNT);
+    assertThat(incidents.at("/0/time_to_safety_s").asDouble()).isPositive();
+    assertThat(runCommand("status").output()).doesNotContain("all_hosts_unreachable");
+  }
+
   private void injectFault(int firstHostId, int lastHostId, HostFault.Action action) {
     List<Integer> hostIds = IntStream.rangeClosed(firstHostId, lastHostId).boxed().toList();
     cluster.getHosts().injectFault(hostIds, action);
