@@ -47,6 +47,7 @@ class DashboardIT {
 
   @Test
   void lossRestartsAtFirstPageAndReportsTruncatedRanking() {
+    storeFilesOnDisjointHosts();
     injectFault(6, HOST_COUNT, HostFault.Action.OFFLINE);
     browser.waitForText("#figures", "5 / 85");
     browser.waitForText("#summary", FILE_COUNT + " chunks unavailable");
@@ -120,6 +121,24 @@ class DashboardIT {
     assertThat(incidents.at("/0/hosts")).hasSize(HOST_COUNT);
     assertThat(incidents.at("/0/time_to_safety_s").asDouble()).isPositive();
     assertThat(runCommand("status").output()).doesNotContain("all_hosts_unreachable");
+  }
+
+  /** Rewrites three files, which then need more than 20 returning hosts whatever the placement. */
+  private void storeFilesOnDisjointHosts() {
+    queryJson("repair pause");
+    for (int index = 0; index < 3; index++) {
+      int group = index;
+      List<Integer> otherHostIds =
+          IntStream.rangeClosed(1, HOST_COUNT)
+              .filter(id -> (id - 1) / 30 != group)
+              .boxed()
+              .toList();
+      cluster.getHosts().injectFault(otherHostIds, HostFault.Action.OFFLINE);
+      browser.waitForText("#figures", "30 / 60");
+      cluster.getDefaultBucket().putObject(formatKey(index), new byte[100]);
+      cluster.getHosts().injectFault(otherHostIds, HostFault.Action.CLEAR);
+      browser.waitForText("#figures", "90 / 0");
+    }
   }
 
   private void injectFault(int firstHostId, int lastHostId, HostFault.Action action) {

@@ -1,17 +1,17 @@
 package io.wimbrel.transfer;
 
 import io.wimbrel.codec.ChunkCodec;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.wimbrel.transfer.RepairResult.Outcome;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.chunk.SpareIndexes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.MovingAverage;
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.transfer.RepairResult.Outcome;
 import io.wimbrel.transfer.piece.TransferContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs each request as a {@link RepairAttempt}. */
 final class DefaultChunkRepairer implements ChunkRepairer {
@@ -52,7 +52,8 @@ final class DefaultChunkRepairer implements ChunkRepairer {
     } catch (IllegalArgumentException e) {
       LOGGER.error("Repair in shard {} stopped: {}", request.shardId(), e.getMessage());
       return CompletableFuture.completedFuture(
-          new RepairResult(Outcome.CHECKSUM_MISMATCH, request.createCommit().build(), 0, 0, 0, 0, 0, 0));
+          new RepairResult(
+              Outcome.CHECKSUM_MISMATCH, request.createCommit().build(), 0, 0, 0, 0, 0, 0));
     }
     return Futures.runCancellable(
         owner -> new RepairAttempt(context, request, codec, stageListener, owner).startRepair());

@@ -1,9 +1,9 @@
 package io.wimbrel.transfer;
 
-import io.wimbrel.codec.ChunkCodec;
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
 import io.wimbrel.codec.ChecksumMismatchException;
+import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.RepairGoal;
@@ -71,12 +71,7 @@ final class RepairAttempt {
     unreadableMask = request.record().getUnreadableMask();
     locations = new ChunkLocations(request.record());
     chunk =
-        new StoredChunk(
-            request.shardId(),
-            request.chunkIndex(),
-            request.record(),
-codec,
-            liveMask);
+        new StoredChunk(request.shardId(), request.chunkIndex(), request.record(), codec, liveMask);
     commit = request.createCommit();
   }
 

@@ -37,7 +37,8 @@ final class StagingRule {
     }
     emergencySeen = true;
     lastAtRiskNanos = nowNanos;
-    int maxDepartureCount = Math.max(MIN_DEPARTURE_COUNT, hosts.getHostCount() / request.safeHealth());
+    int maxDepartureCount =
+        Math.max(MIN_DEPARTURE_COUNT, hosts.getHostCount() / request.safeHealth());
     if (hosts.getDepartureCount() - initialDepartureCount < maxDepartureCount) {
       return request;
     }

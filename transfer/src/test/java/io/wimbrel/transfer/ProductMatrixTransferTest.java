@@ -1,10 +1,10 @@
 package io.wimbrel.transfer;
 
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.v1.ChunkCode;

@@ -61,7 +61,8 @@ class StagingRuleTest {
     hosts.updateHosts(
         IntStream.rangeClosed(1, HOST_COUNT)
             .mapToObj(hostId -> {
-              HostRecord.Builder host = TransferFixture.createHostRecord(hostId, "a", 1).toBuilder();
+              HostRecord.Builder host =
+                  TransferFixture.createHostRecord(hostId, "a", 1).toBuilder();
               host.getStatusBuilder().setOnline(hostId > offlineCount);
               return host.build();
             })

@@ -1,10 +1,5 @@
 package io.wimbrel.protocol.rpc;
 
-import io.grpc.Status;
-import io.wimbrel.protocol.cluster.ClusterView;
-import io.wimbrel.protocol.v1.ClusterUpdate;
-import io.wimbrel.protocol.v1.PollClusterRequest;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,15 +9,19 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
+import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.HostList;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PlacementRequest;
+import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
 import io.wimbrel.protocol.v1.RaftStatus;
 import io.wimbrel.protocol.v1.RaftStatusRequest;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class MetadataClientTest {
@@ -171,7 +171,8 @@ class MetadataClientTest {
     var rejectingService =
         new ClusterServiceGrpc.ClusterServiceImplBase() {
           @Override
-          public void pollCluster(PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
+          public void pollCluster(
+              PollClusterRequest request, StreamObserver<ClusterUpdate> observer) {
             observer.onError(Status.FAILED_PRECONDITION.withDescription("too old").asException());
           }
         };
@@ -179,7 +180,8 @@ class MetadataClientTest {
     try (var transport = new RpcTransport(Role.WORKER, credentials, NetworkInterceptors.NONE);
         var view =
             ClusterView.start(
-                new MetadataClient(transport, List.of(startNode(transport, rejectingService)), 1))) {
+                new MetadataClient(
+                    transport, List.of(startNode(transport, rejectingService)), 1))) {
       assertThatThrownBy(view::awaitSnapshot).hasMessageContaining("too old");
     }
   }
