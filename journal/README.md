@@ -16,6 +16,8 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Spreading chunks over providers](provider-spread.md)
 - [Repair leases](repair-leases.md), which supersede the read rules of staged repair and of failed repairs
 - [Repair concurrency](repair-concurrency.md)
+- [A margin above safety](safety-margin.md)
+- [Stopping at safety under sustained churn](sustained-churn.md)
 - [Keeping spare indexes free](spare-indexes.md)
 - [Making room on full hosts](rebalancing.md)
 - [Control-plane throughput](control-plane-throughput.md)
@@ -102,6 +104,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Faults and histories on many machines](distributed-faults.md)
 - [Power loss, one-way partitions and clock steps on ten machines](power-loss.md)
 - [Promise audit](promise-audit.md)
+- [An independent check of piece format 2, leases and failover](check-format-2-and-leases.md)
 - [Library assumptions](library-assumptions.md)
 - [Independent review of changed fault tests and the transfer path](test-review.md)
 

@@ -50,4 +50,14 @@ The link simulation, changed for these runs to load chunks at 20 pieces and dete
 
 ## On real processes
 
-22 to 35% of the repairs chose whole pieces in the reference and skewed scenarios. [Benchmarks](../docs/benchmarks.md) has the times.
+22 to 35% of the repairs chose whole pieces in the reference and skewed scenarios. [Benchmarks](../docs/benchmarks.md#outages-on-one-machine) has the final times. These runs led there, one each:
+
+| Build | Machine | `outage-400`, s | Others, s |
+| --- | --- | --- | --- |
+| The code, with the old repair engine | 8 busy cores | 12.6 | |
+| With leases, and the rule up to the penalty | The same | 10.3 | |
+| With the replacement rule | 32 cores, often preempted | 12.4; 8.3 | `outage-1000` 23.5, `skewed-links` 33.6, `bad-sources` 37.3, and `outage-400` with Reed–Solomon 15.2, or 1.16 times `limit_s` |
+
+In the 33.6 s of `skewed-links`, the medium and slow uplinks were 97 to 100% busy from the second tenth to the seventh. They were under 40% busy in the first, which includes detection, and 24% in the last. The last chunk was granted at 26.4 s, and the median one took 14 s from its grant to its first piece. So deep queues and their tail stand between that run and the simulation's 26 s.
+
+Plans were not compared on the hard-disk model.
