@@ -134,6 +134,19 @@ none. Single PUT phases ranged from 97 to 274 MiB/s.
 We suspected that a direct read's [second decryption](piece-format-2.md) slowed restores. But in that cluster
 86% to 97% of the reads decoded at least one piece, with either code, so they needed the ciphertext anyway.
 
+The planner [caused those decodings](download-plans.md#mistakes). After its correction, `bench client --sizes-kib 4,65536 --phase-mib 2048` alternated with c54e3a56 on an idle VM with 32 cores:
+
+| | c648a431 | c54e3a56 | Ratio of medians |
+| --- | --- | --- | --- |
+| PUT of 64 MiB, MiB/s | 420; 155; 163 | 164; 143; 154 | 1.06 |
+| GET | 4,198; 4,077; 4,086 | 1,720; 4,834; 4,519 | 0.90 |
+| PUT, AVX2 | 444; 144; 148 | 136; 218; 145 | 1.02 |
+| GET, AVX2 | 2,584; 4,262; 4,591 | 4,190; 2,703; 4,585 | 1.02 |
+| PUT of 4 KiB, requests/s | 1,137; 1,200; 1,273 | 1,141; 1,357; 1,220 | 0.98 |
+| GET of 4 KiB | 3,886; 4,213; 4,638 | 5,121; 4,374; 4,462 | 0.94 |
+
+The runs of one build differ more than the builds do. Large GETs last only half a second.
+
 ## Not built
 
 One dense matrix would decode a single data piece with 810 products instead of 1,701, and save about 1 ms.

@@ -60,4 +60,6 @@ The link simulation, changed for these runs to load chunks at 20 pieces and dete
 
 In the 33.6 s of `skewed-links`, the medium and slow uplinks were 97 to 100% busy from the second tenth to the seventh. They were under 40% busy in the first, which includes detection, and 24% in the last. The last chunk was granted at 26.4 s, and the median one took 14 s from its grant to its first piece. So deep queues and their tail stand between that run and the simulation's 26 s.
 
+With `erasure_code` set to `reed_solomon`, the final engine took 15.1 s on `outage-400` and 48.2 s on `outage-1000`, in one run each on 16 cores. That is 1.18 and 1.04 times `limit_s`, against 1.26 and 1.11 for c54e3a56. So the code accounts for most of the gain.
+
 Plans were not compared on the hard-disk model.
