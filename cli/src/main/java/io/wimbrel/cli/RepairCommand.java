@@ -5,18 +5,48 @@ import static io.wimbrel.protocol.config.Ranges.checkRange;
 import io.wimbrel.admin.control.RepairControl;
 import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.cli.option.OutputOption;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "repair", description = "Pause, resume or limit repair.")
 final class RepairCommand {
   private static final double MAX_MIB_PER_S = 1e9;
 
-  @Command(name = "pause", description = "Start no more repairs.")
-  void pauseRepair(@Mixin ConfigOption cluster, @Mixin OutputOption output) {
-    cluster.runAction(access -> RepairControl.setPaused(access, true));
-    output.printMessage("Repair is paused.");
+  static final class TimedPauseOptions {
+    @Option(
+        names = "--above-health",
+        paramLabel = "N",
+        required = true,
+        description = "Hold only chunks with more than N live pieces.")
+    private int aboveHealth;
+
+    @Option(
+        names = "--duration-s",
+        paramLabel = "T",
+        required = true,
+        description = "Resume after T seconds.")
+    private int durationS;
+  }
+
+  @Command(name = "pause", description = "Start no more repairs, or for a time only urgent ones.")
+  void pauseRepair(
+      @Mixin ConfigOption cluster,
+      @Mixin OutputOption output,
+      @ArgGroup(exclusive = false) @Nullable TimedPauseOptions timed) {
+    if (timed == null) {
+      cluster.runAction(access -> RepairControl.setPaused(access, true));
+      output.printMessage("Repair is paused.");
+    } else {
+      cluster.runAction(
+          access -> RepairControl.pauseAboveHealth(access, timed.aboveHealth, timed.durationS));
+      output.printMessage(
+          "Repair of chunks with more than %d live pieces is paused for %d s."
+              .formatted(timed.aboveHealth, timed.durationS));
+    }
   }
 
   @Command(name = "resume", description = "Start repairs again.")

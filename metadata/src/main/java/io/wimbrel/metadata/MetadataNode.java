@@ -19,6 +19,7 @@ import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
 import io.wimbrel.metadata.cluster.FeatureLevelUpdater;
 import io.wimbrel.metadata.cluster.HistoryRpcService;
 import io.wimbrel.metadata.cluster.HostExpiry;
+import io.wimbrel.metadata.cluster.PauseExpiry;
 import io.wimbrel.metadata.detection.FailureDetector;
 import io.wimbrel.metadata.detection.SilenceConfirmer;
 import io.wimbrel.metadata.maintenance.Maintenance;
@@ -201,6 +202,7 @@ public final class MetadataNode implements Node {
     groupServices.addResource(BackupSchedule.start(context, view, alerts));
     groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findIssuedRecords));
     groupServices.addResource(HostExpiry.start(context, replica));
+    groupServices.addResource(PauseExpiry.start(replica));
     groupServices.addResource(BalancePublisher.start(context, view, replica::isLeader));
     var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
     // The channels of a new cluster may still be connecting at its first request.

@@ -4,8 +4,11 @@ import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.ScheduledShardStatus;
 import io.wimbrel.protocol.v1.SchedulerStatusOrBuilder;
+import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardReport;
+import io.wimbrel.protocol.v1.TimedPause;
 import io.wimbrel.protocol.v1.WorkerStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +20,10 @@ final class DispatchAlerts {
 
   /** A shard that has not applied overdueHostEventSequence is reported as lagging. */
   static List<Alert> listAlerts(
-      SchedulerStatusOrBuilder status, boolean leaseValid, long overdueHostEventSequence) {
+      SchedulerStatusOrBuilder status,
+      Settings settings,
+      boolean leaseValid,
+      long overdueHostEventSequence) {
     var alerts = new ArrayList<Alert>();
     if (!leaseValid) {
       alerts.add(
@@ -27,6 +33,16 @@ final class DispatchAlerts {
     }
     if (status.getPaused()) {
       alerts.add(createAlert("repair_paused", "An operator paused repair"));
+    } else if (settings.hasTimedPause()) {
+      TimedPause pause = settings.getTimedPause();
+      alerts.add(
+          createAlert(
+              "repair_paused",
+              "An operator paused the repair of chunks with more than %d live pieces until %s"
+                  .formatted(
+                      pause.getAboveHealth(),
+                      Instant.ofEpochMilli(pause.getStartTimeMs())
+                          .plusSeconds(pause.getDurationS()))));
     }
     boolean repairNeeded = false;
     for (ScheduledShardStatus shard : status.getShardsList()) {

@@ -186,6 +186,11 @@ final class Dispatcher {
     if (emergencyEndNanos - nowNanos > 0) {
       dispatchLimit = Math.min(dispatchLimit, maxUrgentHealth);
     }
+    if (settings.hasTimedPause()) {
+      dispatchLimit =
+          Math.min(
+              dispatchLimit, Math.max(maxUrgentHealth, settings.getTimedPause().getAboveHealth()));
+    }
     BooleanSupplier holdsLease = () -> leaseDeadlineNanos - environment.getTimeNanos() > 0;
     boolean granted = true;
     while (granted && holdsLease.getAsBoolean()) {
@@ -240,7 +245,7 @@ final class Dispatcher {
     return status
         .addAllAlerts(
             DispatchAlerts.listAlerts(
-                status, leaseValid, overdueHostEvent.getDelayedSequence(nowNanos)))
+                status, settings, leaseValid, overdueHostEvent.getDelayedSequence(nowNanos)))
         .build();
   }
 

@@ -2,6 +2,7 @@ package io.wimbrel.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
@@ -14,6 +15,7 @@ import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardIds;
+import io.wimbrel.protocol.v1.TimedPause;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -354,6 +356,27 @@ class SchedulerTest {
     fixture.scheduler.updateCluster(0, Settings.getDefaultInstance());
     fixture.advanceTime(50);
     assertThat(fixture.pollGrants(1)).extracting(Grant::getHealth).containsExactly(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 22", "5, 19"})
+  void timedPauseHoldsOnlySafeChunksAboveItsHealth(int aboveHealth, int expectedMaxHealth) {
+    first.addChunks(1500, expectedMaxHealth + 1);
+    var pause = TimedPause.newBuilder().setAboveHealth(aboveHealth).setDurationS(60);
+    fixture.scheduler.updateCluster(0, Settings.newBuilder().setTimedPause(pause).build());
+    fixture.advanceTime(500);
+    assertThat(fixture.pollGrants(10)).isEmpty();
+    assertThat(fixture.scheduler.getStatus().getAlertsList())
+        .extracting(Alert::getName)
+        .contains("repair_paused");
+
+    // These chunks appear while the queue is full of held ones.
+    first.addChunks(1, expectedMaxHealth);
+    second.addChunks(1, 12);
+    fixture.advanceTime(500);
+    assertThat(fixture.pollGrants(10))
+        .extracting(Grant::getHealth)
+        .containsExactly(12, expectedMaxHealth);
   }
 
   @Test

@@ -2,21 +2,52 @@ package io.wimbrel.admin.control;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
+import io.grpc.Status;
 import io.wimbrel.admin.query.ClusterAccess;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardIds;
+import io.wimbrel.protocol.v1.TimedPause;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Changes the repair settings. */
 public final class RepairControl {
+  private static final int MAX_PAUSE_DURATION_S = 7 * 24 * 3600;
+
   private RepairControl() {}
 
+  /** Pauses or resumes all repair, in place of any timed pause. */
   public static void setPaused(ClusterAccess access, boolean paused) {
     updateSettings(
-        access, () -> Settings.newBuilder().setRepairPaused(paused), paused ? "pause" : "resume");
+        access,
+        () -> {
+          var changes = Settings.newBuilder().setRepairPaused(paused);
+          return access.getLastSnapshot().getSettings().hasTimedPause()
+              ? changes.setTimedPause(TimedPause.getDefaultInstance())
+              : changes;
+        },
+        paused ? "pause" : "resume");
+  }
+
+  /** Starts no chunk healthier than aboveHealth for durationS, in place of any earlier pause. */
+  public static void pauseAboveHealth(ClusterAccess access, int aboveHealth, int durationS) {
+    ClusterConfig config = access.getConfig();
+    checkRange(
+        "--above-health, which must not hold a chunk at risk,",
+        aboveHealth,
+        config.minUploadPieces() - 1,
+        config.totalPieces());
+    checkRange("--duration-s", durationS, 1, MAX_PAUSE_DURATION_S);
+    requireLevel4(access, "a timed pause");
+    var pause = TimedPause.newBuilder().setAboveHealth(aboveHealth).setDurationS(durationS);
+    updateSettings(
+        access,
+        () -> Settings.newBuilder().setRepairPaused(false).setTimedPause(pause),
+        "pause --above-health %d --duration-s %d".formatted(aboveHealth, durationS));
   }
 
   /** Limits the repair traffic of all workers together; 0 removes the limit. */
@@ -47,6 +78,17 @@ public final class RepairControl {
               .setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds));
         },
         (excluded ? "exclude-shard " : "include-shard ") + shardId);
+  }
+
+  private static void requireLevel4(ClusterAccess access, String feature) {
+    int featureLevel = access.fetchSnapshot().getFeatureLevel();
+    if (featureLevel < FeatureLevels.LEVEL_4) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "%s needs feature level %d, but the cluster has level %d; see 'wimbrel metadata status'"
+                  .formatted(feature, FeatureLevels.LEVEL_4, featureLevel))
+          .asRuntimeException();
+    }
   }
 
   private static Set<Integer> fetchExcludedShards(ClusterAccess access) {

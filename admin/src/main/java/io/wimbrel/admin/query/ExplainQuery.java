@@ -10,6 +10,7 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkIndexes;
 import io.wimbrel.protocol.v1.ChunkState;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
+import io.wimbrel.protocol.v1.Settings;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,7 @@ public final class ExplainQuery {
     ClusterConfig config = access.getConfig();
     int health = file.health();
     ChunkState state = fetchChunkState(access, file);
+    Settings settings = access.getLastSnapshot().getSettings();
     if (health < config.dataPieces()) {
       return new Diagnosis(
           "unavailable",
@@ -130,6 +132,11 @@ public final class ExplainQuery {
       return diagnoseAboveThreshold(access, status);
     } else if (status.repairPaused()) {
       return new Diagnosis("paused", "Repair is paused. Run 'wimbrel repair resume'.");
+    } else if (settings.hasTimedPause() && health > settings.getTimedPause().getAboveHealth()) {
+      return new Diagnosis(
+          "paused",
+          "Repair is paused above health %d. Wait, or run 'wimbrel repair resume'."
+              .formatted(settings.getTimedPause().getAboveHealth()));
     } else if (state == null) {
       return new Diagnosis("no_scheduler", "No scheduler leader answers. Start a scheduler.");
     } else if (status.workers() == 0) {

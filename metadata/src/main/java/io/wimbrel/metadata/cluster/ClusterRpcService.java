@@ -146,11 +146,15 @@ public final class ClusterRpcService extends ClusterServiceGrpc.ClusterServiceIm
 
   @Override
   public void updateSettings(Settings request, StreamObserver<Settings> observer) {
+    Settings.Builder changes = request.toBuilder();
+    if (changes.hasTimedPause()) {
+      changes.getTimedPauseBuilder().setStartTimeMs(System.currentTimeMillis());
+    }
     replica.respondAsLeader(
         observer,
         () ->
             replica.proposeCommand(
-                ClusterCommand.newBuilder().setUpdateSettings(request), Settings.class));
+                ClusterCommand.newBuilder().setUpdateSettings(changes), Settings.class));
   }
 
   @Override

@@ -134,6 +134,12 @@ public final class ClusterStateMachine
     if (changes.hasExcludedShards()) {
       merged.setExcludedShards(changes.getExcludedShards());
     }
+    if (changes.hasTimedPause()) {
+      merged.clearTimedPause();
+      if (changes.getTimedPause().getDurationS() > 0) {
+        merged.setTimedPause(changes.getTimedPause());
+      }
+    }
     tables.putSettings(merged.build(), logIndex);
     return tables.getSettings();
   }
@@ -168,6 +174,10 @@ public final class ClusterStateMachine
 
   synchronized HistoryEntries listHistory(HistoryRequest request) {
     return tables.getHistory().listEntries(request);
+  }
+
+  synchronized Settings getSettings() {
+    return tables.getSettings();
   }
 
   synchronized SchedulerLease getLease() {
