@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One grant, from its receipt to the state FINISHED. Confined to the worker's thread. */
 final class ActiveRepair {
-  long term;
-  Grant grant;
+  final long term;
+  final Grant grant;
 
   /** The chunk was at risk when it was granted. */
   final boolean urgent;
@@ -20,7 +20,7 @@ final class ActiveRepair {
   /** When the poll that received the grant was sent. */
   final long requestedNanos;
 
-  GrantResult.Builder result;
+  final GrantResult.Builder result;
   long reservedBytes;
 
   /** When the transfer began. */
@@ -28,9 +28,6 @@ final class ActiveRepair {
 
   /** When the transfer began or last sent a commit. The lease expires a timeout later. */
   long progressNanos;
-
-  /** How many leases of this chunk had expired when this one began. */
-  int expiryCount;
 
   long backoffEndNanos;
 
@@ -57,14 +54,6 @@ final class ActiveRepair {
     this.urgent = urgent;
     this.requestedNanos = requestedNanos;
     result = GrantResult.newBuilder().setTerm(term).setGrantId(grant.getGrantId());
-  }
-
-  /** Continues this repair's transfer under the grant of successor. */
-  void takeGrant(ActiveRepair successor) {
-    term = successor.term;
-    grant = successor.grant;
-    result = successor.result;
-    committed = false;
   }
 
   RepairState getState() {

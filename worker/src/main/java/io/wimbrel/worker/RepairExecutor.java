@@ -19,10 +19,8 @@ import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.worker.CommitBatcher.CommitResult;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -58,9 +56,6 @@ final class RepairExecutor {
 
   /** Every repair that is not FINISHED. */
   private final Set<ActiveRepair> repairs = new LinkedHashSet<>();
-
-  /** The EXPIRED repairs by chunk id. A second transfer on this worker would be as slow. */
-  private final Map<Long, ActiveRepair> expiredRepairs = new HashMap<>();
 
   private PollGrantsResponse lastPoll = PollGrantsResponse.getDefaultInstance();
   private long timersCheckedNanos;
@@ -161,18 +156,8 @@ final class RepairExecutor {
       ActiveRepair repair = batch.get(i);
       BegunRepair answer = response.getRepairs(i);
       if (answer.hasRecord()) {
-        ActiveRepair transferring = expiredRepairs.remove(answer.getRecord().getChunkId());
-        if (transferring == null) {
-          transferring = repair;
-          repair.leased = response.getRecordsLeased();
-          startTransfer(repair, answer, response.getEpoch(), nowNanos);
-        } else {
-          transferring.takeGrant(repair);
-          changeState(repair, RepairState.FINISHED);
-        }
-        changeState(transferring, RepairState.TRANSFERRING);
-        transferring.progressNanos = nowNanos;
-        transferring.expiryCount = answer.getExpiryCount();
+        repair.leased = response.getRecordsLeased();
+        startTransfer(repair, answer, response.getEpoch(), nowNanos);
       } else if (answer.getLeaseHeld()) {
         startBackoff(repair, HELD_LEASE_BACKOFF_NANOS);
       } else {
@@ -216,6 +201,8 @@ final class RepairExecutor {
     slots.resizeReservation(repair, environment.operations().estimateMemoryBytes(request));
     repair.request = request;
     repair.begunNanos = nowNanos;
+    repair.progressNanos = nowNanos;
+    changeState(repair, RepairState.TRANSFERRING);
     repair.transfer =
         environment
             .operations()
@@ -255,7 +242,8 @@ final class RepairExecutor {
       return false;
     }
 
-    double minNanos = Math.scalb((double) MIN_LEASE_TIMEOUT_NANOS, repair.expiryCount);
+    int expiryCount = repair.getRequest().admission().getExpiryCount();
+    double minNanos = Math.scalb((double) MIN_LEASE_TIMEOUT_NANOS, expiryCount);
     // Less healthy chunks go first on every link, so this transfer may not progress while they
     // last.
     boolean overtaken =
@@ -269,7 +257,6 @@ final class RepairExecutor {
 
   private void expireLease(ActiveRepair repair) {
     changeState(repair, RepairState.EXPIRED);
-    expiredRepairs.put(repair.getRequest().record().getChunkId(), repair);
     // The transfer continues, so the bandwidth limit counts it as a full repair.
     ClusterConfig config = environment.config();
     GrantResult result =
@@ -314,7 +301,6 @@ final class RepairExecutor {
     repair.unsentCommit = null;
     if (repair.getState() == RepairState.EXPIRED) {
       changeState(repair, RepairState.FINISHED);
-      expiredRepairs.remove(repair.getRequest().record().getChunkId(), repair);
       if (result != null) {
         sendReport(repair, report, _ -> {});
       }
@@ -327,13 +313,11 @@ final class RepairExecutor {
 
   private void sendReport(
       ActiveRepair repair, AttemptReport.Builder report, ResultCallback<CommitResult> callback) {
-    Grant grant = repair.grant;
     commits.addAttempt(
-        grant.getShardId(),
+        repair.grant.getShardId(),
         report.build(),
         answer -> {
-          repair.committed |=
-              grant.equals(repair.grant) && answer != null && answer.replacedPieceCount() > 0;
+          repair.committed |= answer != null && answer.replacedPieceCount() > 0;
           callback.handleResult(answer);
         },
         environment.getTimeNanos());

@@ -6,13 +6,12 @@ package io.wimbrel.worker;
  * <pre>
  * BEGINNING    to TRANSFERRING  the shard sent the record
  *              to BACKOFF       another attempt holds the lease
- *              to FINISHED      the grant is obsolete, stale or blocked, or resumes an EXPIRED repair
+ *              to FINISHED      the grant is obsolete, stale or blocked
  * TRANSFERRING to COMMITTING    the transfer ended
  *              to EXPIRED       the lease expired: the grant returns, and the transfer continues
  * COMMITTING   to FINISHED      pieces were committed, or another attempt would be useless now
  *              to BACKOFF       the attempt failed
- * EXPIRED      to TRANSFERRING  this worker received the chunk's next grant
- *              to FINISHED      the transfer ended or was cancelled; its pieces are still committed
+ * EXPIRED      to FINISHED      the transfer ended or was cancelled; its pieces are still committed
  * BACKOFF      to FINISHED      the delay ended; the next attempt is a new grant
  * </pre>
  */
@@ -29,8 +28,7 @@ enum RepairState {
       case BEGINNING -> next == TRANSFERRING || next == BACKOFF || next == FINISHED;
       case TRANSFERRING -> next == COMMITTING || next == EXPIRED;
       case COMMITTING -> next == FINISHED || next == BACKOFF;
-      case EXPIRED -> next == TRANSFERRING || next == FINISHED;
-      case BACKOFF -> next == FINISHED;
+      case EXPIRED, BACKOFF -> next == FINISHED;
       case FINISHED -> false;
     };
   }

@@ -412,18 +412,21 @@ class WorkerTest {
   }
 
   @Test
-  void nextGrantOfAnExpiredChunkResumesItsTransfer() {
+  void nextGrantOfAnExpiredChunkCommitsWhileTheFirstTransferIsStuck() {
     expireLease();
+    Future<?> stuckTransfer = operations.lastTransfer;
+    operations.transfers.clear();
     answerPoll(PollGrantsResponse.newBuilder().addGrants(Grant.newBuilder().setGrantId(9)));
     answerBegin(1, createAdmission(20));
     assertThat(operations.transfers).hasSize(1);
+    assertThat(stuckTransfer).isNotCancelled();
 
     finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
     answerCommit(CommitRepairsResponse.newBuilder().addReplacedPieceCounts(1));
     runPolls(1, PollGrantsResponse.newBuilder());
     assertThat(getPoll().getResults(0).getGrantId()).isEqualTo(9);
     assertThat(getPoll().getResults(0).getOutcome()).isEqualTo(GrantOutcome.GRANT_OUTCOME_PARTIAL);
-    assertThat(getPoll().getFreeSlots()).isEqualTo(10);
+    assertThat(getPoll().getFreeSlots()).isEqualTo(9);
   }
 
   @Test
