@@ -40,12 +40,7 @@ public final class ProductMatrixCode implements ErasureCode {
   @Override
   public @Nullable DownloadPlan planRepair(
       PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
-    return SubBlockPlans.planRepair(
-        layout,
-        goal,
-        availableMask,
-        costs,
-        (sourceMask, targetMask) -> new RepairSystem(sourceMask, targetMask).isSolvable());
+    return SubBlockPlans.planRepair(layout, goal, availableMask, costs);
   }
 
   /** Returns a sealed piece's contribution to any other piece. It needs no key and no record. */

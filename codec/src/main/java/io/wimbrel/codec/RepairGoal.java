@@ -14,4 +14,9 @@ public record RepairGoal(long targetMask, List<Integer> spareIndexes, int minSpa
   public RepairGoal(long targetMask) {
     this(targetMask, List.of(), 1);
   }
+
+  /** Returns whether a plan for an earlier goal of the same repair still builds enough pieces. */
+  public boolean isMetBy(DownloadPlan plan) {
+    return plan.targetMask() == targetMask || Long.bitCount(plan.targetMask()) >= minSpareCount;
+  }
 }

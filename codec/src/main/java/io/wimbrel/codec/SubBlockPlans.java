@@ -1,5 +1,10 @@
 package io.wimbrel.codec;
 
+import static io.wimbrel.codec.ProductMatrix.COLUMN_DIMENSION;
+import static io.wimbrel.codec.ProductMatrix.DATA_PIECES;
+import static io.wimbrel.codec.ProductMatrix.FIRST_SPARE_INDEX;
+import static io.wimbrel.codec.ProductMatrix.SUB_BLOCK_COUNT;
+
 import io.wimbrel.codec.PlanSelector.Demand;
 import java.util.BitSet;
 import java.util.List;
@@ -10,18 +15,6 @@ import org.jspecify.annotations.Nullable;
  * form 9 equal sub-blocks, of which sub-block s is the piece's contribution to spare piece 40 + s.
  */
 final class SubBlockPlans {
-  /** Tests whether the contributions of sourceMask determine the pieces of targetMask. */
-  interface Solvability {
-    boolean isSolvable(long sourceMask, long targetMask);
-  }
-
-  private static final int DATA_PIECES = 10;
-  private static final int SUB_BLOCK_COUNT = DATA_PIECES - 1;
-  private static final int FIRST_SPARE_INDEX = 40;
-
-  /** The sources of one piece or frame. Each further piece of a repair needs one less. */
-  private static final int MAX_SOURCE_COUNT = 2 * SUB_BLOCK_COUNT;
-
   private SubBlockPlans() {}
 
   /** Also offers to compute frames of data pieces from the same frames of 18 other pieces. */
@@ -50,16 +43,12 @@ final class SubBlockPlans {
             .map(Demand::new)
             .toList();
     selector.offerDecoding(
-        new Demand(frames, ~targetMask, MAX_SOURCE_COUNT), direct, targetMask, _ -> true);
+        new Demand(frames, ~targetMask, COLUMN_DIMENSION), direct, targetMask, _ -> true);
   }
 
   /** Also offers to build each sufficient number of spare pieces from stored sub-blocks. */
   static @Nullable DownloadPlan planRepair(
-      PieceLayout layout,
-      RepairGoal goal,
-      long availableMask,
-      SourceCosts costs,
-      Solvability solvability) {
+      PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
     var selector =
         new PlanSelector(layout, availableMask, costs)
             .offerRepair(goal.targetMask(), ~0L, DATA_PIECES);
@@ -75,10 +64,10 @@ final class SubBlockPlans {
       if (count >= goal.minSpareCount()) {
         long targetMask = spareMask;
         selector.offerDecoding(
-            new Demand(frames, ~targetMask, MAX_SOURCE_COUNT + 1 - count),
+            new Demand(frames, ~targetMask, RepairSystem.getSourceCount(count)),
             header,
             targetMask,
-            sourceMask -> solvability.isSolvable(sourceMask, targetMask));
+            sourceMask -> new RepairSystem(sourceMask, targetMask).isSolvable());
       }
     }
     return selector.getBestPlan();

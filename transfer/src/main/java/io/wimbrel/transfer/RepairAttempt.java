@@ -47,7 +47,6 @@ final class RepairAttempt {
   private final StoredChunk chunk;
   private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
-  private int reportedPieceCount;
   private List<Integer> spareIndexes = List.of();
   private long targetMask;
   private long liveMask;
@@ -89,10 +88,11 @@ final class RepairAttempt {
     if (targetMask == 0) {
       return completeRepair();
     }
-    if (!createPlacement(targetMask).hasEligibleHost(context.getTimeNanos())) {
+    if (createPlacement().hasEligibleHost(context.getTimeNanos())) {
+      spareIndexes = listSpareIndexes();
+    } else if (getOverwritableMask() == 0) {
       return finishRepair(Outcome.BLOCKED);
     }
-    spareIndexes = listSpareIndexes();
     TransferPolicy policy =
         createPolicy(request.retry() || Long.bitCount(liveMask) < context.scheme().dataPieces());
     return new PieceDownload(context, policy, chunk, new DownloadGoal.Repair(this::createGoal))
@@ -113,16 +113,13 @@ final class RepairAttempt {
   }
 
   /**
-   * Returns the spare pieces that the repair may build: none unless the chunk is at risk and a new
-   * host can take one, and too few to exceed the threshold, above which no repair would complete
-   * it.
+   * Returns the spare pieces that the repair may build: none unless the chunk is at risk, and too
+   * few to exceed the threshold, above which no repair would complete it.
    */
   private List<Integer> listSpareIndexes() {
     List<Integer> indexes = request.admission().getSpareIndexesList();
     int health = Long.bitCount(liveMask & ~getOfflineMask());
-    if (indexes.isEmpty()
-        || health >= request.safeHealth()
-        || !createPlacement(1L << indexes.getFirst()).hasEligibleHost(context.getTimeNanos())) {
+    if (health >= request.safeHealth()) {
       return List.of();
     }
     return indexes.subList(
@@ -182,7 +179,8 @@ final class RepairAttempt {
             targetMask,
             /* cachedMask= */ 0,
             requiredCount);
-    Placement placement = createPlacement(targetMask);
+    Placement placement = createPlacement();
+    addRecordedPieces(placement);
     if (!Frame.isSliced(chunk.codec().getLayout().getSealedBytes())
         && context.client().isFlushLimited()) {
       context.hosts().shareTargets(placement);
@@ -198,16 +196,9 @@ final class RepairAttempt {
   private PieceUpload addFirstStage(PieceUpload upload) {
     int missingCount = context.config().minUploadPieces() - Long.bitCount(liveMask);
     return upload.reportStage(
-        Math.max(1, missingCount), missingCount > 0, this::reportConfirmedPieces);
-  }
-
-  /** Returns false, so that the upload also offers the pieces that it confirms later. */
-  private boolean reportConfirmedPieces(List<StoredPiece> storedPieces) {
-    if (storedPieces.size() > reportedPieceCount) {
-      reportedPieceCount = storedPieces.size();
-      stageListener.accept(addReplacements(commit.clone(), storedPieces).build());
-    }
-    return false;
+        Math.max(1, missingCount),
+        missingCount > 0,
+        stored -> stageListener.accept(addReplacements(commit.clone(), stored).build()));
   }
 
   /** Updates the masks as the shard will when it applies the reports. */
@@ -257,7 +248,8 @@ final class RepairAttempt {
         unreadablePieces);
   }
 
-  private Placement createPlacement(long pieceMask) {
+  /** Returns a placement of the targets on hosts that the record does not name. */
+  private Placement createPlacement() {
     Placement placement =
         context
             .hosts()
@@ -265,24 +257,41 @@ final class RepairAttempt {
                 chunk.codec().getLayout().getSealedBytes(),
                 createPolicy(false).placementChoiceCount());
     placement.setUrgentPieces(
-        PieceMasks.addLowestIndexes(liveMask, pieceMask, context.config().minUploadPieces())
+        PieceMasks.addLowestIndexes(liveMask, targetMask, context.config().minUploadPieces())
             & ~liveMask);
     for (int index : PieceMasks.toIndexes(locations.selectPieces(_ -> true))) {
       placement.excludeHost(locations.getHostId(index));
+    }
+    return placement;
+  }
+
+  /** Adds the pieces that count toward the caps, that move, and that may be overwritten. */
+  private void addRecordedPieces(Placement placement) {
+    for (int index : PieceMasks.toIndexes(liveMask | getOverwritableMask())) {
       TrackedHost host = context.hosts().findHost(locations.getHostId(index));
       if (host == null) {
         continue;
       }
-      if (containsIndex(liveMask & ~request.drainingMask(), index)) {
-        placement.addProviderPiece(host);
-      } else if (containsIndex(liveMask & pieceMask, index)) {
-        placement.movePiece(index, host);
-      } else if (containsIndex(unreadableMask & pieceMask, index)
-          && HostStatuses.acceptsPieces(host.getRecord().getStatus())) {
+      if (!containsIndex(liveMask, index)) {
         placement.allowOverwrite(index, host);
+      } else if (!containsIndex(request.drainingMask(), index)) {
+        placement.addProviderPiece(host);
+      } else if (containsIndex(targetMask, index)) {
+        placement.movePiece(index, host);
       }
     }
-    return placement;
+  }
+
+  /** Returns the unreadable targets whose hosts accept pieces. */
+  private long getOverwritableMask() {
+    long pieceMask = 0;
+    for (int index : PieceMasks.toIndexes(unreadableMask & targetMask & ~liveMask)) {
+      TrackedHost host = context.hosts().findHost(locations.getHostId(index));
+      if (host != null && HostStatuses.acceptsPieces(host.getRecord().getStatus())) {
+        pieceMask |= 1L << index;
+      }
+    }
+    return pieceMask;
   }
 
   private CompletableFuture<RepairResult> completeRepair() {

@@ -20,6 +20,9 @@ public sealed interface DownloadGoal {
   @Nullable DownloadPlan createPlan(
       ChunkCodec codec, long availableMask, long badMask, SourceCosts costs);
 
+  /** Returns whether a plan from {@link #createPlan} is still sufficient. */
+  boolean isMetBy(DownloadPlan plan, long badMask);
+
   /** Returns the pieces that contain the result, or 0 if it must be computed. */
   long getDirectMask(StoredChunk chunk);
 
@@ -29,6 +32,11 @@ public sealed interface DownloadGoal {
     public @Nullable DownloadPlan createPlan(
         ChunkCodec codec, long availableMask, long badMask, SourceCosts costs) {
       return codec.getCode().planRead(codec.getLayout(), start, end, availableMask, costs);
+    }
+
+    @Override
+    public boolean isMetBy(DownloadPlan plan, long badMask) {
+      return true;
     }
 
     @Override
@@ -49,6 +57,11 @@ public sealed interface DownloadGoal {
       return codec
           .getCode()
           .planRepair(codec.getLayout(), targets.apply(badMask), availableMask, costs);
+    }
+
+    @Override
+    public boolean isMetBy(DownloadPlan plan, long badMask) {
+      return targets.apply(badMask).isMetBy(plan);
     }
 
     @Override

@@ -140,6 +140,9 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   }
 
   private @Nullable DownloadPlan findReceivedPlan() {
+    if (plan != null && hasReceived(plan) && goal.isMetBy(plan, badMask)) {
+      return plan;
+    }
     return goal.createPlan(
         chunk.codec(),
         receivedFrames.getPieceMask(),
@@ -150,6 +153,10 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
                 : Double.POSITIVE_INFINITY);
   }
 
+  private boolean hasReceived(DownloadPlan candidate) {
+    return candidate.runs().stream().allMatch(receivedFrames::containsRun);
+  }
+
   private @Nullable Result replacePlan(long nowNanos) {
     FrameSets expectedFrames = addPendingFrames(request -> !request.overdue);
     long reliableMask = getReliableMask();
@@ -157,16 +164,16 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     DownloadPlan newPlan =
         goal.createPlan(
             chunk.codec(), reliableMask | expectedFrames.getPieceMask(), badMask, costs);
-    if (newPlan != null && newPlan.runs().stream().allMatch(receivedFrames::containsRun)) {
+    if (newPlan != null && hasReceived(newPlan)) {
       return createResult(newPlan);
     }
-    boolean addsSparePieces =
-        policy.sparePieceCount() > 0 && (started || context.suspects().isOutageSuspected());
-    if ((newPlan == null || newPlan.sourceMask() != 0 || addsSparePieces) && !acquireMemory()) {
+    boolean addsExtraRequests =
+        policy.extraRequestCount() > 0 && (started || context.suspects().isOutageSuspected());
+    if ((newPlan == null || newPlan.sourceMask() != 0 || addsExtraRequests) && !acquireMemory()) {
       return null;
     }
     plan = newPlan;
-    redundant = started || addsSparePieces || newPlan == null;
+    redundant = started || addsExtraRequests || newPlan == null;
     started = true;
     if (newPlan == null) {
       reopenFailedPieces(nowNanos);
@@ -176,9 +183,9 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
     withdrawQueuedRequests();
     requestRuns(newPlan.runs(), reliableMask, nowNanos);
-    if (addsSparePieces) {
+    if (addsExtraRequests) {
       long expectedMask = expectedFrames.getPieceMask() | FrameRun.getPieceMask(newPlan.runs());
-      requestRuns(selectSpareRuns(costs, reliableMask, expectedMask), reliableMask, nowNanos);
+      requestRuns(selectExtraRuns(costs, reliableMask, expectedMask), reliableMask, nowNanos);
     }
     return null;
   }
@@ -206,10 +213,13 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         context.random().get());
   }
 
-  /** Returns the cheapest further pieces that bring expectedMask to the policy's surplus. */
-  private List<FrameRun> selectSpareRuns(SourceCosts costs, long reliableMask, long expectedMask) {
+  /**
+   * Returns the cheapest further pieces that bring expectedMask to data_pieces plus the extra
+   * requests.
+   */
+  private List<FrameRun> selectExtraRuns(SourceCosts costs, long reliableMask, long expectedMask) {
     int count =
-        context.scheme().dataPieces() + policy.sparePieceCount() - Long.bitCount(expectedMask);
+        context.scheme().dataPieces() + policy.extraRequestCount() - Long.bitCount(expectedMask);
     return listWholeRuns(reliableMask & ~expectedMask).stream()
         .map(run -> Map.entry(run, costs.getSourceCost(run.pieceIndex(), run.toFrames())))
         .sorted(Map.Entry.comparingByValue())

@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +76,8 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   /** So is a host that needs this long, however fast the others are or claim to be. */
   private static final long MIN_ACCEPTED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final int SPARE_CANDIDATE_COUNT = 6;
-  private static final int SPARE_STAGE_PIECE_COUNT = 2;
+  private static final int EXTRA_CANDIDATE_COUNT = 6;
+  private static final int EXTRA_STAGE_PIECE_COUNT = 2;
 
   private final Plan plan;
   private final Placement placement;
@@ -100,9 +100,10 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   private int refusalCount;
 
   private List<TrackedHost> unrankedCandidates = List.of();
-  private @Nullable Predicate<List<StoredPiece>> stageListener;
+  private @Nullable Consumer<List<StoredPiece>> stageListener;
   private int stagePieceCount = Integer.MAX_VALUE;
   private boolean stageSentFirst;
+  private int reportedPieceCount;
 
   /** The pieces that wait until the first stage is confirmed. */
   private long laterMask;
@@ -120,13 +121,13 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   }
 
   /**
-   * Offers the confirmed pieces to listener until it accepts them, and only while others are
-   * pending: once there are pieceCount of them, or the first has waited for MAX_STAGE_DELAY_NANOS.
+   * Passes the confirmed pieces to listener while others are pending: once there are pieceCount of
+   * them, or the first has waited for MAX_STAGE_DELAY_NANOS, and again after each further one.
    *
    * @param sentFirst the other pieces wait for pieceCount, and then get a safe chunk's priority
    */
   public PieceUpload reportStage(
-      int pieceCount, boolean sentFirst, Predicate<List<StoredPiece>> listener) {
+      int pieceCount, boolean sentFirst, Consumer<List<StoredPiece>> listener) {
     stagePieceCount = pieceCount;
     stageSentFirst = sentFirst;
     stageListener = listener;
@@ -142,11 +143,11 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
     if (isSurveyUseful(pieceBytes)) {
       int pieceCount = Long.bitCount(remainingMask);
       unrankedCandidates =
-          placement.sampleCandidates(2 * pieceCount + SPARE_CANDIDATE_COUNT, nowNanos);
+          placement.sampleCandidates(2 * pieceCount + EXTRA_CANDIDATE_COUNT, nowNanos);
       startSurvey(unrankedCandidates, pieceCount, pieceBytes, nowNanos);
       int firstCount =
           (stageSentFirst ? Math.min(stagePieceCount, pieceCount) : pieceCount)
-              + SPARE_STAGE_PIECE_COUNT;
+              + EXTRA_STAGE_PIECE_COUNT;
       laterMask =
           remainingMask
               & ~PieceMasks.addLowestIndexes(
@@ -179,13 +180,14 @@ public final class PieceUpload extends PieceOperation<PieceUpload.Result> {
   }
 
   private void reportDueStage(long nowNanos) {
-    if (stageListener == null || storedPieces.isEmpty()) {
+    if (stageListener == null || storedPieces.size() <= reportedPieceCount) {
       return;
     }
     if (nowNanos - stageDeadlineNanos < 0) {
       requestCheck(nowNanos, stageDeadlineNanos - nowNanos);
-    } else if (stageListener.test(List.copyOf(storedPieces))) {
-      stageListener = null;
+    } else {
+      reportedPieceCount = storedPieces.size();
+      stageListener.accept(List.copyOf(storedPieces));
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param hedgeFactor a request is overdue after this multiple of its expected duration
  * @param placementChoiceCount the most hosts compared for each stored piece; 1 ignores their speed
  * @param awaitsOfflineHosts when false, a request ends once its host is offline and silent
- * @param sparePieceCount extra pieces that a read requests with a hedge, and at once while an
+ * @param extraRequestCount further pieces that a read requests with a hedge, and at once while an
  *     outage is suspected
  */
 public record TransferPolicy(
@@ -22,7 +22,7 @@ public record TransferPolicy(
     int hedgeFactor,
     int placementChoiceCount,
     boolean awaitsOfflineHosts,
-    int sparePieceCount) {
+    int extraRequestCount) {
   private static final TransferPolicy CLIENT_READ =
       new TransferPolicy(Priority.CLIENT, 4, 2, 1, true, 0);
 
@@ -70,7 +70,7 @@ public record TransferPolicy(
   long computeExpectedNanos(PieceRequest request, long medianNanos, long nowNanos) {
     // Where extra requests are cheap, a prediction that is too high must not delay them.
     long expectedNanos =
-        sparePieceCount > 0 && medianNanos > 0
+        extraRequestCount > 0 && medianNanos > 0
             ? medianNanos
             : Math.max(request.prediction.nanos(), medianNanos);
     if (request.hasReport() || !priority.isClient()) {
