@@ -33,7 +33,7 @@ A marker in `/dev/shm` could prove that a disk is current after a process restar
 
 ## Cost
 
-Two changes of voters per restart of a node in a group of three. If a removed node returns and another fails before it has been added again, the group waits for that other node.
+Two changes of voters per restart of a node in a group of three. If a removed node returns and another fails before it has been added again, the group waits for that other node. It also waited forever [if that node lost its disk](bug-empty-disk-among-two-voters.md).
 
 ## Tests
 

@@ -131,7 +131,8 @@ record GroupSurvey(
         .isPresent();
   }
 
-  private List<String> listVoterIds() {
+  /** Returns the voters that the most advanced log names. */
+  List<String> listVoterIds() {
     return ReplicaStatuses.findMostAdvanced(listOpenReplicas()).stream()
         .flatMap(replica -> replica.getVoterIdsList().stream())
         .toList();

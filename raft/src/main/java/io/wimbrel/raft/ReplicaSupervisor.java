@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -244,9 +245,20 @@ final class ReplicaSupervisor<R> {
   }
 
   private void runStartupCheck(RaftNode<R> node) {
-    startupCheck
-        .raiseFences(() -> requireUndivergedLog(queryVoters(node)))
-        .ifPresentOrElse(this::reportWaiting, node::activateNode);
+    Supplier<GroupSurvey> surveySource = () -> requireUndivergedLog(queryVoters(node));
+    GroupSurvey survey = surveySource.get();
+    Optional<String> lostId = StartupRules.findIdToInherit(replica.getStatus(false), survey);
+    if (lostId.isPresent()) {
+      LOGGER.info("The empty replica of {} inherits the id {}", group.name(), lostId.get());
+      stopNode();
+      // The library answers a pre-vote only for a candidate among its own voters.
+      file.updateRecord(
+          record -> record.setReplicaId(lostId.get()).addAllInitialVoterIds(survey.listVoterIds()));
+    } else {
+      startupCheck
+          .raiseFences(survey, surveySource)
+          .ifPresentOrElse(this::reportWaiting, node::activateNode);
+    }
   }
 
   /** Returns survey, or stops an outdated sole voter, which has already elected itself. */

@@ -42,10 +42,10 @@ final class StartupCheck {
    * Raises the fence of every voter that answers, after suspending any that does not. Describes the
    * answers that are still needed, and returns nothing once the replica may become active.
    *
-   * @param surveySource asks the voters
+   * @param surveySource asks the voters again
    */
-  Optional<String> raiseFences(Supplier<GroupSurvey> surveySource) {
-    GroupSurvey survey = surveySource.get();
+  Optional<String> raiseFences(GroupSurvey firstSurvey, Supplier<GroupSurvey> surveySource) {
+    GroupSurvey survey = firstSurvey;
     Optional<ReplicaStatus> divergentLeader = StartupRules.findDivergentLeader(survey);
     if (divergentLeader.isPresent()) {
       return Optional.of(
@@ -82,7 +82,6 @@ final class StartupCheck {
           RaftServiceGrpc.getSuspendVoterMethod(),
           id -> request.setReplicaId(id).build());
       // The fence must include whatever the voter replicated before its suspension.
-      GroupSurvey firstSurvey = survey;
       survey = surveySource.get();
       if (!StartupRules.hasSameMembers(firstSurvey, survey)) {
         return Optional.of("the same voters to answer twice");

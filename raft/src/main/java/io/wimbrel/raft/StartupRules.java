@@ -50,7 +50,7 @@ final class StartupRules {
   /**
    * Returns the nodes whose answers the replica at address still needs. Its disk may be an old
    * copy, so it needs every voter that the most advanced log names. A replica that lost its disk
-   * answers under another id, which does not count.
+   * answers under another id, which does not count; see {@link #findIdToInherit}.
    */
   static List<Endpoint> listMissingNodes(
       Endpoint address, GroupSurvey survey, List<Endpoint> placement, List<Endpoint> allNodes) {
@@ -76,6 +76,30 @@ final class StartupRules {
       }
     }
     return missing;
+  }
+
+  /**
+   * Returns the id under which replica, which has replaced a lost disk, must run. A group of two
+   * voters cannot commit the change to a new id. The other voter holds every committed entry, so
+   * the empty disk can start as an old copy of the lost one. All other voters must be active, which
+   * shows that none of their disks is old too.
+   */
+  static Optional<String> findIdToInherit(ReplicaStatus replica, GroupSurvey survey) {
+    ReplicaStatus mostAdvanced = getMostAdvanced(survey);
+    List<String> inactiveIds = new ArrayList<>(mostAdvanced.getVoterIdsList());
+    survey.replicas().values().stream()
+        .filter(peer -> peer.getPhase() == Phase.ACTIVE)
+        .forEach(peer -> inactiveIds.remove(peer.getReplicaId()));
+    Endpoint address = ReplicaStatuses.getAddress(replica.getReplicaId());
+    return inactiveIds.stream()
+        .filter(voterId ->
+            inactiveIds.size() == 1
+                && replica.getVoterIdsCount() == 0
+                && !voterId.equals(replica.getReplicaId())
+                && ReplicaStatuses.getAddress(voterId).equals(address)
+                && ReplicaStatuses.listConfigurations(mostAdvanced).stream()
+                    .anyMatch(voterIds -> voterIds.size() == 2 && voterIds.contains(voterId)))
+        .findFirst();
   }
 
   /**

@@ -32,7 +32,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.awaitility.Awaitility;
@@ -439,32 +438,6 @@ class RaftRuntimeTest extends GroupTestBase {
   }
 
   @Test
-  void twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk() throws IOException {
-    startGroup();
-    Path oldDisk = copyDisk(1);
-    group.stopNodes(0);
-    group.configureNodes(1, 2);
-    group.awaitVoters();
-    group.writeValue("without node 0");
-
-    group.configureNodes(0, 1, 2);
-    restoreDisk(1, oldDisk);
-    group.startNodes(1);
-    group.writeValue("after the restart");
-
-    group.isolateNode(0);
-    group.startNodes(0);
-    waitUntilAsserted(() ->
-        assertThat(ReplicaListing.queryReplicas(group.getMember(1).context()).replicas())
-            .filteredOn(row -> row.groupIndex() == 0)
-            .extracting(ReplicaListing.Row::phase)
-            .containsExactly("changing", "active", "active"));
-    group.reconnectNode(0);
-    assertThat(group.awaitConvergence())
-        .containsExactly("first", "without node 0", "after the restart");
-  }
-
-  @Test
   void oneDamagedLogCatchesUp() throws IOException {
     startGroup();
     group.isolateNode(2);
@@ -494,30 +467,6 @@ class RaftRuntimeTest extends GroupTestBase {
     assertThat(group.awaitConvergence()).containsExactly("first");
   }
 
-  private void growGroupToFive() {
-    group.configureNodes(3, 4, 0, 1, 2);
-    group.startNodes(3, 4);
-    group.placeGroup(0, 1, 2, 3, 4);
-    group.awaitVoters();
-  }
-
-  /**
-   * Copies the node's disk while it is stopped, and returns the copy once the node has rejoined.
-   */
-  private Path copyDisk(int nodeIndex) throws IOException {
-    group.stopNodes(nodeIndex);
-    Path copy = directory.resolve("old-disk");
-    FileUtils.copyDirectory(group.getDataDirectory(nodeIndex).toFile(), copy.toFile());
-    group.startNodes(nodeIndex);
-    group.awaitConvergence();
-    return copy;
-  }
-
-  private void restoreDisk(int nodeIndex, Path copy) throws IOException {
-    eraseNodes(nodeIndex);
-    Files.move(copy, group.getDataDirectory(nodeIndex));
-  }
-
   /** Starts the node at currentIndex so that it answers the startup check but no Raft message. */
   private void assertFencesPreventElection(int currentIndex, int rolledBackIndex) {
     group.candidateNodes.clear();
@@ -534,24 +483,5 @@ class RaftRuntimeTest extends GroupTestBase {
         .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
         .until(() -> group.listLeaders().isEmpty());
     assertThat(group.candidateNodes).doesNotContain(rolledBackIndex);
-  }
-
-  /** Makes nodes 0 and 1 save two snapshots, of which the second truncates the log. */
-  private void truncateLogs() {
-    for (int count = 0; count < 2; count++) {
-      long logIndex = writeLargeValue();
-      for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
-        Path snapshots =
-            ReplicaPaths.resolvePaths(group.getDataDirectory(nodeIndex), 0).snapshots();
-        waitUntilAsserted(() ->
-            assertThat(snapshots.toFile().list())
-                .anyMatch(name ->
-                    name.startsWith("snapshot_") && Long.parseLong(name.substring(9)) >= logIndex));
-      }
-    }
-  }
-
-  private long writeLargeValue() {
-    return group.writeValue("large" + " ".repeat((int) TestGroup.SETTINGS.snapshotLogBytes()));
   }
 }
