@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
-    description = "Generate the configuration, keys and certificates of a new cluster.")
+    description =
+        "Generate the configuration, keys and certificates of a cluster. Saved credentials in DIR/credentials are kept.")
 final class InitCommand implements Runnable {
   @Mixin private final OutputOption output = new OutputOption();
 
@@ -33,9 +34,9 @@ final class InitCommand implements Runnable {
       names = "--metadata-nodes",
       required = true,
       split = ",",
-      paramLabel = "HOST:PORT",
-      description = "The metadata nodes; three or more tolerate a failure.")
-  private List<Endpoint> metadataNodes = new ArrayList<>();
+      paramLabel = MetadataNodes.LABEL,
+      description = "The metadata nodes; three or more sites tolerate the loss of one.")
+  private List<String> metadataNodes = new ArrayList<>();
 
   @Option(
       names = "--public-names",
@@ -50,7 +51,9 @@ final class InitCommand implements Runnable {
   @Override
   public void run() {
     Map<String, Object> values = new HashMap<>(overrides);
-    values.put("metadata_nodes", metadataNodes);
+    var nodes = MetadataNodes.parse(metadataNodes);
+    values.put("metadata_nodes", nodes.addresses());
+    values.put("metadata_sites", nodes.sites());
     ClusterConfig config = ConfigFiles.createConfig(values);
     Path configFile = outputDirectory.resolve("wimbrel.json");
     if (DurableFiles.exists(configFile)) {
@@ -58,15 +61,34 @@ final class InitCommand implements Runnable {
           configFile + " already exists; init never overwrites a cluster's files");
     }
     Path credentialsDirectory = outputDirectory.resolve(config.credentialsDirectory());
-    Credentials.createCredentials(
-        credentialsDirectory,
-        Stream.concat(publicNames.stream(), metadataNodes.stream().map(Endpoint::host)).toList());
+    List<String> hostNames =
+        Stream.concat(publicNames.stream(), nodes.addresses().stream().map(Endpoint::host))
+            .toList();
+    String nextStep = prepareCredentials(credentialsDirectory, hostNames);
     ConfigFiles.writeConfig(configFile, config);
     output.printMessage(
         """
-        Created %s. Copy its directory to every metadata, scheduler, worker and gateway machine, and never to a host.
-        Copy %s to a safe location outside the cluster now: without it no file and no metadata backup can be read.
+        Created %s. %s
+        Delete any %s from it, which no process needs. Then copy %s to every metadata, scheduler, worker and gateway machine, and never to a host.
         """
-            .formatted(configFile, credentialsDirectory.resolve(Credentials.MASTER_KEY_FILE)));
+            .formatted(configFile, nextStep, Credentials.AUTHORITY_KEY_FILE, outputDirectory));
+  }
+
+  /** Returns what the operator must know about the credentials. */
+  private String prepareCredentials(Path directory, List<String> hostNames) {
+    String saveRequest =
+        "Copy %s to a safe location outside the cluster now: without its %s no file and no metadata backup can be read."
+            .formatted(directory, Credentials.MASTER_KEY_FILE);
+    if (!DurableFiles.exists(directory.resolve(Credentials.MASTER_KEY_FILE))) {
+      Credentials.createCredentials(directory, hostNames);
+      return saveRequest;
+    }
+    Path authorityFile = directory.resolve(Credentials.AUTHORITY_CERTIFICATE_FILE);
+    boolean authoritySaved = DurableFiles.exists(authorityFile);
+    Credentials.completeSavedCredentials(directory, hostNames, publicNames);
+    return authoritySaved
+        ? "It keeps the master key and the certificate authority in %s.".formatted(directory)
+        : "It keeps the master key, but the certificate authority is new: every client needs %s.%n%s"
+            .formatted(authorityFile, saveRequest);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 public record ClusterConfig(
     int formatVersion,
     List<Endpoint> metadataNodes,
+    Sites metadataSites,
     int metadataReplicas,
     int metadataReplacementDelayS,
     String credentialsDirectory,
@@ -44,6 +45,12 @@ public record ClusterConfig(
     if (metadataNodes.isEmpty() || Set.copyOf(metadataNodes).size() != metadataNodes.size()) {
       throw new IllegalArgumentException(
           "metadata_nodes must list distinct addresses, but was " + metadataNodes);
+    }
+    Set<Endpoint> nodesWithSite = metadataSites.namesByNode().keySet();
+    if (!nodesWithSite.isEmpty() && !nodesWithSite.equals(Set.copyOf(metadataNodes))) {
+      throw new IllegalArgumentException(
+          "metadata_sites must have a site for each of metadata_nodes %s, but had them for %s"
+              .formatted(metadataNodes, nodesWithSite));
     }
     if (metadataReplicas != 3 && metadataReplicas != 5) {
       throw new IllegalArgumentException(

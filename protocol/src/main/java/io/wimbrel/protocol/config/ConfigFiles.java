@@ -15,6 +15,7 @@ public final class ConfigFiles {
       {
         "format_version": 1,
         "metadata_nodes": [],
+        "metadata_sites": {},
         "metadata_replicas": 5,
         "metadata_replacement_delay_s": 120,
         "credentials_directory": "credentials",

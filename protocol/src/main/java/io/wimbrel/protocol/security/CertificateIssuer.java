@@ -23,15 +23,15 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** A new certificate authority. Its private key exists only in memory. */
+/** Issues certificates with the keys of a certificate authority. */
 final class CertificateIssuer {
   private static final X500Name AUTHORITY_NAME = new X500Name("CN=Wimbrel cluster CA");
   private static final Duration VALIDITY = Duration.ofDays(3650);
 
   private final KeyPair authorityKeys;
 
-  CertificateIssuer() throws GeneralSecurityException {
-    authorityKeys = generateKeyPair();
+  CertificateIssuer(KeyPair authorityKeys) {
+    this.authorityKeys = authorityKeys;
   }
 
   static KeyPair generateKeyPair() throws GeneralSecurityException {

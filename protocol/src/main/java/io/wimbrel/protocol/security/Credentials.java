@@ -13,6 +13,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Collection;
@@ -32,6 +33,7 @@ public final class Credentials {
   public static final String MASTER_KEY_FILE = "master.key";
   public static final String ADMIN_TOKEN_FILE = "admin.token";
   public static final String AUTHORITY_CERTIFICATE_FILE = "ca.pem";
+  public static final String AUTHORITY_KEY_FILE = "ca-key.pem";
   private static final String NODE_CERTIFICATE_FILE = "node.pem";
   private static final String NODE_KEY_FILE = "node-key.pem";
   private static final int SECRET_BYTES = 32;
@@ -44,15 +46,10 @@ public final class Credentials {
   private Credentials(Path directory) throws IOException, GeneralSecurityException {
     masterKey = HexFormat.of().parseHex(readHexSecret(directory.resolve(MASTER_KEY_FILE)));
     adminToken = readHexSecret(directory.resolve(ADMIN_TOKEN_FILE));
-    String keyText =
-        Files.readString(directory.resolve(NODE_KEY_FILE)).replaceAll("-----.*-----", "");
-    PrivateKey key =
-        KeyFactory.getInstance("EC")
-            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(keyText)));
     KeyStore keyStore = createKeyStore();
     keyStore.setKeyEntry(
         "node",
-        key,
+        readPrivateKey(directory.resolve(NODE_KEY_FILE)),
         new char[0],
         new Certificate[] {readCertificate(directory.resolve(NODE_CERTIFICATE_FILE))});
     keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -76,30 +73,97 @@ public final class Credentials {
           masterKeyFile + " already exists; replacing it would make all stored data unreadable");
     }
     issueCertificates(directory, hostNames);
-    writeText(directory.resolve(ADMIN_TOKEN_FILE), Secrets.generateHex(SECRET_BYTES));
-    writeText(masterKeyFile, Secrets.generateHex(SECRET_BYTES));
+    writeSecret(directory.resolve(ADMIN_TOKEN_FILE));
+    writeSecret(masterKeyFile);
     return loadCredentials(directory);
   }
 
-  /** Writes a new certificate authority and a node certificate for hostNames. */
+  /**
+   * Makes saved credentials usable on new machines. It keeps the master key, the admin token and
+   * the authority, and generates the last two if they are missing.
+   *
+   * @param hostNames the names for a new node certificate
+   * @param requiredNames the names that the saved node certificate must have if it cannot be
+   *     replaced
+   */
+  public static void completeSavedCredentials(
+      Path directory, Collection<String> hostNames, Collection<String> requiredNames) {
+    try {
+      readHexSecret(directory.resolve(MASTER_KEY_FILE));
+      if (DurableFiles.exists(directory.resolve(AUTHORITY_CERTIFICATE_FILE))
+          && !DurableFiles.exists(directory.resolve(AUTHORITY_KEY_FILE))) {
+        requireCertifiedNames(directory.resolve(NODE_CERTIFICATE_FILE), requiredNames);
+      } else {
+        issueCertificates(directory, hostNames);
+      }
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          "cannot use the saved credentials in " + directory + ": " + e, e);
+    }
+    if (!DurableFiles.exists(directory.resolve(ADMIN_TOKEN_FILE))) {
+      writeSecret(directory.resolve(ADMIN_TOKEN_FILE));
+    }
+    loadCredentials(directory);
+  }
+
+  private static void requireCertifiedNames(Path certificateFile, Collection<String> requiredNames)
+      throws IOException, GeneralSecurityException {
+    List<?> certifiedNames =
+        DurableFiles.exists(certificateFile)
+            ? readCertificate(certificateFile).getSubjectAlternativeNames().stream()
+                .map(name -> name.get(1))
+                .toList()
+            : List.of();
+    if (certifiedNames.isEmpty() || !certifiedNames.containsAll(requiredNames)) {
+      throw new IllegalArgumentException(
+          "%s must cover the names %s, but covers %s, and a new one needs %s; use the covered names, or delete %s to create an authority that clients must trust anew"
+              .formatted(
+                  certificateFile,
+                  requiredNames,
+                  certifiedNames,
+                  AUTHORITY_KEY_FILE,
+                  AUTHORITY_CERTIFICATE_FILE));
+    }
+  }
+
+  /**
+   * Writes a node certificate for hostNames, and a new authority unless directory has both files of
+   * one.
+   */
   public static void issueCertificates(Path directory, Collection<String> hostNames) {
     Set<String> names = new TreeSet<>(hostNames);
     names.addAll(List.of(CLUSTER_HOST_NAME, "localhost", "127.0.0.1"));
     try {
-      var issuer = new CertificateIssuer();
+      CertificateIssuer issuer = openAuthority(directory);
       KeyPair keys = CertificateIssuer.generateKeyPair();
       writePem(
           directory.resolve(NODE_CERTIFICATE_FILE),
           "CERTIFICATE",
           issuer.issueNodeCertificate(keys.getPublic(), names));
-      writePem(
-          directory.resolve(AUTHORITY_CERTIFICATE_FILE),
-          "CERTIFICATE",
-          issuer.issueAuthorityCertificate());
       writePem(directory.resolve(NODE_KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
+      readCertificate(directory.resolve(NODE_CERTIFICATE_FILE))
+          .verify(readCertificate(directory.resolve(AUTHORITY_CERTIFICATE_FILE)).getPublicKey());
     } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalStateException("cannot issue certificates for " + names, e);
+      throw new IllegalStateException(
+          "cannot issue a certificate for %s with %s and %s in %s: %s"
+              .formatted(names, AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, directory, e),
+          e);
     }
+  }
+
+  private static CertificateIssuer openAuthority(Path directory)
+      throws IOException, GeneralSecurityException {
+    Path certificateFile = directory.resolve(AUTHORITY_CERTIFICATE_FILE);
+    Path keyFile = directory.resolve(AUTHORITY_KEY_FILE);
+    if (DurableFiles.exists(certificateFile) && DurableFiles.exists(keyFile)) {
+      return new CertificateIssuer(
+          new KeyPair(readCertificate(certificateFile).getPublicKey(), readPrivateKey(keyFile)));
+    }
+    KeyPair keys = CertificateIssuer.generateKeyPair();
+    var issuer = new CertificateIssuer(keys);
+    writePem(keyFile, "PRIVATE KEY", keys.getPrivate().getEncoded());
+    writePem(certificateFile, "CERTIFICATE", issuer.issueAuthorityCertificate());
+    return issuer;
   }
 
   public static Credentials loadCredentials(Path directory) {
@@ -145,10 +209,16 @@ public final class Credentials {
     return store;
   }
 
-  private static Certificate readCertificate(Path file)
+  private static PrivateKey readPrivateKey(Path file) throws IOException, GeneralSecurityException {
+    String keyText = Files.readString(file).replaceAll("-----.*-----", "");
+    return KeyFactory.getInstance("EC")
+        .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(keyText)));
+  }
+
+  private static X509Certificate readCertificate(Path file)
       throws IOException, GeneralSecurityException {
     try (InputStream input = Files.newInputStream(file)) {
-      return CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
   }
 
@@ -158,6 +228,10 @@ public final class Credentials {
       throw new IOException(file + " must contain " + 2 * SECRET_BYTES + " hexadecimal digits");
     }
     return text;
+  }
+
+  private static void writeSecret(Path file) {
+    writeText(file, Secrets.generateHex(SECRET_BYTES));
   }
 
   private static void writePem(Path file, String type, byte[] content) {
