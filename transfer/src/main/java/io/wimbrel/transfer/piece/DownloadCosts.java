@@ -9,10 +9,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The costs of one choice of a plan. Frames that have arrived or are expected cost nothing, so a
- * new plan reuses them. A read minimizes its own duration. A repair minimizes the growth of the
- * squared backlogs of its sources, which balances the links. A link's weight rises with the square
- * root of its time per byte, because a slow link takes long to correct an overload; see
- * journal/repair-plans.md.
+ * new plan reuses them. A read minimizes its own duration. A repair minimizes its {@link
+ * RepairCosts}.
  */
 final class DownloadCosts implements SourceCosts {
   /** The cost to a read of each byte, which keeps short ranges from being decoded needlessly. */
@@ -76,10 +74,8 @@ final class DownloadCosts implements SourceCosts {
       nanos += UNANSWERED_NANOS;
     }
     if (sources.directMask() == 0) {
-      double linkNanos = (double) prediction.linkNanos();
-      return linkNanos
-          * Math.sqrt(linkNanos / byteCount)
-          * (nanos + prediction.backlogNanos() + linkNanos / 2);
+      return RepairCosts.computeSourceCost(
+          (double) prediction.linkNanos(), byteCount, nanos + prediction.backlogNanos());
     }
     if (!PieceMasks.containsIndex(sources.directMask(), pieceIndex)) {
       return nanos + prediction.nanos();
