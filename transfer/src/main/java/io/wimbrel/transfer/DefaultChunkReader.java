@@ -39,7 +39,14 @@ final class DefaultChunkReader implements ChunkReader {
     if (length == 0) {
       return CompletableFuture.completedFuture(output);
     }
-    ChunkCodec codec = context.createCodec(record);
+    ChunkCodec codec;
+    try {
+      codec = context.createCodec(record);
+    } catch (IllegalArgumentException e) {
+      return CompletableFuture.failedFuture(
+          new TransferException(
+              TransferException.Code.CHECKSUM_MISMATCH, String.valueOf(e.getMessage())));
+    }
     StoredChunk chunk =
         new StoredChunk(shardId, chunkIndex, record, codec, computeLiveMask(record));
     var range = new DownloadGoal.Read(offset, offset + length);

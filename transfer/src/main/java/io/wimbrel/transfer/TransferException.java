@@ -10,7 +10,7 @@ public final class TransferException extends RuntimeException {
     TOO_FEW_TARGETS,
     /** Fewer than data_pieces pieces could be read and verified. */
     TOO_FEW_SOURCES,
-    /** A piece rebuilt from authentic sources differs from its upload-time checksum. */
+    /** The record's key is invalid, or a rebuilt piece differs from its upload-time checksum. */
     CHECKSUM_MISMATCH
   }
 

@@ -70,7 +70,7 @@ record AuditVisit(
         unansweredPieces.add(piece);
         break;
       }
-      answeredCount++;
+      answeredCount += verdict == Verdict.INVALID_KEY ? 0 : 1;
       if (verdict.isBad()) {
         markPiece(piece, badPieces);
       }

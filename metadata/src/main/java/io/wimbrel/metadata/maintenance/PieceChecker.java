@@ -24,9 +24,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads pieces from hosts and authenticates them. Thread-safe. */
 final class PieceChecker {
+  private static final Logger LOG = LoggerFactory.getLogger(PieceChecker.class);
+
   /** For a verdict that repair waits for, and that a saturated link must therefore not delay. */
   static final Priority URGENT_PRIORITY = new Priority(TrafficClass.URGENT_REPAIR, 0);
 
@@ -39,7 +43,9 @@ final class PieceChecker {
     /** Unreadable on the host, or failed authentication. */
     CORRUPT,
     /** The request failed without evidence about the piece. */
-    UNKNOWN;
+    UNKNOWN,
+    /** The key in the record is damaged, which says nothing about the piece or its host. */
+    INVALID_KEY;
 
     boolean isBad() {
       return this == MISSING || this == CORRUPT;
@@ -59,7 +65,10 @@ final class PieceChecker {
   /** Checks a random frame. */
   CompletableFuture<Verdict> checkRandomFrame(
       PieceLocation piece, Priority priority, HostDeadline deadline) {
-    ChunkCodec codec = createCodec(piece);
+    ChunkCodec codec = tryCreateCodec(piece);
+    if (codec == null) {
+      return CompletableFuture.completedFuture(Verdict.INVALID_KEY);
+    }
     PieceLayout layout = codec.getLayout();
     int frameIndex = ThreadLocalRandom.current().nextInt(layout.getFrameCount());
     var run = new FrameRun(piece.pieceIndex(), frameIndex, frameIndex + 1);
@@ -80,7 +89,10 @@ final class PieceChecker {
 
   CompletableFuture<Verdict> checkWholePiece(
       PieceLocation piece, Priority priority, HostDeadline deadline) {
-    ChunkCodec codec = createCodec(piece);
+    ChunkCodec codec = tryCreateCodec(piece);
+    if (codec == null) {
+      return CompletableFuture.completedFuture(Verdict.INVALID_KEY);
+    }
     return startCheck(
         piece,
         deadline,
@@ -90,7 +102,10 @@ final class PieceChecker {
 
   /** Returns the sealed piece, or null if its read or its authentication fails. */
   byte @Nullable [] readVerifiedPiece(PieceLocation piece, HostDeadline deadline) {
-    ChunkCodec codec = createCodec(piece);
+    ChunkCodec codec = tryCreateCodec(piece);
+    if (codec == null) {
+      return null;
+    }
     try {
       byte[] sealedPiece =
           deadline.awaitResponse(readWholePiece(piece, codec, Priority.MAINTENANCE));
@@ -185,7 +200,16 @@ final class PieceChecker {
     }
   }
 
-  private ChunkCodec createCodec(PieceLocation piece) {
-    return ChunkCodes.createCodec(codecs, piece.record());
+  private @Nullable ChunkCodec tryCreateCodec(PieceLocation piece) {
+    try {
+      return ChunkCodes.createCodec(codecs, piece.record());
+    } catch (IllegalArgumentException e) {
+      LOG.error(
+          "Shard {} cannot check chunk index {}: {}",
+          piece.shard().getShardId(),
+          piece.chunkIndex(),
+          e.getMessage());
+      return null;
+    }
   }
 }

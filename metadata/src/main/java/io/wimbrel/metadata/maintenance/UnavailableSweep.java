@@ -150,7 +150,7 @@ final class UnavailableSweep {
           Rpcs.await(context.checker().checkRandomFrame(piece, Priority.MAINTENANCE, deadline));
       if (verdict == Verdict.VALID) {
         servingHosts.put(status.getHostId(), status);
-      } else {
+      } else if (verdict != Verdict.INVALID_KEY) {
         servingHosts.remove(status.getHostId());
       }
       if (verdict.isBad()) {
