@@ -13,6 +13,7 @@ import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
 import io.wimbrel.metadata.placement.MembershipClient;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.security.Credentials;
@@ -50,6 +51,8 @@ final class MetadataCommand {
   record StatusResult(
       List<ReplicaListing.Row> replicas,
       List<Endpoint> unreachableNodes,
+      Sites sites,
+      List<String> siteDependentGroups,
       int featureLevel,
       Map<String, Integer> supportedFeatureLevels) {}
 
@@ -87,6 +90,8 @@ final class MetadataCommand {
           new StatusResult(
               latest.replicas(),
               latest.unreachableNodes(),
+              latest.sites(),
+              latest.siteDependentGroups(),
               levels.committedLevel(),
               levels.supportedLevels()),
           MetadataCommand::formatStatus);
@@ -96,15 +101,20 @@ final class MetadataCommand {
 
   @Command(
       name = "add",
-      description = "Add running metadata nodes, and wait until replicas have moved to them.")
+      description =
+          "Add running metadata nodes, or change the sites of members, and wait until replicas have moved.")
   void addNodes(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
-      @Parameters(paramLabel = "HOST:PORT", arity = "1..*", description = "The nodes to add.")
-          List<Endpoint> nodes)
+      @Parameters(
+              paramLabel = MetadataNodes.LABEL,
+              arity = "1..*",
+              description = "The nodes to add.")
+          List<String> arguments)
       throws InterruptedException {
+    var nodes = MetadataNodes.parse(arguments);
     try (var context = cluster.openClient()) {
-      changeMembers(context, output, nodes, List.of());
+      changeMembers(context, output, nodes.addresses(), List.of(), nodes.sites());
     }
   }
 
@@ -124,7 +134,7 @@ final class MetadataCommand {
         throw new IllegalArgumentException(
             "the nodes to retire must be among %s, but were %s".formatted(members, nodes));
       }
-      changeMembers(context, output, List.of(), nodes);
+      changeMembers(context, output, List.of(), nodes, Sites.NONE);
     }
   }
 
@@ -132,10 +142,11 @@ final class MetadataCommand {
       NodeContext context,
       OutputOption output,
       List<Endpoint> addedNodes,
-      List<Endpoint> retiredNodes)
+      List<Endpoint> retiredNodes,
+      Sites sites)
       throws InterruptedException {
     var membership = new MembershipClient(context);
-    membership.changeMembers(addedNodes, retiredNodes);
+    membership.changeMembers(addedNodes, retiredNodes, sites);
     ActionLog.recordAction(
         new ClusterAccess(context),
         addedNodes.isEmpty() ? "metadata retire " + retiredNodes : "metadata add " + addedNodes);
@@ -149,7 +160,7 @@ final class MetadataCommand {
     output.printResult(
         Map.of("metadata_nodes", members),
         _ ->
-            "The metadata nodes are now %s. Update metadata_nodes; no restart is needed."
+            "The metadata nodes are now %s. Update metadata_nodes and any metadata_sites; no restart is needed."
                 .formatted(members));
   }
 
@@ -294,7 +305,7 @@ final class MetadataCommand {
     var text =
         new StringBuilder(
             TextFormat.formatTable(
-                List.of("GROUP", "NODE", "PHASE", "ROLE", "TERM", "APPLIED INDEX"),
+                List.of("GROUP", "NODE", "PHASE", "ROLE", "TERM", "APPLIED INDEX", "SITE"),
                 listing.replicas(),
                 row ->
                     List.of(
@@ -303,10 +314,16 @@ final class MetadataCommand {
                         row.phase(),
                         row.role(),
                         row.term(),
-                        row.appliedIndex())));
+                        row.appliedIndex(),
+                        listing.sites().namesByNode().getOrDefault(row.node(), "-"))));
     listing
         .unreachableNodes()
         .forEach(node -> text.append("No answer from ").append(node).append(".\n"));
+    if (!listing.siteDependentGroups().isEmpty()) {
+      text.append(
+          "The loss of one site would stop %s.\n"
+              .formatted(String.join(", ", listing.siteDependentGroups())));
+    }
     return text + formatFeatureLevels(listing.featureLevel(), listing.supportedFeatureLevels());
   }
 

@@ -1,6 +1,8 @@
 package io.wimbrel.raft;
 
+import com.google.common.collect.Lists;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.v1.ReplicaStatus;
 import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.util.HashMap;
@@ -17,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * On a leader: makes the replicas on the placed nodes the group's voters, and returns leadership to
  * the preferred node. It sends nothing while both already hold. Not thread-safe.
  *
- * <p>It also removes a dead voter of three until its replica is active again. The majority remains
- * two, and the other two no longer need its answer when they restart.
+ * <p>It also removes a dead voter while one more fault would stop the group: one of three, or one
+ * of two among five. The majority keeps its size, and the others can restart without that answer.
+ * The voter returns once its replica is active again.
  */
 final class MembershipManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipManager.class);
@@ -81,7 +84,8 @@ final class MembershipManager {
     if (!node.canSendSnapshot()) {
       return;
     }
-    List<String> chosenIds = chooseVoters(voterIds, survey, placement);
+    List<String> chosenIds =
+        deferSiteDependence(voterIds, chooseVoters(voterIds, survey, placement), placement);
     List<String> targetIds =
         Set.copyOf(chosenIds).equals(Set.copyOf(voterIds))
             ? removeDeadVoter(voterIds, survey)
@@ -104,25 +108,53 @@ final class MembershipManager {
     silentIds.forEach(voterId -> firstMissNanosByVoter.putIfAbsent(voterId, System.nanoTime()));
   }
 
-  /**
-   * A stopped or failed voter could not help before its startup check, which needs both other
-   * voters, so it is removed at once. A voter that is only silent may return without a check, and
-   * stays for metadata_replacement_delay_s.
-   */
   private List<String> removeDeadVoter(List<String> voterIds, GroupSurvey survey) {
-    if (voterIds.size() != 3 || firstMissNanosByVoter.size() != 1) {
-      return voterIds;
+    List<String> deadIds =
+        voterIds.stream().filter(voterId -> isDead(voterId, voterIds.size(), survey)).toList();
+    boolean removable =
+        !deadIds.isEmpty()
+            && deadIds.size() == firstMissNanosByVoter.size()
+            && voterIds.size() == 2 * deadIds.size() + 1;
+    return voterIds.stream()
+        .filter(voterId -> !removable || !voterId.equals(deadIds.getFirst()))
+        .toList();
+  }
+
+  /**
+   * A stopped or failed voter of three could not help before its startup check, which needs both
+   * other voters, so it is dead at once. Any other may return and count without them, and stays for
+   * metadata_replacement_delay_s.
+   */
+  private boolean isDead(String voterId, int voterCount, GroupSurvey survey) {
+    Long firstMissNanos = firstMissNanosByVoter.get(voterId);
+    if (firstMissNanos == null) {
+      return false;
     }
-    Map.Entry<String, Long> miss = firstMissNanosByVoter.entrySet().iterator().next();
-    Endpoint node = ReplicaStatuses.getAddress(miss.getKey());
+    Endpoint node = ReplicaStatuses.getAddress(voterId);
+    boolean stopped = survey.refusingNodes().contains(node) || survey.hasPhase(node, Phase.FAILED);
     long delayNanos =
         TimeUnit.SECONDS.toNanos(group.context().config().metadataReplacementDelayS());
-    boolean dead =
-        survey.refusingNodes().contains(node)
-            || survey.hasPhase(node, Phase.FAILED)
-            || (!survey.respondents().contains(node)
-                && System.nanoTime() - miss.getValue() >= delayNanos);
-    return voterIds.stream().filter(voterId -> !dead || !voterId.equals(miss.getKey())).toList();
+    return (stopped && voterCount == 3)
+        || ((stopped || !survey.respondents().contains(node))
+            && System.nanoTime() - firstMissNanos >= delayNanos);
+  }
+
+  /**
+   * Returns chosenIds, but without further nodes if they would depend more on one site than both
+   * the current and the placed voters do.
+   */
+  private List<String> deferSiteDependence(
+      List<String> voterIds, List<String> chosenIds, List<Endpoint> placement) {
+    Sites sites = group.context().metadata().getPlacement().sites();
+    List<Endpoint> voterNodes = Lists.transform(voterIds, ReplicaStatuses::getAddress);
+    boolean deferred =
+        sites.compareLargestSiteToHalf(Lists.transform(chosenIds, ReplicaStatuses::getAddress))
+            > Math.max(
+                sites.compareLargestSiteToHalf(voterNodes),
+                sites.compareLargestSiteToHalf(placement));
+    return chosenIds.stream()
+        .filter(voterId -> !deferred || voterNodes.contains(ReplicaStatuses.getAddress(voterId)))
+        .toList();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.wimbrel.raft;
 
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.v1.RaftStatus;
@@ -12,12 +13,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The replicas on all metadata nodes, for operators. */
-public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes) {
+/**
+ * The replicas on all metadata nodes, for operators.
+ *
+ * @param siteDependentGroups the groups that the loss of one site would stop, if any node has a
+ *     site
+ */
+public record ReplicaListing(
+    List<Row> replicas,
+    List<Endpoint> unreachableNodes,
+    Sites sites,
+    List<String> siteDependentGroups) {
   /** One replica. Its role is leader, follower or non-voter; unknown while its log is closed. */
   public record Row(
       int groupIndex,
@@ -34,9 +45,6 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
     Map<Endpoint, RaftStatus> statuses =
         NodeStatuses.queryNodes(context.transport(), nodes, RaftStatusRequest.getDefaultInstance())
             .statuses();
-    var listing =
-        new ReplicaListing(
-            new ArrayList<>(), nodes.stream().filter(node -> !statuses.containsKey(node)).toList());
     // A replica that was removed while it was down still takes itself for a voter.
     Map<Integer, ReplicaStatus> mostAdvancedByGroup =
         statuses.values().stream()
@@ -47,6 +55,18 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
                     replica -> replica,
                     (first, second) ->
                         ReplicaStatuses.findMostAdvanced(List.of(first, second)).orElse(first)));
+    Sites sites = placement.sites();
+    var listing =
+        new ReplicaListing(
+            new ArrayList<>(),
+            nodes.stream().filter(node -> !statuses.containsKey(node)).toList(),
+            sites,
+            mostAdvancedByGroup.values().stream()
+                .filter(replica ->
+                    !sites.equals(Sites.NONE) && dependsOnSite(replica, sites, statuses.keySet()))
+                .map(ReplicaStatus::getGroupName)
+                .sorted()
+                .toList());
     statuses.forEach((node, status) -> {
       Map<Integer, ReplicaStatus> statusByGroup = new HashMap<>();
       IntStream.range(0, MetadataGroups.countGroups(context.config().shardCount()))
@@ -106,6 +126,20 @@ public record ReplicaListing(List<Row> replicas, List<Endpoint> unreachableNodes
             .map(Row::groupIndex)
             .collect(Collectors.toSet())
             .containsAll(replicas.stream().map(Row::groupIndex).toList());
+  }
+
+  /** Returns whether the reachable voters outside some site are no majority. */
+  private static boolean dependsOnSite(
+      ReplicaStatus replica, Sites sites, Set<Endpoint> reachableNodes) {
+    List<Endpoint> voters =
+        replica.getVoterIdsList().stream()
+            .map(ReplicaStatuses::getAddress)
+            .filter(reachableNodes::contains)
+            .toList();
+    return voters.stream()
+        .anyMatch(node ->
+            2 * (voters.size() - sites.countNodesInSite(voters, node))
+                <= replica.getVoterIdsCount());
   }
 
   private static boolean isActiveVoter(Row row) {

@@ -3,13 +3,16 @@ package io.wimbrel.raft;
 import static io.wimbrel.raft.TestGroup.waitUntilAsserted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.v1.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Groups that have removed a dead voter. */
+/** Groups of which a placed replica is down. */
 class DeadVoterTest extends GroupTestBase {
   @Test
   void twoOfThreeRestartWithoutStoppedVoterAndLoseNothingToAnOldDisk() throws IOException {
@@ -78,5 +81,45 @@ class DeadVoterTest extends GroupTestBase {
     group.awaitAlert(0, "metadata_replica_waiting");
     group.awaitAlert(1, "metadata_replica_waiting");
     assertThat(group.listLeaders()).isEmpty();
+  }
+
+  @Test
+  void fiveVotersThatLostTwoSurviveRestartWithOldDisk() throws IOException {
+    group.setReplacementDelay(Duration.ofSeconds(1));
+    startGroup();
+    Path oldDisk = copyDisk(1);
+    growGroupToFive();
+    group.stopNodes(3, 4);
+    group.writeValue("without nodes 3 and 4");
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(2).getStatus().getVoterIdsList()).hasSize(4));
+
+    restoreDisk(1, oldDisk);
+    group.startNodes(1);
+    group.writeValue("after the restart");
+
+    group.startNodes(3, 4);
+    group.placeGroup(0, 1, 2, 3, 4);
+    assertThat(group.awaitConvergence())
+        .containsExactly("first", "without nodes 3 and 4", "after the restart");
+  }
+
+  @Test
+  void newReplicaDoesNotVoteWhileItsSiteWouldHoldHalfOfVoters() {
+    group.assignSites("a", "b", "c", "a", "b");
+    startGroup();
+    group.configureNodes(3, 0, 1, 2);
+    group.startNodes(3);
+    group.placeGroup(0, 1, 2, 3, 4);
+    waitUntilAsserted(
+        () -> assertThat(group.getMember(3).getStatus().getPhase()).isEqualTo(Phase.ACTIVE));
+    Awaitility.await()
+        .during(TestGroup.SETTINGS.electionTimeout().multipliedBy(5))
+        .until(() -> group.getMember(0).getStatus().getVoterIdsCount() == 3);
+
+    group.configureNodes(4, 3, 0, 1, 2);
+    group.startNodes(4);
+    group.placeGroup(0, 1, 2, 3, 4);
+    assertThat(group.awaitConvergence()).containsExactly("first");
   }
 }

@@ -130,12 +130,12 @@ final class OldDiskModel {
     }
     if (committed && !last.isJoint() && nextSpareIndex < replicas.size() && random.nextBoolean()) {
       voters.set(random.nextInt(voters.size()), nextSpareIndex++);
-    } else if (committed && !last.isJoint() && voters.size() <= 3 && random.nextBoolean()) {
-      // Removes a voter of three, or adds a voter to two.
+    } else if (committed && !last.isJoint() && random.nextBoolean()) {
+      // Removes a voter of three or five, or adds a voter to two or four.
       Integer peerIndex = random.nextInt(nextSpareIndex);
-      if (voters.size() == 3 && peerIndex != leader.index) {
+      if (voters.size() % 2 == 1 && peerIndex != leader.index) {
         voters.remove(peerIndex);
-      } else if (!voters.contains(peerIndex)) {
+      } else if (voters.size() % 2 == 0 && !voters.contains(peerIndex)) {
         voters.add(peerIndex);
       }
     }

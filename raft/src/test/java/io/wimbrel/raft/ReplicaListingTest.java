@@ -3,6 +3,7 @@ package io.wimbrel.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.raft.ReplicaListing.Row;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,9 +28,14 @@ class ReplicaListingTest extends GroupTestBase {
 
   @Test
   void listingWithoutLeaderIsNoBaseline() {
-    var beforeRestore = new ReplicaListing(List.of(createRow("unknown", 0)), List.of());
+    var beforeRestore =
+        new ReplicaListing(List.of(createRow("unknown", 0)), List.of(), Sites.NONE, List.of());
     var afterRestore =
-        new ReplicaListing(List.of(createRow("leader", 9), createRow("follower", 0)), List.of());
+        new ReplicaListing(
+            List.of(createRow("leader", 9), createRow("follower", 0)),
+            List.of(),
+            Sites.NONE,
+            List.of());
 
     assertThat(afterRestore.hasCaughtUp(beforeRestore)).isFalse();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.Maps;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -16,6 +17,7 @@ import io.grpc.stub.MetadataUtils;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.EventSink;
@@ -79,6 +81,8 @@ final class TestGroup implements AutoCloseable {
   private List<Integer> configuredNodes = List.of(0, 1, 2);
   private volatile Runnable rebuildAction = () -> {};
   private long placementVersion;
+  private Duration replacementDelay = Duration.ofMinutes(2);
+  private Sites sites = Sites.NONE;
 
   TestGroup(Path directory, RaftSettings settings) {
     this.directory = directory;
@@ -107,10 +111,21 @@ final class TestGroup implements AutoCloseable {
     configuredNodes = List.of(nodeIndexes);
   }
 
+  /** Sets metadata_replacement_delay_s for the nodes that start afterwards. */
+  void setReplacementDelay(Duration delay) {
+    replacementDelay = delay;
+  }
+
+  /** Sets the sites of later placements, by node index. */
+  void assignSites(String... names) {
+    sites = new Sites(Maps.toMap(addresses, node -> names[addresses.indexOf(node)]));
+  }
+
   /** Gives the running nodes a placement of the group on nodeIndexes, which a restart forgets. */
   void placeGroup(Integer... nodeIndexes) {
     List<Endpoint> nodes = Arrays.stream(nodeIndexes).map(addresses::get).toList();
-    var placement = new ReplicaPlacement(++placementVersion, addresses, List.of(), List.of(nodes));
+    var placement =
+        new ReplicaPlacement(++placementVersion, addresses, List.of(), List.of(nodes), sites);
     members
         .values()
         .forEach(
@@ -123,6 +138,7 @@ final class TestGroup implements AutoCloseable {
         ConfigFiles.createConfig(
             Map.of(
                 "metadata_nodes", configuredNodes.stream().map(addresses::get).toList(),
+                "metadata_replacement_delay_s", replacementDelay.toSeconds(),
                 "credentials_directory", directory.resolve("credentials").toString()));
     for (int index : nodeIndexes) {
       var context =

@@ -21,6 +21,11 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
   }
 
   @Override
+  public int getFeatureLevel() {
+    return stateMachine.getFeatureLevel();
+  }
+
+  @Override
   public PlacementRecord getPlacement() {
     return stateMachine.getPlacement();
   }

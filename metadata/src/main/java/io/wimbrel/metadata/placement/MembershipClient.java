@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.placement;
 
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.PlacementCache;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
@@ -27,11 +28,12 @@ public final class MembershipClient {
   }
 
   /** Returns once the change is committed, which is before any replica has moved. */
-  public void changeMembers(List<Endpoint> addedNodes, List<Endpoint> retiredNodes) {
+  public void changeMembers(List<Endpoint> addedNodes, List<Endpoint> retiredNodes, Sites sites) {
     var change =
         MembershipChange.newBuilder()
             .setAddedNodes(ReplicaPlacement.formatAddresses(addedNodes))
             .setRetiredNodes(ReplicaPlacement.formatAddresses(retiredNodes))
+            .putAllSites(sites.toNamesByAddress())
             .build();
     cache.offerPlacement(
         ReplicaPlacement.fromRecord(

@@ -84,10 +84,12 @@ public final class MembershipFile {
     if (!nodes.equals(previousNodes)) {
       cache.refreshPlacement();
       ConfigurationEdits current = writeContent(previousNodes);
+      List<Endpoint> addedNodes = current.listNewEdits(nodes, previousNodes);
       new MembershipClient(context)
           .changeMembers(
-              current.listNewEdits(nodes, previousNodes),
-              current.listNewEdits(previousNodes, nodes));
+              addedNodes,
+              current.listNewEdits(previousNodes, nodes),
+              context.config().metadataSites().retainNodes(addedNodes));
       writeContent(nodes);
     }
     synchronized (this) {

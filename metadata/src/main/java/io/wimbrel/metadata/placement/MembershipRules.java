@@ -1,13 +1,18 @@
 package io.wimbrel.metadata.placement;
 
+import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.MembershipChange;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Validates and applies a request to add or retire metadata nodes. No I/O. */
+/**
+ * Validates and applies a request to add or retire metadata nodes, or to change their sites. No
+ * I/O.
+ */
 final class MembershipRules {
   private MembershipRules() {}
 
@@ -35,7 +40,33 @@ final class MembershipRules {
           "at least %d metadata nodes must remain, but retiring %s would leave %d; add a node first"
               .formatted(minimumCount, retiringNodes, remainingCount));
     }
-    return new ReplicaPlacement(
-        placement.version(), List.copyOf(nodes), List.copyOf(retiringNodes), placement.groups());
+    var changed =
+        new ReplicaPlacement(
+            placement.version(),
+            List.copyOf(nodes),
+            List.copyOf(retiringNodes),
+            placement.groups(),
+            placement.sites().merge(Sites.parse(change.getSitesMap())));
+    checkSites(placement, changed);
+    return changed;
+  }
+
+  private static void checkSites(ReplicaPlacement previous, ReplicaPlacement changed) {
+    Set<Endpoint> nodesWithSite = changed.sites().namesByNode().keySet();
+    if (previous.sites().namesByNode().keySet().containsAll(previous.nodes())
+        && !nodesWithSite.containsAll(changed.nodes())) {
+      throw new IllegalArgumentException(
+          "every metadata node has a site, so %s needs one too; add it as HOST:PORT@SITE"
+              .formatted(Sets.difference(Set.copyOf(changed.nodes()), nodesWithSite)));
+    }
+    if (!previous.retiringNodes().containsAll(changed.retiringNodes())
+        && previous.canSpreadGroups(ReplicaPlacement.MIN_REPLICA_COUNT)
+        && !changed.canSpreadGroups(ReplicaPlacement.MIN_REPLICA_COUNT)) {
+      throw new IllegalArgumentException(
+          "three sites must remain, but retiring %s would leave %s; add a node in a third site first"
+              .formatted(
+                  changed.retiringNodes(),
+                  changed.sites().retainNodes(changed.listActiveNodes()).namesByNode()));
+    }
   }
 }

@@ -5,6 +5,8 @@ import com.google.common.collect.Sets;
 import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.MetadataGroups;
@@ -37,6 +39,8 @@ public final class PlacementBalancer implements AutoCloseable {
   /** The local replica of the cluster group. */
   public interface PlacementStore {
     boolean isLeader();
+
+    int getFeatureLevel();
 
     /** Returns the applied placement, whose version is 0 in a new or restored cluster. */
     PlacementRecord getPlacement();
@@ -88,6 +92,11 @@ public final class PlacementBalancer implements AutoCloseable {
           .withDescription("some metadata groups have no leader yet")
           .asRuntimeException();
     }
+    if (change.getSitesCount() > 0 && !canStoreSites()) {
+      throw new IllegalArgumentException(
+          "sites need feature level %d, but the cluster has level %d; finish the upgrade first"
+              .formatted(FeatureLevels.LEVEL_4, store.getFeatureLevel()));
+    }
     return store.replacePlacement(
         MembershipRules.changeMembers(current, change, context.config().metadataNodes().size())
             .toRecord());
@@ -119,8 +128,10 @@ public final class PlacementBalancer implements AutoCloseable {
             context.config().metadataReplicas(),
             deadNodeTracker.recordSurvey(silentNodes, System.nanoTime()));
     refreshChunkCounts();
+    Sites sites = context.config().metadataSites().merge(current.sites());
     ReplicaPlacement next =
-        PlacementPlanner.planPlacement(current, survey, fetchedChunkCounts, goal);
+        PlacementPlanner.planPlacement(current.withSites(sites), survey, fetchedChunkCounts, goal)
+            .withSites(canStoreSites() ? sites : Sites.NONE);
     if (!next.equals(stored)) {
       Rpcs.await(
           store.replacePlacement(next.toRecord().toBuilder().setVersion(stored.version()).build()));
@@ -129,6 +140,10 @@ public final class PlacementBalancer implements AutoCloseable {
       surveyedVersion = stored.version();
       nextSurveyNanos = System.nanoTime() + IDLE_INTERVAL.toNanos();
     }
+  }
+
+  private boolean canStoreSites() {
+    return store.getFeatureLevel() >= FeatureLevels.LEVEL_4;
   }
 
   /** Followers measure silence too, so that a new leader does not start the delay anew. */

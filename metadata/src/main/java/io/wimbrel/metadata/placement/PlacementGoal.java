@@ -13,9 +13,12 @@ import java.util.Set;
 record PlacementGoal(int replicaCount, Set<Endpoint> deadNodes) {
   /**
    * Dead nodes count, so that an outage never lowers the number of failures that a group survives.
+   * Three replicas that survive the loss of a site are preferred to five that do not.
    */
   int computeGroupSize(ReplicaPlacement placement) {
     return placement.listActiveNodes().size() >= replicaCount
+            && (placement.canSpreadGroups(replicaCount)
+                || !placement.canSpreadGroups(ReplicaPlacement.MIN_REPLICA_COUNT))
         ? replicaCount
         : ReplicaPlacement.MIN_REPLICA_COUNT;
   }

@@ -1,6 +1,7 @@
 package io.wimbrel.metadata.placement;
 
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.raft.ClusterSurvey;
@@ -11,14 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next placement. A node's load is the sum of the weights of the groups that it holds,
- * or leads. Every balancing step lowers the sum of squared loads, so the steps end. Disk space
- * takes precedence over balance. No I/O.
+ * or leads. Every balancing step lowers the sum of squared loads, so the steps end. Sites take
+ * precedence over disk space, and disk space over balance. No I/O.
  */
 final class PlacementPlanner {
   /** The weight of a group without chunks, so that small clusters are balanced by group count. */
@@ -40,6 +41,9 @@ final class PlacementPlanner {
   private final Map<Integer, Long> shardChunkCounts;
   private final int groupSize;
 
+  /** False with fewer than three sites, which then do not constrain the placement. */
+  private final boolean spreadingPossible;
+
   /** The members that are neither retiring nor dead. */
   private final List<Endpoint> activeNodes;
 
@@ -56,6 +60,7 @@ final class PlacementPlanner {
     this.survey = survey;
     this.shardChunkCounts = shardChunkCounts;
     groupSize = goal.computeGroupSize(current);
+    spreadingPossible = current.canSpreadGroups(groupSize);
     activeNodes =
         current.listActiveNodes().stream()
             .filter(node -> !goal.deadNodes().contains(node))
@@ -91,14 +96,19 @@ final class PlacementPlanner {
         planner.balanceLeaders();
       }
     }
-    return planner.isRetirementComplete()
-        ? new ReplicaPlacement(
-            current.version(), current.listActiveNodes(), List.of(), planner.groups)
-        : new ReplicaPlacement(
-            current.version(), current.nodes(), current.retiringNodes(), planner.groups);
+    boolean retired = planner.isRetirementComplete();
+    return new ReplicaPlacement(
+        current.version(),
+        retired ? current.listActiveNodes() : current.nodes(),
+        retired ? List.of() : current.retiringNodes(),
+        planner.groups,
+        current.sites());
   }
 
-  /** Replaces retiring and dead nodes, and gives each group its size, heaviest group first. */
+  /**
+   * Replaces retiring and dead nodes and those beyond their site's limit, and gives each group its
+   * size, heaviest group first.
+   */
   private void placeRequiredReplicas() {
     for (int groupIndex : listGroupsByWeight()) {
       // Only a leader can change the voters, and the placed nodes are those that can elect one.
@@ -109,21 +119,52 @@ final class PlacementPlanner {
       while (nodes.size() > groupSize) {
         nodes.remove(chooseSurplusNode(groupIndex));
       }
-      nodes.replaceAll(
-          node -> activeNodes.contains(node) ? node : reserveTarget(groupIndex).orElse(node));
-      for (int count = nodes.size(); count < groupSize; count++) {
-        reserveTarget(groupIndex).ifPresent(nodes::add);
+      replaceNodes(groupIndex, node -> !activeNodes.contains(node));
+      replaceNodes(groupIndex, node -> exceedsSiteLimit(nodes, node));
+      growGroup(groupIndex);
+    }
+  }
+
+  /** Replaces the preferred leader last. */
+  private void replaceNodes(int groupIndex, Predicate<Endpoint> mustLeave) {
+    for (Endpoint source : List.copyOf(groups.get(groupIndex)).reversed()) {
+      if (mustLeave.test(source)) {
+        findRequiredTarget(groupIndex, target -> canReplaceNode(source, target, groupIndex))
+            .ifPresent(target -> moveReplica(new Move(groupIndex, source, target)));
       }
     }
   }
 
-  /** Prefers a node that cannot stay or does not vote, and then the most loaded one. */
+  /** Waits for both new nodes if one alone would make the group depend on a site. */
+  private void growGroup(int groupIndex) {
+    List<Endpoint> nodes = groups.get(groupIndex);
+    int previousSize = nodes.size();
+    for (int count = previousSize; count < groupSize; count++) {
+      findRequiredTarget(
+              groupIndex,
+              target -> canJoinGroup(target, groupIndex) && fitsSiteLimit(nodes, target, groupSize))
+          .ifPresent(nodes::add);
+    }
+    List<Endpoint> addedNodes = nodes.subList(previousSize, nodes.size());
+    if (current.sites().survivesSiteLoss(nodes.subList(0, previousSize))
+        && !current.sites().survivesSiteLoss(nodes)) {
+      addedNodes.clear();
+    }
+    addedNodes.forEach(node -> incomingCounts.merge(node, 1, Integer::sum));
+  }
+
+  /**
+   * Prefers a node beyond its site's limit, then one that cannot stay or does not vote, and then
+   * the most loaded one.
+   */
   private Endpoint chooseSurplusNode(int groupIndex) {
     ClusterSurvey.Group group = survey.groups().get(groupIndex);
+    List<Endpoint> nodes = groups.get(groupIndex);
     Map<Endpoint, Long> loads = computeLoads(ALL_REPLICAS);
     return Collections.min(
-        groups.get(groupIndex),
-        Comparator.<Endpoint, Boolean>comparing(activeNodes::contains)
+        nodes,
+        Comparator.<Endpoint, Boolean>comparing(node -> !exceedsSiteLimit(nodes, node))
+            .thenComparing(activeNodes::contains)
             .thenComparing(
                 node -> group.replicaNodes().contains(node) && group.voterNodes().contains(node))
             .thenComparingLong(node -> -loads.getOrDefault(node, 0L)));
@@ -150,34 +191,49 @@ final class PlacementPlanner {
   }
 
   /** A required replica may use a node's disk reserve if it fits nowhere else. */
-  private Optional<Endpoint> reserveTarget(int groupIndex) {
-    Optional<Endpoint> target =
-        findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
-            .or(() -> findLeastLoaded(listTargets(groupIndex, disks::fitsReplica)))
-            .filter(this::canReceiveReplica);
-    target.ifPresent(node -> incomingCounts.merge(node, 1, Integer::sum));
-    return target;
+  private Optional<Endpoint> findRequiredTarget(int groupIndex, Predicate<Endpoint> isAllowed) {
+    return findTarget(isAllowed.and(node -> disks.fitsReplicaWithReserve(node, groupIndex)))
+        .or(() -> findTarget(isAllowed.and(node -> disks.fitsReplica(node, groupIndex))))
+        .filter(this::canReceiveReplica);
   }
 
-  /** Returns the reachable nodes outside the group for which hasSpace holds. */
-  private List<Endpoint> listTargets(int groupIndex, BiPredicate<Endpoint, Integer> hasSpace) {
+  /** Returns the least loaded reachable node for which isAllowed holds. */
+  private Optional<Endpoint> findTarget(Predicate<Endpoint> isAllowed) {
+    Map<Endpoint, Long> loads = computeLoads(ALL_REPLICAS);
     return activeNodes.stream()
-        .filter(node ->
-            survey.getRespondents().contains(node)
-                && canJoinGroup(node, groupIndex)
-                && hasSpace.test(node, groupIndex))
-        .toList();
+        .filter(survey.getRespondents()::contains)
+        .filter(isAllowed)
+        .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+  }
+
+  private boolean canReplaceNode(Endpoint source, Endpoint target, int groupIndex) {
+    List<Endpoint> nodes = groups.get(groupIndex);
+    return canJoinGroup(target, groupIndex)
+        && fitsSiteLimit(listOtherNodes(nodes, source), target, nodes.size());
+  }
+
+  private boolean exceedsSiteLimit(List<Endpoint> nodes, Endpoint node) {
+    return !fitsSiteLimit(listOtherNodes(nodes, node), node, Math.min(nodes.size(), groupSize));
+  }
+
+  /**
+   * Returns whether a group of replicaCount with node and otherNodes survives the loss of node's
+   * site.
+   */
+  private boolean fitsSiteLimit(List<Endpoint> otherNodes, Endpoint node, int replicaCount) {
+    return !spreadingPossible
+        || current.sites().countNodesInSite(otherNodes, node)
+            < Sites.computeSiteLimit(replicaCount);
+  }
+
+  private static List<Endpoint> listOtherNodes(List<Endpoint> nodes, Endpoint excludedNode) {
+    return nodes.stream().filter(node -> !node.equals(excludedNode)).toList();
   }
 
   /** A failed replica that has left its group must be deleted before it can return. */
   private boolean canJoinGroup(Endpoint node, int groupIndex) {
     return !groups.get(groupIndex).contains(node)
         && !survey.groups().get(groupIndex).failedNodes().contains(node);
-  }
-
-  private Optional<Endpoint> findLeastLoaded(List<Endpoint> nodes) {
-    Map<Endpoint, Long> loads = computeLoads(ALL_REPLICAS);
-    return nodes.stream().min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
   }
 
   /** Moves replicas off a node that is low on disk, lightest first, because those move fastest. */
@@ -193,9 +249,14 @@ final class PlacementPlanner {
 
   /** Moves the replica to the least loaded node that keeps its disk reserve, if there is one. */
   private void evictReplica(int groupIndex, Endpoint source) {
-    findLeastLoaded(listTargets(groupIndex, disks::fitsReplicaWithReserve))
+    findTarget(target -> canMoveReplica(new Move(groupIndex, source, target)))
         .filter(this::canReceiveReplica)
         .ifPresent(target -> moveReplica(new Move(groupIndex, source, target)));
+  }
+
+  private boolean canMoveReplica(Move move) {
+    return canReplaceNode(move.source(), move.target(), move.groupIndex())
+        && disks.fitsReplicaWithReserve(move.target(), move.groupIndex());
   }
 
   private void moveReplica(Move move) {
@@ -207,12 +268,7 @@ final class PlacementPlanner {
   /** Stops at a node that is at its limit, because second-best moves would soon be undone. */
   private void balanceReplicas() {
     while (true) {
-      Move move =
-          findBestMove(
-              ALL_REPLICAS,
-              (target, groupIndex) ->
-                  canJoinGroup(target, groupIndex)
-                      && disks.fitsReplicaWithReserve(target, groupIndex));
+      Move move = findBestMove(ALL_REPLICAS, this::canMoveReplica);
       if (move == null || !canReceiveReplica(move.target())) {
         return;
       }
@@ -222,7 +278,9 @@ final class PlacementPlanner {
 
   private void balanceLeaders() {
     while (true) {
-      Move move = findBestMove(1, (target, groupIndex) -> groups.get(groupIndex).contains(target));
+      Move move =
+          findBestMove(
+              1, candidate -> groups.get(candidate.groupIndex()).contains(candidate.target()));
       if (move == null) {
         return;
       }
@@ -232,7 +290,7 @@ final class PlacementPlanner {
   }
 
   /** Returns the move from the first sourceCount nodes of a group that improves balance most. */
-  private @Nullable Move findBestMove(int sourceCount, BiPredicate<Endpoint, Integer> isTarget) {
+  private @Nullable Move findBestMove(int sourceCount, Predicate<Move> isAllowed) {
     Map<Endpoint, Long> loads = computeLoads(sourceCount);
     double meanLoad =
         loads.values().stream().mapToDouble(Long::doubleValue).sum() / activeNodes.size();
@@ -243,18 +301,16 @@ final class PlacementPlanner {
       long weight = getWeight(groupIndex);
       double minDifference =
           Math.max(MIN_DIFFERENCE_PER_WEIGHT * weight, MIN_DIFFERENCE_PER_MEAN_LOAD * meanLoad);
-      Endpoint source =
-          nodes.stream()
-              .limit(sourceCount)
-              .max(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)))
-              .orElseThrow();
-      for (Endpoint target : activeNodes) {
-        double difference =
-            (double) (loads.getOrDefault(source, 0L) - loads.getOrDefault(target, 0L));
-        double gain = weight * (difference - weight);
-        if (difference > minDifference && gain > bestGain && isTarget.test(target, groupIndex)) {
-          bestGain = gain;
-          bestMove = new Move(groupIndex, source, target);
+      for (Endpoint source : nodes.subList(0, Math.min(sourceCount, nodes.size()))) {
+        for (Endpoint target : activeNodes) {
+          double difference =
+              (double) (loads.getOrDefault(source, 0L) - loads.getOrDefault(target, 0L));
+          double gain = weight * (difference - weight);
+          var move = new Move(groupIndex, source, target);
+          if (difference > minDifference && gain > bestGain && isAllowed.test(move)) {
+            bestGain = gain;
+            bestMove = move;
+          }
         }
       }
     }

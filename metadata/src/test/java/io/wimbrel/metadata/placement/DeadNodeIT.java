@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.security.Secrets;
@@ -93,6 +94,11 @@ class DeadNodeIT {
             public boolean isLeader() {
               leader = !leader;
               return leader;
+            }
+
+            @Override
+            public int getFeatureLevel() {
+              return FeatureLevels.getSupportedLevel();
             }
 
             @Override

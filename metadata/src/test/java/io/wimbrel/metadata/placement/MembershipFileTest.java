@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.node.Role;
@@ -50,7 +51,8 @@ class MembershipFileTest {
             .mapToObj(host -> new Endpoint("127.0.0." + host, port))
             .toList();
     threeNodes = fourNodes.subList(0, 3);
-    placement = new ReplicaPlacement(1, threeNodes, List.of(), List.of(threeNodes, threeNodes));
+    placement =
+        new ReplicaPlacement(1, threeNodes, List.of(), List.of(threeNodes, threeNodes), Sites.NONE);
     var service =
         new ClusterServiceGrpc.ClusterServiceImplBase() {
           @Override
@@ -101,7 +103,8 @@ class MembershipFileTest {
 
   private void setMembers(List<Endpoint> nodes, List<Endpoint> retiringNodes) {
     placement =
-        new ReplicaPlacement(placement.version() + 1, nodes, retiringNodes, placement.groups());
+        new ReplicaPlacement(
+            placement.version() + 1, nodes, retiringNodes, placement.groups(), Sites.NONE);
   }
 
   /** Starts a node with configuredNodes, lets it observe each command, and stops it. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;
 import io.wimbrel.raft.ClusterSurvey;
@@ -57,7 +58,7 @@ class MembershipWatchdogTest {
   @Test
   void groupThatShrinksNeedsNoTarget() {
     List<Endpoint> nodes = List.of(SOURCE, TARGET);
-    var placement = new ReplicaPlacement(1, nodes, List.of(SOURCE), List.of(nodes));
+    var placement = new ReplicaPlacement(1, nodes, List.of(SOURCE), List.of(nodes), Sites.NONE);
     var group = new ClusterSurvey.Group(nodes, respondents, Set.of(), true, REPLICA_BYTES);
     DiskUsage usage = DiskUsage.newBuilder().setFreeBytes(1L << 40).build();
     var survey = new ClusterSurvey(Maps.toMap(nodes, _ -> usage), List.of(group));
@@ -84,7 +85,7 @@ class MembershipWatchdogTest {
   private void observeTransfer(long... receivedByteCounts) {
     var placement =
         new ReplicaPlacement(
-            1, List.of(SOURCE, TARGET), List.of(SOURCE), List.of(List.of(placedNode)));
+            1, List.of(SOURCE, TARGET), List.of(SOURCE), List.of(List.of(placedNode)), Sites.NONE);
     var group =
         new ClusterSurvey.Group(
             List.of(SOURCE),

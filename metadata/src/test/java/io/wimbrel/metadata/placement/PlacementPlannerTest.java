@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.v1.DiskUsage;
@@ -57,6 +58,60 @@ class PlacementPlannerTest {
     assertThat(planUntilStable(placement, EQUAL_CHUNK_COUNTS).groups())
         .filteredOn(nodes -> nodes.contains(deadNode))
         .hasSize(12 * replicaCount / nodeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"abc, 3", "aabc, 3", "aaabc, 3", "aabbc, 5", "aaaaaabbc, 5", "aaabbbcccd, 5"})
+  void groupsSpreadOverSitesThatAreAssignedLater(String siteNames, int expectedSize) {
+    goal = new PlacementGoal(5, Set.of());
+    ReplicaPlacement placement =
+        planUntilStable(createPlacement(siteNames.length()), SKEWED_CHUNK_COUNTS);
+    Sites sites = createSites(siteNames);
+
+    placement = planUntilStable(placement.withSites(sites), SKEWED_CHUNK_COUNTS);
+
+    assertThat(placement.groups())
+        .allMatch(nodes -> nodes.size() == expectedSize && sites.survivesSiteLoss(nodes));
+  }
+
+  /** planUntilStable checks every step. */
+  @Test
+  void noStepMakesGroupDependOnSite() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      var siteNames = new StringBuilder("abc");
+      random.ints(random.nextInt(8), 'a', 'e').forEach(siteNames::appendCodePoint);
+      Sites sites = createSites(siteNames.reverse().toString());
+      int replicaCount = random.nextBoolean() ? 3 : 5;
+      ReplicaPlacement placement = createPlacement(siteNames.length()).withSites(sites);
+      for (char deadSite : " abc ".toCharArray()) {
+        goal =
+            new PlacementGoal(
+                replicaCount,
+                Maps.filterValues(sites.namesByNode(), site -> site.charAt(0) == deadSite)
+                    .keySet());
+        placement = planUntilStable(placement, SKEWED_CHUNK_COUNTS.subList(0, 12));
+        assertThat(placement.groups()).allMatch(sites::survivesSiteLoss);
+      }
+    }
+  }
+
+  @Test
+  void twoSitesKeepFiveReplicas() {
+    goal = new PlacementGoal(5, Set.of());
+    assertThat(
+            planUntilStable(createPlacement(5).withSites(createSites("aaabb")), EQUAL_CHUNK_COUNTS)
+                .groups())
+        .allMatch(nodes -> nodes.size() == 5);
+  }
+
+  @Test
+  void refusesToRetireThirdSiteOrToAddNodeWithoutSite() {
+    ReplicaPlacement placement = createPlacement(5).withSites(createSites("aabbc"));
+    assertThatThrownBy(() -> changeMembers(placement, List.of(), NODES.subList(4, 5)))
+        .hasMessageContaining("three sites must remain");
+    assertThatThrownBy(() -> changeMembers(placement, NODES.subList(5, 6), List.of()))
+        .hasMessageContaining("[node:6] needs one too");
   }
 
   @Test
@@ -269,6 +324,9 @@ class PlacementPlannerTest {
             .hasSizeBetween(
                 Math.min(previousNodes.size(), goal.computeGroupSize(current)),
                 goal.replicaCount());
+        if (current.sites().survivesSiteLoss(previousNodes)) {
+          assertThat(current.sites().survivesSiteLoss(next.getGroupNodes(groupIndex))).isTrue();
+        }
         next.getGroupNodes(groupIndex).stream()
             .filter(node -> !previousNodes.contains(node))
             .forEach(targets::add);
@@ -280,8 +338,16 @@ class PlacementPlannerTest {
     throw new AssertionError("the placement still changes after 100 steps");
   }
 
+  /** Each character is the site of one node. */
+  private static Sites createSites(String siteNames) {
+    return new Sites(
+        Maps.toMap(
+            NODES.subList(0, siteNames.length()),
+            node -> String.valueOf(siteNames.charAt(NODES.indexOf(node)))));
+  }
+
   private static ReplicaPlacement createPlacement(int nodeCount) {
-    return ReplicaPlacement.createInitial(NODES.subList(0, nodeCount));
+    return ReplicaPlacement.createInitial(NODES.subList(0, nodeCount), Sites.NONE);
   }
 
   private static ReplicaPlacement changeMembers(

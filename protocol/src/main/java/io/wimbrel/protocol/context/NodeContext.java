@@ -53,7 +53,8 @@ public record NodeContext(
         dataDirectory,
         credentials,
         transport,
-        new MetadataClient(transport, config.metadataNodes(), config.shardCount()),
+        new MetadataClient(
+            transport, config.metadataNodes(), config.metadataSites(), config.shardCount()),
         events,
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
         interceptors);

@@ -4,6 +4,7 @@ import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.PollClusterRequest;
@@ -36,10 +37,10 @@ public final class MetadataClient {
   private final LeaderWatch leaderWatch;
   private final Map<Integer, Endpoint> leadersByGroup = new ConcurrentHashMap<>();
 
-  public MetadataClient(RpcTransport transport, List<Endpoint> nodes, int shardCount) {
+  public MetadataClient(RpcTransport transport, List<Endpoint> nodes, Sites sites, int shardCount) {
     this.transport = transport;
     this.shardCount = shardCount;
-    placementCache = new PlacementCache(transport, nodes);
+    placementCache = new PlacementCache(transport, nodes, sites);
     routes = new NodeRoutes(transport, placementCache);
     leaderWatch = new LeaderWatch(transport, placementCache, routes);
   }

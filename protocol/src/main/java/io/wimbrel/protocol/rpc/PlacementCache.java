@@ -3,6 +3,7 @@ package io.wimbrel.protocol.rpc;
 import io.grpc.CallOptions;
 import io.grpc.Status;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.v1.PlacementRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
@@ -25,10 +26,11 @@ public final class PlacementCache {
   private final AtomicReference<ReplicaPlacement> placement;
   private final AtomicLong nextFetchNanos = new AtomicLong(System.nanoTime());
 
-  PlacementCache(RpcTransport transport, List<Endpoint> configuredNodes) {
+  PlacementCache(RpcTransport transport, List<Endpoint> configuredNodes, Sites configuredSites) {
     this.transport = transport;
     this.configuredNodes = List.copyOf(configuredNodes);
-    placement = new AtomicReference<>(ReplicaPlacement.createInitial(configuredNodes));
+    placement =
+        new AtomicReference<>(ReplicaPlacement.createInitial(configuredNodes, configuredSites));
   }
 
   public ReplicaPlacement getPlacement() {

@@ -1,10 +1,14 @@
 package io.wimbrel.protocol.rpc;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.v1.NodeAddresses;
 import io.wimbrel.protocol.v1.PlacementRecord;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
 
 /**
  * The metadata nodes, and the nodes that should hold each group's replicas.
@@ -12,9 +16,14 @@ import java.util.stream.IntStream;
  * @param version the cluster group's log index that committed it, or 0 for the initial placement
  * @param nodes all members, retiring ones included
  * @param groups the nodes by group index; empty in the initial placement
+ * @param sites the sites of the members; a file of an earlier build has none
  */
 public record ReplicaPlacement(
-    long version, List<Endpoint> nodes, List<Endpoint> retiringNodes, List<List<Endpoint>> groups) {
+    long version,
+    List<Endpoint> nodes,
+    List<Endpoint> retiringNodes,
+    List<List<Endpoint>> groups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Sites sites) {
   /** The size of a new group, and the lowest size in a cluster that has this many nodes. */
   public static final int MIN_REPLICA_COUNT = 3;
 
@@ -22,11 +31,12 @@ public record ReplicaPlacement(
     nodes = List.copyOf(nodes);
     retiringNodes = List.copyOf(retiringNodes);
     groups = groups.stream().map(List::copyOf).toList();
+    sites = Objects.requireNonNullElse(sites, Sites.NONE).retainNodes(nodes);
   }
 
   /** Returns the placement under which a new cluster creates its groups. */
-  public static ReplicaPlacement createInitial(List<Endpoint> configuredNodes) {
-    return new ReplicaPlacement(0, configuredNodes, List.of(), List.of());
+  public static ReplicaPlacement createInitial(List<Endpoint> configuredNodes, Sites sites) {
+    return new ReplicaPlacement(0, configuredNodes, List.of(), List.of(), sites);
   }
 
   public static ReplicaPlacement fromRecord(PlacementRecord record) {
@@ -34,7 +44,12 @@ public record ReplicaPlacement(
         record.getVersion(),
         parseAddresses(record.getNodes()),
         parseAddresses(record.getRetiringNodes()),
-        record.getGroupsList().stream().map(ReplicaPlacement::parseAddresses).toList());
+        record.getGroupsList().stream().map(ReplicaPlacement::parseAddresses).toList(),
+        Sites.parse(record.getSitesMap()));
+  }
+
+  public ReplicaPlacement withSites(Sites newSites) {
+    return new ReplicaPlacement(version, nodes, retiringNodes, groups, newSites);
   }
 
   public PlacementRecord toRecord() {
@@ -43,6 +58,7 @@ public record ReplicaPlacement(
         .setNodes(formatAddresses(nodes))
         .setRetiringNodes(formatAddresses(retiringNodes))
         .addAllGroups(groups.stream().map(ReplicaPlacement::formatAddresses).toList())
+        .putAllSites(sites.toNamesByAddress())
         .build();
   }
 
@@ -51,9 +67,14 @@ public record ReplicaPlacement(
     if (groupIndex >= 0 && groupIndex < groups.size()) {
       return groups.get(groupIndex);
     }
-    return IntStream.range(0, Math.min(MIN_REPLICA_COUNT, nodes.size()))
-        .mapToObj(offset -> nodes.get(Math.floorMod(groupIndex + offset, nodes.size())))
-        .toList();
+    List<Endpoint> rotatedNodes = new ArrayList<>(nodes);
+    Collections.rotate(rotatedNodes, -groupIndex);
+    return sites.interleaveNodes(rotatedNodes).stream().limit(MIN_REPLICA_COUNT).toList();
+  }
+
+  /** Returns whether groups of groupSize active nodes can survive the loss of any one site. */
+  public boolean canSpreadGroups(int groupSize) {
+    return sites.canSpreadGroup(listActiveNodes(), groupSize);
   }
 
   /** Returns the members that are not retiring. */

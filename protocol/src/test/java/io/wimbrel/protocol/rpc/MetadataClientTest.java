@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
+import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -105,7 +106,7 @@ class MetadataClientTest {
               startNode(transport, silentService),
               startNode(transport, new LeaderService(), new LeaderStatusService()));
       var result =
-          new MetadataClient(transport, nodes, 1)
+          new MetadataClient(transport, nodes, Sites.NONE, 1)
               .callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HOSTS, Duration.ofHours(6));
       assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(HOSTS);
     }
@@ -126,7 +127,8 @@ class MetadataClientTest {
         };
     var credentials = Credentials.createCredentials(directory, List.of("127.0.0.1"));
     try (var transport = new RpcTransport(Role.ADMIN, credentials, NetworkInterceptors.NONE)) {
-      var client = new MetadataClient(transport, List.of(startNode(transport, slowService)), 1);
+      var client =
+          new MetadataClient(transport, List.of(startNode(transport, slowService)), Sites.NONE, 1);
       assertThat(client.callCluster(ClusterServiceGrpc.getRegisterHostsMethod(), HOSTS))
           .succeedsWithin(Duration.ofMinutes(1))
           .isEqualTo(HOSTS);
@@ -145,8 +147,10 @@ class MetadataClientTest {
       Endpoint followerAddress =
           startNode(
               follower,
-              new RelayService(follower, new PlacementCache(follower, List.of(leaderAddress))));
-      var client = new MetadataClient(gateway, List.of(leaderAddress, followerAddress), 1);
+              new RelayService(
+                  follower, new PlacementCache(follower, List.of(leaderAddress), Sites.NONE)));
+      var client =
+          new MetadataClient(gateway, List.of(leaderAddress, followerAddress), Sites.NONE, 1);
       var method = ClusterServiceGrpc.getRegisterHostsMethod();
 
       assertThat(client.callCluster(method, HOSTS, Duration.ofHours(6)))
@@ -181,7 +185,7 @@ class MetadataClientTest {
         var view =
             ClusterView.start(
                 new MetadataClient(
-                    transport, List.of(startNode(transport, rejectingService)), 1))) {
+                    transport, List.of(startNode(transport, rejectingService)), Sites.NONE, 1))) {
       assertThatThrownBy(view::awaitSnapshot).hasMessageContaining("too old");
     }
   }
