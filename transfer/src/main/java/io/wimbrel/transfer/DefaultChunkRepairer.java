@@ -26,21 +26,18 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   private static final double SAMPLE_WEIGHT = 0.2;
 
   private final TransferContext context;
-  private final StagingRule stagingRule;
 
   /** The pieces that recent chunks would download if they were at risk. */
   private double meanDownloadPieces;
 
   DefaultChunkRepairer(TransferContext context) {
     this.context = context;
-    stagingRule = new StagingRule(context.hosts(), context.scheme().totalPieces());
     meanDownloadPieces = context.scheme().dataPieces();
   }
 
   @Override
   public CompletableFuture<RepairResult> repairChunk(
-      RepairRequest granted, Consumer<RepairCommit> stageListener) {
-    RepairRequest request = stagingRule.applyRule(granted, context.getTimeNanos());
+      RepairRequest request, Consumer<RepairCommit> stageListener) {
     double pieceCount =
         SpareIndexes.getMask(request.record()) != 0
             ? SUB_BLOCK_DOWNLOAD_PIECES
@@ -65,12 +62,11 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   }
 
   @Override
-  public long estimateRepairMemoryBytes(RepairRequest granted) {
-    RepairRequest request = stagingRule.applyRule(granted, context.getTimeNanos());
+  public long estimateRepairMemoryBytes(RepairRequest request) {
     long targetMask =
         RepairTargets.selectIndexes(
             request.admission(),
-            RepairAttempt.chooseTargetHealth(context.config(), request),
+            request.targetHealth(),
             request.liveMask(),
             request.record().getUnreadableMask());
     return estimateMemoryBytes(request.record().getLength(), Long.bitCount(targetMask));

@@ -10,7 +10,6 @@ import io.wimbrel.codec.RepairGoal;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.PieceReplacement;
@@ -36,9 +35,6 @@ import org.slf4j.LoggerFactory;
 /** One repair: download, rebuild, verify, upload. Its stages run one after another. */
 final class RepairAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairAttempt.class);
-
-  /** The margin above safety is this fraction of the pieces that a safe chunk may lack. */
-  private static final int MARGIN_DIVISOR = 5;
 
   private final TransferContext context;
   private final RepairRequest request;
@@ -74,22 +70,13 @@ final class RepairAttempt {
     commit = request.createCommit();
   }
 
-  /** Returns the health at which the repair ends: the requested one with a margin. */
-  static int chooseTargetHealth(ClusterConfig config, RepairRequest request) {
-    int health =
-        request.targetHealth()
-            + Math.ceilDiv(config.totalPieces() - request.targetHealth(), MARGIN_DIVISOR);
-    // No repair would complete a chunk that is above the threshold.
-    return health <= config.repairThreshold() ? health : config.totalPieces();
-  }
-
   CompletableFuture<RepairResult> startRepair() {
     targetMask = selectTargets(liveMask, unreadableMask);
     if (targetMask == 0) {
       return completeRepair();
     }
     if (createPlacement().hasEligibleHost(context.getTimeNanos())) {
-      spareIndexes = listSpareIndexes();
+      spareIndexes = request.spareIndexes();
     } else if (getOverwritableMask() == 0) {
       return finishRepair(Outcome.BLOCKED);
     }
@@ -110,20 +97,6 @@ final class RepairAttempt {
     }
     int health = Long.bitCount(liveMask & ~badMask & ~getOfflineMask());
     return new RepairGoal(ordinaryMask, spareIndexes, Math.max(1, request.safeHealth() - health));
-  }
-
-  /**
-   * Returns the spare pieces that the repair may build: none unless the chunk is at risk, and too
-   * few to exceed the threshold, above which no repair would complete it.
-   */
-  private List<Integer> listSpareIndexes() {
-    List<Integer> indexes = request.admission().getSpareIndexesList();
-    int health = Long.bitCount(liveMask & ~getOfflineMask());
-    if (health >= request.safeHealth()) {
-      return List.of();
-    }
-    return indexes.subList(
-        0, Math.clamp(context.config().repairThreshold() - health, 0, indexes.size()));
   }
 
   private TransferPolicy createPolicy(boolean awaitsOfflineHosts) {
@@ -242,10 +215,7 @@ final class RepairAttempt {
 
   private long selectTargets(long livePieces, long unreadablePieces) {
     return RepairTargets.selectIndexes(
-        request.admission(),
-        chooseTargetHealth(context.config(), request),
-        livePieces,
-        unreadablePieces);
+        request.admission(), request.targetHealth(), livePieces, unreadablePieces);
   }
 
   /** Returns a placement of the targets on hosts that the record does not name. */

@@ -3,14 +3,17 @@ package io.wimbrel.transfer;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
+import java.util.List;
 
 /**
  * A chunk to repair.
  *
  * @param admission the shard's answer, with the record and its masks
  * @param safeHealth the health from which the chunk is no longer at risk
- * @param targetHealth the least health at which the repair may end. Below total_pieces, a later
- *     repair completes the chunk.
+ * @param targetHealth the health at which the repair ends. Below total_pieces, a later repair
+ *     completes the chunk.
+ * @param maxPartialCount the repair may instead reach safeHealth with up to this many pieces, from
+ *     a partial download
  */
 public record RepairRequest(
     int shardId,
@@ -18,7 +21,8 @@ public record RepairRequest(
     BegunRepair admission,
     long epoch,
     int safeHealth,
-    int targetHealth) {
+    int targetHealth,
+    int maxPartialCount) {
   public ChunkRecord record() {
     return admission.getRecord();
   }
@@ -31,6 +35,12 @@ public record RepairRequest(
   /** Bit i is set when piece i must leave its host. */
   public long drainingMask() {
     return admission.getDrainingMask();
+  }
+
+  /** The spare pieces that the repair may build, in the order of the shard's preference. */
+  public List<Integer> spareIndexes() {
+    List<Integer> indexes = admission.getSpareIndexesList();
+    return indexes.subList(0, Math.min(maxPartialCount, indexes.size()));
   }
 
   /** An earlier attempt failed, so this one also waits for hosts that are marked offline. */

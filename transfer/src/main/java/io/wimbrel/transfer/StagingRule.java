@@ -1,53 +1,74 @@
 package io.wimbrel.transfer;
 
-import io.wimbrel.transfer.fleet.HostTracker;
-import java.util.concurrent.TimeUnit;
+import io.wimbrel.protocol.config.ClusterConfig;
+import java.time.Duration;
 
 /**
- * Decides whether a chunk at risk may stop at safety. That defers most of its repair, and pays only
- * if the emergency ends before the chunk loses its next piece. Once churn has taken about one piece
- * per chunk during an emergency, every repair completes its chunk instead, which builds the most
- * pieces per download; see journal/sustained-churn.md. Thread-safe.
+ * Decides where a repair ends. Stopping at safety defers most of the repair of a chunk at risk, and
+ * pays only if the emergency ends before the chunk loses its next piece. Once churn has taken about
+ * one piece per chunk during an emergency, every repair completes its chunk instead, which builds
+ * the most pieces per download; see journal/sustained-churn.md. Not thread-safe.
  */
-final class StagingRule {
+public final class StagingRule {
   /** An emergency has ended when no chunk at risk has begun for this long. */
-  private static final long MAX_EMERGENCY_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long MAX_EMERGENCY_GAP_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** Exceeds the number of batches in which a few mass outages are detected. */
   private static final int MIN_DEPARTURE_COUNT = 8;
 
-  private final HostTracker hosts;
-  private final int totalPieces;
-  private boolean emergencySeen;
-  private long lastAtRiskNanos;
-  private int initialDepartureCount;
+  /** The margin above safety is this fraction of the pieces that a safe chunk may lack. */
+  private static final int MARGIN_DIVISOR = 5;
 
-  StagingRule(HostTracker hosts, int totalPieces) {
-    this.hosts = hosts;
-    this.totalPieces = totalPieces;
+  /**
+   * The end of one repair.
+   *
+   * @param targetHealth the health that a repair from whole pieces reaches
+   * @param maxPartialCount the most pieces that it may instead build from a partial download
+   */
+  public record Stage(int targetHealth, int maxPartialCount) {}
+
+  private final ClusterConfig config;
+  private int liveHostCount;
+  private int absentHostCount;
+
+  /** The updates of this emergency in which hosts left. A mass outage counts about once. */
+  private int departureCount;
+
+  private long emergencyEndNanos;
+
+  public StagingRule(ClusterConfig config, long nowNanos) {
+    this.config = config;
+    emergencyEndNanos = nowNanos;
   }
 
-  /** Returns request, or the same repair to full health and without spare pieces. */
-  synchronized RepairRequest applyRule(RepairRequest request, long nowNanos) {
-    if (Long.bitCount(request.liveMask()) >= request.safeHealth()) {
-      return request;
+  /** Supplies the numbers of registered hosts that are live, and that are not. */
+  public void updateHostCounts(int liveCount, int absentCount) {
+    departureCount += absentCount > absentHostCount ? 1 : 0;
+    liveHostCount = liveCount;
+    absentHostCount = absentCount;
+  }
+
+  /**
+   * Returns the stage of a repair that begins now. Call it once per repair.
+   *
+   * @param backlog other chunks at risk wait for this one
+   */
+  public Stage beginRepair(int health, boolean backlog, long nowNanos) {
+    int safeHealth = config.minUploadPieces();
+    if (health >= safeHealth) {
+      return new Stage(config.totalPieces(), 0);
     }
-    if (!emergencySeen || nowNanos - lastAtRiskNanos > MAX_EMERGENCY_GAP_NANOS) {
-      initialDepartureCount = hosts.getDepartureCount();
+    if (nowNanos - emergencyEndNanos >= 0) {
+      departureCount = 0;
     }
-    emergencySeen = true;
-    lastAtRiskNanos = nowNanos;
-    int maxDepartureCount =
-        Math.max(MIN_DEPARTURE_COUNT, hosts.getHostCount() / request.safeHealth());
-    if (hosts.getDepartureCount() - initialDepartureCount < maxDepartureCount) {
-      return request;
+    emergencyEndNanos = nowNanos + MAX_EMERGENCY_GAP_NANOS;
+    if (departureCount >= Math.max(MIN_DEPARTURE_COUNT, liveHostCount / safeHealth)) {
+      return new Stage(config.totalPieces(), 0);
     }
-    return new RepairRequest(
-        request.shardId(),
-        request.chunkIndex(),
-        request.admission().toBuilder().clearSpareIndexes().build(),
-        request.epoch(),
-        request.safeHealth(),
-        totalPieces);
+    int marginHealth = safeHealth + Math.ceilDiv(config.totalPieces() - safeHealth, MARGIN_DIVISOR);
+    // No later repair would complete a chunk that is above the threshold.
+    return new Stage(
+        backlog && marginHealth <= config.repairThreshold() ? marginHealth : config.totalPieces(),
+        Math.max(0, config.repairThreshold() - health));
   }
 }

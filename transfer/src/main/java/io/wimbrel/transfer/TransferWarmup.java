@@ -75,7 +75,7 @@ final class TransferWarmup implements HostClient, EvidenceReporter {
                 .getRepairer()
                 .repairChunk(
                     new RepairRequest(
-                        0, 0, admission, 0, config.minUploadPieces(), config.totalPieces()),
+                        0, 0, admission, 0, config.minUploadPieces(), config.totalPieces(), 0),
                     _ -> {})
                 .join();
         repairedCount += result.outcome() == RepairResult.Outcome.COMPLETE ? 1 : 0;

@@ -3,69 +3,71 @@ package io.wimbrel.transfer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.protocol.v1.BegunRepair;
-import io.wimbrel.protocol.v1.HostRecord;
-import io.wimbrel.transfer.fleet.HostTracker;
+import io.wimbrel.protocol.config.ConfigFiles;
+import io.wimbrel.transfer.StagingRule.Stage;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StagingRuleTest {
-  private static final int HOST_COUNT = 400;
-  private static final RepairRequest AT_RISK =
-      new RepairRequest(
-          0,
-          0,
-          BegunRepair.newBuilder().setLiveMask((1L << 19) - 1).addSpareIndexes(40).build(),
-          1,
-          20,
-          20);
+  private static final int LIVE_HOST_COUNT = 400;
+  private static final Stage SAFE_ONLY = new Stage(22, 8);
+  private static final Stage COMPLETE = new Stage(30, 0);
 
-  private final HostTracker hosts = TransferFixture.createHostTracker();
-  private final StagingRule rule = new StagingRule(hosts, 30);
+  private final StagingRule rule = createRule(27);
 
   @BeforeEach
   void startEmergency() {
-    setOfflineCount(80);
-    assertThat(rule.applyRule(AT_RISK, 0)).isEqualTo(AT_RISK);
+    setAbsentCount(80);
+    assertThat(beginRepair(0)).isEqualTo(SAFE_ONLY);
   }
 
   @Test
   void completesChunksOnceOneHostInTwentyHasLeftSingly() {
-    IntStream.rangeClosed(81, 99).forEach(this::setOfflineCount);
-    assertThat(rule.applyRule(AT_RISK, SECONDS.toNanos(1))).isEqualTo(AT_RISK);
+    IntStream.rangeClosed(81, 99).forEach(this::setAbsentCount);
+    assertThat(beginRepair(1)).isEqualTo(SAFE_ONLY);
 
-    setOfflineCount(100);
-    RepairRequest request = rule.applyRule(AT_RISK, SECONDS.toNanos(2));
+    setAbsentCount(100);
 
-    assertThat(request.targetHealth()).isEqualTo(30);
-    assertThat(request.admission().getSpareIndexesList()).isEmpty();
+    assertThat(beginRepair(2)).isEqualTo(COMPLETE);
   }
 
   @Test
   void secondMassOutageAndReturningHostsAreNoChurn() {
-    setOfflineCount(200);
-    IntStream.range(0, 100).forEach(returnedCount -> setOfflineCount(200 - returnedCount));
+    setAbsentCount(200);
+    IntStream.range(0, 100).forEach(returnedCount -> setAbsentCount(200 - returnedCount));
 
-    assertThat(rule.applyRule(AT_RISK, SECONDS.toNanos(1))).isEqualTo(AT_RISK);
+    assertThat(beginRepair(1)).isEqualTo(SAFE_ONLY);
   }
 
   @Test
   void churnBeforeAnEmergencyDoesNotCount() {
-    IntStream.rangeClosed(81, 150).forEach(this::setOfflineCount);
+    IntStream.rangeClosed(81, 150).forEach(this::setAbsentCount);
 
-    assertThat(rule.applyRule(AT_RISK, SECONDS.toNanos(61))).isEqualTo(AT_RISK);
+    assertThat(beginRepair(61)).isEqualTo(SAFE_ONLY);
   }
 
-  private void setOfflineCount(int offlineCount) {
-    hosts.updateHosts(
-        IntStream.rangeClosed(1, HOST_COUNT)
-            .mapToObj(hostId -> {
-              HostRecord.Builder host =
-                  TransferFixture.createHostRecord(hostId, "a", 1).toBuilder();
-              host.getStatusBuilder().setOnline(hostId > offlineCount);
-              return host.build();
-            })
-            .toList());
+  @Test
+  void completesSafeChunks() {
+    assertThat(rule.beginRepair(20, true, 0)).isEqualTo(COMPLETE);
+  }
+
+  @Test
+  void noStageEndsAboveTheThreshold() {
+    assertThat(createRule(21).beginRepair(19, true, 0)).isEqualTo(new Stage(30, 2));
+  }
+
+  private static StagingRule createRule(int repairThreshold) {
+    return new StagingRule(
+        ConfigFiles.createStandaloneConfig(Map.of("repair_threshold", repairThreshold)), 0);
+  }
+
+  private Stage beginRepair(int timeS) {
+    return rule.beginRepair(19, true, SECONDS.toNanos(timeS));
+  }
+
+  private void setAbsentCount(int absentCount) {
+    rule.updateHostCounts(LIVE_HOST_COUNT, absentCount);
   }
 }

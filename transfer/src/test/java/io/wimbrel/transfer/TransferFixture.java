@@ -136,10 +136,21 @@ public final class TransferFixture implements EvidenceReporter, AutoCloseable {
             .addAllSpareIndexes(
                 Ints.asList(PieceMasks.toIndexes(SpareIndexes.getMask(record) & ~liveMask)))
             .build();
+    StagingRule.Stage stage =
+        new StagingRule(CONFIG, 0)
+            .beginRepair(
+                Long.bitCount(admission.getLiveMask()), targetHealth < CONFIG.totalPieces(), 0);
     return transfers
         .getRepairer()
         .repairChunk(
-            new RepairRequest(SHARD_ID, 0, admission, 1, CONFIG.minUploadPieces(), targetHealth),
+            new RepairRequest(
+                SHARD_ID,
+                0,
+                admission,
+                1,
+                CONFIG.minUploadPieces(),
+                stage.targetHealth(),
+                stage.maxPartialCount()),
             stages::add);
   }
 

@@ -16,6 +16,7 @@ import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.protocol.v1.RepairsBegunEvent;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
+import io.wimbrel.transfer.StagingRule;
 import io.wimbrel.worker.CommitBatcher.CommitResult;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class RepairExecutor {
   private final RepairSlots slots;
   private final ConcurrencyLimit limit;
   private final FailureTracker failures;
+  private final StagingRule staging;
   private final LeaseRenewer renewer;
   private final CommitBatcher commits;
   private final Consumer<GrantResult> resultHandler;
@@ -66,11 +68,13 @@ final class RepairExecutor {
       RepairSlots slots,
       ConcurrencyLimit limit,
       FailureTracker failures,
+      StagingRule staging,
       Consumer<GrantResult> resultHandler) {
     this.environment = environment;
     this.slots = slots;
     this.limit = limit;
     this.failures = failures;
+    this.staging = staging;
     this.resultHandler = resultHandler;
     timersCheckedNanos = environment.getTimeNanos();
     renewer = new LeaseRenewer(environment.operations(), workerId, timersCheckedNanos);
@@ -187,17 +191,18 @@ final class RepairExecutor {
 
   private void startTransfer(
       ActiveRepair repair, BegunRepair admission, long epoch, long nowNanos) {
-    ClusterConfig config = environment.config();
-    boolean stopsAtSafety =
-        repair.leased && lastPoll.getUrgentBacklog() && isAtRisk(admission.getHealth());
+    StagingRule.Stage stage =
+        staging.beginRepair(
+            admission.getHealth(), repair.leased && lastPoll.getUrgentBacklog(), nowNanos);
     var request =
         new RepairRequest(
             repair.grant.getShardId(),
             repair.grant.getChunkIndex(),
             admission,
             epoch,
-            config.minUploadPieces(),
-            stopsAtSafety ? config.minUploadPieces() : config.totalPieces());
+            environment.config().minUploadPieces(),
+            stage.targetHealth(),
+            stage.maxPartialCount());
     slots.resizeReservation(repair, environment.operations().estimateMemoryBytes(request));
     repair.request = request;
     repair.begunNanos = nowNanos;

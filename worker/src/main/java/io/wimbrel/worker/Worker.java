@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.RepairsFinishedEvent;
 import io.wimbrel.protocol.v1.SchedulerLease;
+import io.wimbrel.transfer.StagingRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Worker {
   private final FailureTracker failures = new FailureTracker();
   private final ConcurrencyLimit concurrency;
   private final RepairSlots slots;
+  private final StagingRule staging;
   private final RepairExecutor executor;
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
@@ -66,8 +68,10 @@ public final class Worker {
             config.workerMemoryMib(),
             environment.operations().estimateMaxMemoryBytes(),
             concurrency);
+    staging = new StagingRule(config, environment.getTimeNanos());
     executor =
-        new RepairExecutor(environment, workerId, slots, concurrency, failures, newResults::add);
+        new RepairExecutor(
+            environment, workerId, slots, concurrency, failures, staging, newResults::add);
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 
@@ -81,9 +85,10 @@ public final class Worker {
     lease = newLease;
   }
 
-  /** Supplies the number of live hosts, which limits concurrency until repairs finish. */
-  public void updateHostCount(int liveHostCount) {
-    hostCount = liveHostCount;
+  /** Supplies the numbers of registered hosts that are live, and that are not. */
+  public void updateHostCounts(int liveCount, int absentCount) {
+    hostCount = liveCount;
+    staging.updateHostCounts(liveCount, absentCount);
   }
 
   /** Acts on the inputs so far, and returns the nanoseconds until the next step is due. */

@@ -92,7 +92,8 @@ public final class WorkerNode implements Node {
   private long runStep() {
     ClusterSnapshot snapshot = view.getSnapshot();
     worker.updateLease(snapshot.getLease());
-    worker.updateHostCount(snapshot.getLiveHostCount());
+    int liveCount = snapshot.getLiveHostCount();
+    worker.updateHostCounts(liveCount, snapshot.getHosts().size() - liveCount);
     return worker.runStep();
   }
 

@@ -122,7 +122,7 @@ class WorkerTest {
   @BeforeEach
   void sendFirstPoll() {
     worker.updateLease(SchedulerLease.newBuilder().setTerm(1).setHolderAddress("a:1").build());
-    worker.updateHostCount(5000);
+    worker.updateHostCounts(5000, 0);
     worker.runStep();
     grantChunks(0);
     worker.runStep();
@@ -138,7 +138,7 @@ class WorkerTest {
 
   @Test
   void offersOnlyItsShareOfTheHosts() {
-    worker.updateHostCount(90);
+    worker.updateHostCounts(90, 0);
     answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(3));
     advanceTime(50);
 
@@ -174,7 +174,7 @@ class WorkerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "19, true, true, 20",
+    "19, true, true, 22",
     "19, false, true, 30",
     "20, true, true, 30",
     "19, true, false, 30"

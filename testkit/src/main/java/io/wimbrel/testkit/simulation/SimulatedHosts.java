@@ -35,6 +35,10 @@ final class SimulatedHosts {
     return onlineIds.size();
   }
 
+  int getOfflineCount() {
+    return statusesById.size() - 1 - onlineIds.size();
+  }
+
   /** Returns the host's status; host 0, which stands for no piece, is offline. */
   HostStatus getStatus(int hostId) {
     return statusesById.get(hostId);

@@ -57,7 +57,7 @@ final class SimulatedWorker extends SimulatedProcess implements WorkerOperations
   @Override
   void updateView(SimulatedClusterGroup.View view) {
     worker.updateLease(view.lease());
-    worker.updateHostCount(cluster.hosts.getOnlineCount());
+    worker.updateHostCounts(cluster.hosts.getOnlineCount(), cluster.hosts.getOfflineCount());
   }
 
   @Override

@@ -27,7 +27,6 @@ public final class HostTracker {
   private volatile PlacementPool placementPool;
   private final SlidingWindow targetWindow;
   private volatile int offlineVersion;
-  private volatile int departureCount;
 
   /** The parameter random supplies the calling thread's generator. */
   public HostTracker(ClusterConfig config, TaskTimer timer, Supplier<RandomGenerator> random) {
@@ -70,9 +69,6 @@ public final class HostTracker {
     if (!offlineIds.equals(previousOfflineIds)) {
       offlineVersion++;
     }
-    if (!previousOfflineIds.containsAll(offlineIds)) {
-      departureCount++;
-    }
     placementPool = new PlacementPool(hosts, config);
   }
 
@@ -102,15 +98,6 @@ public final class HostTracker {
   /** Returns a number that changes whenever the set of offline hosts does. */
   public int getOfflineVersion() {
     return offlineVersion;
-  }
-
-  /** Returns the number of updates in which a host went offline. A mass outage counts once. */
-  public int getDepartureCount() {
-    return departureCount;
-  }
-
-  public int getHostCount() {
-    return hostsById.size();
   }
 
   Collection<TrackedHost> listHosts() {
