@@ -4,6 +4,7 @@ import io.wimbrel.cli.option.OutputOption;
 import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.testkit.simulation.Ablation;
+import io.wimbrel.testkit.simulation.ChurnResult;
 import io.wimbrel.testkit.simulation.LinkSimulation;
 import io.wimbrel.testkit.simulation.LinkSimulationOptions;
 import io.wimbrel.testkit.simulation.LinkSimulationResult;
@@ -59,6 +60,14 @@ final class LinksBenchCommand implements Callable<Integer> {
   @Option(names = "--code", description = "The erasure code: ${COMPLETION-CANDIDATES}.")
   ErasureCodeName code = ErasureCodeName.PRODUCT_MATRIX;
 
+  @Option(
+      names = "--churn-percent-per-hour",
+      description = "Instead of an outage, hosts leave at this rate, and empty ones join.")
+  double churnPercentPerHour;
+
+  @Option(names = "--duration-s", description = "Duration of the churn.")
+  int durationS = 240;
+
   @Mixin OutputOption output = new OutputOption();
 
   @Override
@@ -79,12 +88,26 @@ final class LinksBenchCommand implements Callable<Integer> {
             code);
     Path directory = Files.createTempDirectory("wimbrel-links-");
     try {
+      if (churnPercentPerHour != 0) {
+        ChurnResult result =
+            LinkSimulation.runChurn(options, churnPercentPerHour, durationS, directory);
+        output.printResult(result, LinksBenchCommand::formatChurn);
+        return result.lostChunks() == 0 ? 0 : 1;
+      }
       LinkSimulationResult result = LinkSimulation.runOutage(options, directory);
       output.printResult(result, LinksBenchCommand::formatResult);
       return result.failedReads() == 0 ? 0 : 1;
     } finally {
       DurableFiles.deleteTree(directory);
     }
+  }
+
+  private static String formatChurn(ChurnResult result) {
+    return """
+    Simulated: %d chunks were lost; the worst health was %d
+    Chunks at risk in steps of 10 s: %s
+    """
+        .formatted(result.lostChunks(), result.worstHealth(), result.chunksAtRisk());
   }
 
   private static String formatResult(LinkSimulationResult result) {

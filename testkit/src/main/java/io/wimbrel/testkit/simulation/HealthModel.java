@@ -100,6 +100,12 @@ final class HealthModel {
     return degradedChunksByHealth.stream().mapToInt(Set::size).sum();
   }
 
+  long countLostChunks() {
+    return chunks.values().stream()
+        .filter(chunk -> countLivePieces(chunk) < config.dataPieces())
+        .count();
+  }
+
   long getRepairedCount() {
     return repairedCount;
   }

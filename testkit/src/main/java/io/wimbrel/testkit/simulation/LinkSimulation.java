@@ -7,6 +7,7 @@ import io.wimbrel.codec.WrappedKey;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.chunk.NewChunks;
 import io.wimbrel.protocol.config.ErasureCodeName;
+import io.wimbrel.protocol.config.Ranges;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -24,15 +25,18 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * An outage with full-size pieces. Shards, the scheduler, workers, transfers and link schedulers
- * are the production classes; the network, the hosts' disks, coding and failure detection are
- * models.
+ * An outage or churn with full-size pieces. Shards, the scheduler, workers, transfers and link
+ * schedulers are the production classes; the network, the hosts' disks, coding and failure
+ * detection are models.
  */
 public final class LinkSimulation implements EvidenceReporter {
   private static final Duration DETECTION = Duration.ofSeconds(3);
@@ -41,6 +45,8 @@ public final class LinkSimulation implements EvidenceReporter {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_DURATION = Duration.ofHours(2);
   private static final int CHUNKS_PER_FILE = 10;
+  private static final int OUTAGE_THRESHOLD = 25;
+  private static final int CHURN_THRESHOLD = 27;
 
   private record HostClass(double mbit, int roundTripMs) {}
 
@@ -91,31 +97,47 @@ public final class LinkSimulation implements EvidenceReporter {
    * Runs the outage, with the shards' stores in directory. It throws if a guarantee is violated.
    */
   public static LinkSimulationResult runOutage(LinkSimulationOptions options, Path directory) {
-    return runSimulation(options, directory, LinkSimulation::measureOutage);
+    return runSimulation(options, OUTAGE_THRESHOLD, directory, LinkSimulation::measureOutage);
+  }
+
+  /**
+   * Runs churn instead of the outage: random hosts leave for good, and an empty one joins for each.
+   * The chunks start evenly between safety and full health.
+   */
+  public static ChurnResult runChurn(
+      LinkSimulationOptions options, double percentPerHour, int durationS, Path directory) {
+    Ranges.checkRange("churn-percent-per-hour", percentPerHour, 1, 1e5);
+    Ranges.checkRange("duration-s", durationS, 10, 100_000);
+    return runSimulation(
+        options,
+        CHURN_THRESHOLD,
+        directory,
+        simulation -> simulation.measureChurn(percentPerHour, durationS));
   }
 
   /** Returns the time from the detection of the first outage to the first commit of a repair. */
   static Duration measureFirstCommit(LinkSimulationOptions options, Path directory) {
-    return runSimulation(options, directory, LinkSimulation::awaitFirstCommit);
+    return runSimulation(options, OUTAGE_THRESHOLD, directory, LinkSimulation::awaitFirstCommit);
   }
 
   private static <T> T runSimulation(
-      LinkSimulationOptions options, Path directory, Function<LinkSimulation, T> measurement) {
+      LinkSimulationOptions options,
+      int repairThreshold,
+      Path directory,
+      Function<LinkSimulation, T> measurement) {
     try (var cluster =
         new SimulatedCluster(
             new VirtualTime(options.seed()),
-            Map.of("repair_threshold", 25),
+            Map.of("repair_threshold", repairThreshold),
             Duration.ofSeconds(2),
             directory)) {
-      var simulation = new LinkSimulation(options, cluster);
-      simulation.loadCluster();
-      return measurement.apply(simulation);
+      return measurement.apply(new LinkSimulation(options, cluster));
     }
   }
 
-  private void loadCluster() {
-    for (int index = 0; index < options.hosts(); index++) {
-      HostClass hostClass = HOST_CLASSES.get(index % HOST_CLASSES.size());
+  private void addHosts(int hostCount) {
+    for (int count = 0; count < hostCount; count++) {
+      HostClass hostClass = HOST_CLASSES.get(hostLinks.size() % HOST_CLASSES.size());
       hostLinks.add(
           new SimulatedLink(
               time,
@@ -123,7 +145,14 @@ public final class LinkSimulation implements EvidenceReporter {
               hostClass.mbit() * options.linkScale(),
               hostClass.roundTripMs()));
     }
-    cluster.group.commitHostChange(() -> cluster.hosts.addHosts(options.hosts()));
+    cluster.group.commitHostChange(() -> {
+      cluster.hosts.addHosts(hostCount);
+      publishHosts();
+    });
+  }
+
+  private void loadCluster(ToIntFunction<RandomGenerator> initialHealth) {
+    addHosts(options.hosts());
     time.advanceTime(Duration.ofSeconds(1));
     for (int index = 0; index < options.chunks(); index += CHUNKS_PER_FILE) {
       cluster.putFile(
@@ -131,7 +160,7 @@ public final class LinkSimulation implements EvidenceReporter {
           "d" + index % 170 + "/" + index,
           Math.min(CHUNKS_PER_FILE, options.chunks() - index),
           template,
-          options::initialHealth);
+          () -> initialHealth.applyAsInt(time.getRandom()));
     }
     Transfers gateway = createDataPath(createClient(0));
 
@@ -142,10 +171,15 @@ public final class LinkSimulation implements EvidenceReporter {
     }
     publishHosts();
     scheduleRead(gateway.getReader());
+  }
+
+  private void prepareOutage() {
+    loadCluster(_ -> options.initialHealth());
     time.advanceTime(QUIET_PERIOD);
   }
 
   private Duration awaitFirstCommit() {
+    prepareOutage();
     takeHostsDown(options.offlineHosts());
     time.advanceTime(DETECTION);
     Duration elapsed = Duration.ZERO;
@@ -157,6 +191,7 @@ public final class LinkSimulation implements EvidenceReporter {
   }
 
   private LinkSimulationResult measureOutage() {
+    prepareOutage();
     takeHostsDown(options.offlineHosts());
     if (options.secondOfflineHosts() > 0) {
       time.advanceTime(QUIET_PERIOD);
@@ -192,6 +227,36 @@ public final class LinkSimulation implements EvidenceReporter {
         (double) movedBytes / (1 << 30),
         summary.maxReadsPerRepair(),
         uplinkPercents);
+  }
+
+  private ChurnResult measureChurn(double percentPerHour, int durationS) {
+    loadCluster(random ->
+        1 + random.nextInt(cluster.config.minUploadPieces(), cluster.config.totalPieces()));
+    scheduleDeparture(
+        new Random(options.seed()),
+        Duration.ofHours(1).toNanos() / (options.hosts() * percentPerHour / 100));
+    var chunksAtRisk = new ArrayList<Integer>();
+    for (int elapsedS = 10; elapsedS <= durationS; elapsedS += 10) {
+      time.advanceTime(Duration.ofSeconds(10));
+      chunksAtRisk.add(countChunksAtRisk());
+    }
+    return new ChurnResult(
+        cluster.model.countLostChunks(), cluster.model.getMinimumHealth(), chunksAtRisk);
+  }
+
+  /** Only departures draw from random, so every build meets the same ones. */
+  private void scheduleDeparture(Random random, double meanIntervalNanos) {
+    time.scheduleAction(
+        (long) (meanIntervalNanos * random.nextExponential()),
+        () -> {
+          int[] hostIds =
+              IntStream.rangeClosed(1, hostLinks.size())
+                  .filter(hostId -> !hostLinks.get(hostId - 1).isDown())
+                  .toArray();
+          takeHostsDown(List.of(hostIds[random.nextInt(hostIds.length)]));
+          addHosts(1);
+          scheduleDeparture(random, meanIntervalNanos);
+        });
   }
 
   private void sampleUplinks(double startNanos) {
@@ -238,7 +303,10 @@ public final class LinkSimulation implements EvidenceReporter {
   }
 
   private void takeHostsDown(int hostCount) {
-    List<Integer> hostIds = cluster.hosts.drawHosts(hostCount, _ -> true);
+    takeHostsDown(cluster.hosts.drawHosts(hostCount, _ -> true));
+  }
+
+  private void takeHostsDown(List<Integer> hostIds) {
     hostIds.forEach(hostId -> hostLinks.get(hostId - 1).takeDown());
     time.scheduleAction(
         DETECTION.toNanos(),
@@ -251,11 +319,12 @@ public final class LinkSimulation implements EvidenceReporter {
 
   private void publishHosts() {
     List<HostRecord> records =
-        IntStream.rangeClosed(1, options.hosts())
-            .mapToObj(hostId ->
+        cluster.hosts.getStatuses().stream()
+            .skip(1)
+            .map(status ->
                 HostRecord.newBuilder()
-                    .setStatus(cluster.hosts.getStatus(hostId))
-                    .setProvider(Integer.toString(hostId))
+                    .setStatus(status)
+                    .setProvider(Integer.toString(status.getHostId()))
                     .build())
             .toList();
     dataPaths.forEach(transfers -> transfers.updateHosts(records));
