@@ -2,6 +2,7 @@ package io.wimbrel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
@@ -25,9 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 class MetadataMembershipIT {
@@ -142,6 +145,39 @@ class MetadataMembershipIT {
                   .get("metadata_nodes"))
           .hasSize(3);
       processes.killNodes(List.of(nodes.get(2)));
+      finished.set(true);
+      uploads.join();
+      assertSavedFilesIntact(cluster);
+    }
+  }
+
+  @Test
+  void groupsSpreadOverAssignedSitesDuringUploads(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    try (var cluster = startCluster(directory)) {
+      var uploads =
+          CompletableFuture.runAsync(
+              () -> uploadFiles(cluster.getDefaultBucket()), Thread::startVirtualThread);
+      List<NodeSpec> nodes = cluster.getProcesses().listNodes(Role.METADATA);
+      List<String> sites = List.of("east", "east", "west", "north");
+      Stream<String> arguments =
+          Streams.zip(
+              nodes.stream(), sites.stream(), (node, site) -> node.toEndpoint() + "@" + site);
+      CommandResult.runOnCluster(
+              cluster, Stream.concat(Stream.of("metadata", "add"), arguments).toArray())
+          .assertSuccess();
+
+      JsonNode status =
+          CommandResult.runOnCluster(cluster, "metadata", "status", "--json").parseJson();
+      assertThat(status.get("sites"))
+          .extracting(JsonNode::asString)
+          .containsExactlyInAnyOrderElementsOf(sites);
+      assertThat(status.get("site_dependent_groups")).isEmpty();
+      startCommand(cluster, "retire", nodes.getLast()).join().assertFailure(2, "third site");
+
+      cluster.getProcesses().killNodes(nodes.subList(0, 2));
+      assertThat(CommandResult.runOnCluster(cluster, "metadata", "status").output())
+          .contains("north", "The loss of one site would stop");
       finished.set(true);
       uploads.join();
       assertSavedFilesIntact(cluster);

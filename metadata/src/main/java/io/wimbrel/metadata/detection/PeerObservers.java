@@ -4,6 +4,7 @@ import io.grpc.MethodDescriptor;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.node.Role;
+import io.wimbrel.protocol.rpc.ReplicaPlacement;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ConfirmationRequest;
 import io.wimbrel.protocol.v1.Empty;
@@ -81,11 +82,17 @@ final class PeerObservers {
     }
   }
 
-  /** The only node of a cluster is its own second observer. */
+  /**
+   * Prefers nodes in different sites, which do not fail together. The only node of a cluster is its
+   * own second observer.
+   */
   private synchronized List<Endpoint> selectNodes(int count) {
-    List<Endpoint> nodes = context.metadata().getPlacement().nodes();
-    return nodes.stream()
-        .filter(node -> nodes.size() == 1 || !node.equals(context.listenAddress()))
+    ReplicaPlacement placement = context.metadata().getPlacement();
+    List<Endpoint> peers =
+        placement.nodes().stream()
+            .filter(node -> placement.nodes().size() == 1 || !node.equals(context.listenAddress()))
+            .toList();
+    return placement.sites().interleaveNodes(peers).stream()
         .sorted(Comparator.comparingLong(node -> failureSequences.getOrDefault(node, 0L)))
         .limit(count)
         .toList();
