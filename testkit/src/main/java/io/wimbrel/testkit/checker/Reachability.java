@@ -119,7 +119,7 @@ final class Reachability {
     long unavailableCount =
         outages.stream()
             .filter(fault -> fault.start <= time && time < getRecoveryTime(fault))
-            .flatMap(fault -> fault.description.getProcessNamesList().stream())
+            .flatMap(fault -> listMetadataNodes(fault).stream())
             .distinct()
             .count();
     long firstStart = outages.stream().mapToLong(fault -> fault.start).min().orElseThrow();
@@ -136,13 +136,13 @@ final class Reachability {
       return fault.end + RECOVERY_NANOS;
     }
     long end = fault.end;
-    var unavailableNames = new HashSet<>(fault.description.getProcessNamesList());
+    var unavailableNames = new HashSet<>(listMetadataNodes(fault));
     for (Fault<ScenarioProcessFault> other : faults) {
       if (isReplicaOutage(other)
           && other.overlapsInterval(fault.end, fault.end + RECOVERY_NANOS)
           && !isRemovedBefore(other, fault.start)) {
         end = Math.max(end, other.end);
-        unavailableNames.addAll(other.description.getProcessNamesList());
+        unavailableNames.addAll(listMetadataNodes(other));
       }
     }
     boolean waits = 2 * unavailableNames.size() > replicas.getReplicaCount(fault.start);
@@ -158,7 +158,7 @@ final class Reachability {
                 ? 2 * RECOVERY_NANOS
                 : SILENT_REMOVAL_NANOS + 2 * RECOVERY_NANOS);
     return fault.start <= from
-        && fault.description.getProcessNamesCount() == 1
+        && listMetadataNodes(fault).size() == 1
         && fault.description.getFromRolesCount() == 0
         && faults.stream()
             .noneMatch(other ->
@@ -176,8 +176,14 @@ final class Reachability {
   }
 
   private static boolean affectsMetadata(Fault<ScenarioProcessFault> fault) {
+    return !listMetadataNodes(fault).isEmpty();
+  }
+
+  /** The fault of a site also affects other roles. */
+  private static List<String> listMetadataNodes(Fault<ScenarioProcessFault> fault) {
     return fault.description.getProcessNamesList().stream()
-        .anyMatch(name -> name.startsWith(METADATA));
+        .filter(name -> name.startsWith(METADATA))
+        .toList();
   }
 
   /** A kill, a pause and a complete partition have no from_roles. */

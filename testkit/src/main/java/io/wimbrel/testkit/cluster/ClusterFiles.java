@@ -43,6 +43,10 @@ final class ClusterFiles {
     values.put(
         "metadata_nodes",
         topology.listNodes(Role.METADATA).stream().map(NodeSpec::toEndpoint).toList());
+    SiteLayout sites = options.getSites();
+    if (sites.count() > 1) {
+      values.put("metadata_sites", sites.nameSites(topology.listNodes(Role.METADATA)));
+    }
     ClusterConfig config = ConfigFiles.createConfig(values);
     if (!config.s3CertificateFile().isEmpty()) {
       throw new IllegalArgumentException(
@@ -52,6 +56,10 @@ final class ClusterFiles {
     Credentials.createCredentials(
         layout.directory().resolve(config.credentialsDirectory()),
         List.of(NodeSpec.LOOPBACK, "localhost"));
+    for (NodeSpec node : topology.nodes()) {
+      new NetworkTable(layout.getPartitionFile(node.name()))
+          .setSite(sites.getSiteIndex(node), sites.getLatency());
+    }
     ConfigFiles.writeConfig(layout.getConfigFile(), config);
     SecretFiles.writeSecretFile(
         layout.getTopologyFile(),

@@ -25,6 +25,7 @@ public final class ClusterOptions {
   private final Map<Role, Class<?>> mainClasses = new EnumMap<>(Role.class);
   private final Map<String, Object> configOverrides = new HashMap<>();
   private List<HostSpec> hosts = createHostSpecs(DEFAULT_HOST_COUNT);
+  private SiteLayout sites = SiteLayout.SINGLE_SITE;
   private int basePort;
   private boolean shortLived;
   private @Nullable EventSink events;
@@ -52,6 +53,15 @@ public final class ClusterOptions {
   public ClusterOptions withProcessCount(Role role, int processCount) {
     processCounts.put(role, processCount);
     return this;
+  }
+
+  public ClusterOptions withSites(SiteLayout siteLayout) {
+    sites = siteLayout;
+    return this;
+  }
+
+  SiteLayout getSites() {
+    return sites;
   }
 
   /** Overrides a key of the configuration file, such as piece_bytes. */

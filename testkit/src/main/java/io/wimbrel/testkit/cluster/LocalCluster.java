@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -186,6 +187,29 @@ public final class LocalCluster implements ControlledCluster, AutoCloseable {
   @Override
   public void adjustPartitions(Map<NodeSpec, PartitionedPeers> peersByNode, int delta) {
     peersByNode.forEach((node, peers) -> getNetworkTable(node).adjustCounts(peers, delta));
+  }
+
+  /**
+   * Silently drops all traffic that enters or leaves the sites of nodes, until the returned action
+   * runs. nodes must include every process of those sites.
+   */
+  public Runnable partitionSites(List<NodeSpec> nodes) {
+    adjustSitePartitions(nodes, 1);
+    Runnable reconnection = partitionNodes(nodes, Set.of(Role.HOST, Role.ADMIN));
+    return () -> {
+      reconnection.run();
+      adjustSitePartitions(nodes, -1);
+    };
+  }
+
+  private void adjustSitePartitions(List<NodeSpec> nodes, int delta) {
+    nodes.stream()
+        .map(node -> getNetworkTable(node).getSiteIndex())
+        .distinct()
+        .forEach(siteIndex ->
+            topology
+                .nodes()
+                .forEach(node -> getNetworkTable(node).adjustSiteCount(siteIndex, delta)));
   }
 
   @Override

@@ -11,11 +11,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 
 /**
- * One node's link rate, and the peers with which its traffic is dropped: a count of active
- * partitions per role and per host port. A local cluster's launcher and node map the same file.
+ * One node's link rate and site, and the peers with which its traffic is dropped: a count of active
+ * partitions per role, host port and site. A local cluster's launcher and node map the same file.
  */
 public final class NetworkTable {
   /** How often a connection or call that lost traffic checks whether its partition has ended. */
@@ -26,7 +27,10 @@ public final class NetworkTable {
 
   private static final int BANDWIDTH_OFFSET = PORT_COUNT + 64;
   private static final int HOST_PARTITION_FLAG_OFFSET = BANDWIDTH_OFFSET + Double.BYTES;
-  private static final int TABLE_BYTES = HOST_PARTITION_FLAG_OFFSET + 1;
+  private static final int SITE_INDEX_OFFSET = HOST_PARTITION_FLAG_OFFSET + 1;
+  private static final int SITE_LATENCY_OFFSET = SITE_INDEX_OFFSET + 1;
+  private static final int SITE_PARTITIONS_OFFSET = SITE_LATENCY_OFFSET + Long.BYTES;
+  private static final int TABLE_BYTES = SITE_PARTITIONS_OFFSET + SiteLayout.MAX_SITE_COUNT;
 
   private final ByteBuffer content;
 
@@ -59,6 +63,32 @@ public final class NetworkTable {
   /** Returns whether the node has ever been partitioned from a host. */
   boolean hasHadHostPartition() {
     return isPartitioned(HOST_PARTITION_FLAG_OFFSET);
+  }
+
+  /** Must precede the start of the node. */
+  void setSite(int siteIndex, Duration latency) {
+    content
+        .put(SITE_INDEX_OFFSET, (byte) siteIndex)
+        .putLong(SITE_LATENCY_OFFSET, latency.toNanos());
+  }
+
+  int getSiteIndex() {
+    return content.get(SITE_INDEX_OFFSET);
+  }
+
+  /** Returns the round-trip time to every other site. */
+  Duration getSiteLatency() {
+    return Duration.ofNanos(content.getLong(SITE_LATENCY_OFFSET));
+  }
+
+  /** Returns whether the node's own site or the other one at siteIndex is cut off. */
+  boolean isSitePartitioned(int siteIndex) {
+    return isPartitioned(SITE_PARTITIONS_OFFSET + siteIndex)
+        || isPartitioned(SITE_PARTITIONS_OFFSET + getSiteIndex());
+  }
+
+  void adjustSiteCount(int siteIndex, int delta) {
+    adjustCount(SITE_PARTITIONS_OFFSET + siteIndex, delta);
   }
 
   double getBandwidthMbit() {

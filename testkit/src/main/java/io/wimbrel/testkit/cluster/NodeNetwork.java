@@ -11,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.stub.MetadataUtils;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -34,13 +35,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Applies a node's {@link NetworkTable}: limits its link to the hosts, and silently drops its
- * traffic with partitioned peers. A call or connection that lost traffic fails when the partition
- * ends, unless its deadline expires earlier.
+ * Applies a node's {@link NetworkTable}: limits its link to the hosts, delays its responses to
+ * other sites, and silently drops its traffic with partitioned peers. A call or connection that
+ * lost traffic fails when the partition ends, unless its deadline expires earlier.
  */
 public final class NodeNetwork implements NetworkInterceptors, AutoCloseable {
   private static final Executor POLL_EXECUTOR =
       CompletableFuture.delayedExecutor(NetworkTable.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+
+  /** Absent from operator commands, which are in no site. */
+  private static final Metadata.Key<String> CALLER_SITE =
+      Metadata.Key.of("wimbrel-test-site", Metadata.ASCII_STRING_MARSHALLER);
 
   private final NetworkTable table;
   private final HandlerInstaller link;
@@ -82,7 +87,10 @@ public final class NodeNetwork implements NetworkInterceptors, AutoCloseable {
 
   @Override
   public List<ClientInterceptor> getClientInterceptors(Role targetRole) {
+    var headers = new Metadata();
+    headers.put(CALLER_SITE, Integer.toString(table.getSiteIndex()));
     return List.of(
+        MetadataUtils.newAttachHeadersInterceptor(headers),
         new ClientInterceptor() {
           @Override
           public <Q, R> ClientCall<Q, R> interceptCall(
@@ -103,9 +111,22 @@ public final class NodeNetwork implements NetworkInterceptors, AutoCloseable {
             Role callerRole =
                 Role.valueOf(
                     requireNonNull(headers.get(RpcTransport.CALLER_ROLE)).toUpperCase(Locale.ROOT));
+            String siteHeader = headers.get(CALLER_SITE);
+            int callerSite =
+                siteHeader == null ? table.getSiteIndex() : Integer.parseInt(siteHeader);
+            boolean remote = callerSite != table.getSiteIndex();
             var partitionedCall =
-                new PartitionedServerCall<>(call, () -> table.isRolePartitioned(callerRole));
-            return partitionedCall.wrapListener(next.startCall(partitionedCall, headers));
+                new PartitionedServerCall<>(
+                    call,
+                    () ->
+                        table.isRolePartitioned(callerRole)
+                            || (remote && table.isSitePartitioned(callerSite)));
+            return partitionedCall.wrapListener(
+                next.startCall(
+                    remote
+                        ? new DelayedServerCall<>(partitionedCall, table.getSiteLatency())
+                        : partitionedCall,
+                    headers));
           }
         });
   }
