@@ -30,10 +30,10 @@ function describeFilter(filter) {
 export function refreshHosts() {
   const filter = getSelection().hostFilter;
   const formatCondition = (host, name) => (name === "offline" && host.offline_since ? `offline since ${formatTime(host.offline_since)}` : formatIdentifier(name));
-  const createRow = (host) => [host.id, createName(host.address), createName(host.provider), formatBytes(host.free_bytes), `${host.latency_ms} ms`, host.conditions.map((name) => formatCondition(host, name)).join(", ")];
+  const createRow = (host) => [host.id, createName(host.address), createName(host.provider), createName(host.region), formatBytes(host.free_bytes), `${host.latency_ms} ms`, host.conditions.map((name) => formatCondition(host, name)).join(", ")];
   return refreshPanel("hosts", fetchResult("hosts", filter).then((hosts) => ({ filter, hosts })), ({ hosts }) => [
     createElement("p", {}, "Showing ", createElement("b", {}, describeFilter(filter)), "."),
-    ...createPagedTable(["Id", "Address", "Provider", "Free", "Latency", "Conditions"], hosts, createRow),
+    ...createPagedTable(["Id", "Address", "Provider", "Region", "Free", "Latency", "Conditions"], hosts, createRow),
   ]);
 }
 

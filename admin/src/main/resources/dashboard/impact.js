@@ -33,7 +33,8 @@ function createImpact(impact, parameters) {
 getElement("impact-form").onsubmit = (event) => {
   event.preventDefault();
   const hosts = getElement("impact-hosts").value.split(/[\s,;]+/).map((id) => ["host", id]);
-  const parameters = [...hosts, ["provider", getElement("impact-provider").value.trim()]].filter(([, value]) => value);
+  const domains = ["provider", "region", "subnet"].map((level) => [level, getElement(`impact-${level}`).value.trim()]);
+  const parameters = [...hosts, ...domains].filter(([, value]) => value);
   impactTime = undefined;
   renderImpactAge();
   resetPanel("impact", "Computing…");

@@ -68,11 +68,12 @@ function formatRepairRate(status) {
   return status.repair_paused ? "paused" : formatCount(status.repairs_per_s) + (limit > 0 ? `, limited to ${formatBytes(limit)}/s` : "");
 }
 
-function describeSpread({ provider_cap, misplaced_chunks, concentrated_chunks, recounting }) {
-  if (recounting) return ["Recounting misplaced chunks after a change of providers."];
+function describeSpread({ provider_cap, levels, misplaced_chunks, concentrated_chunks, recounting }) {
+  if (recounting) return ["Recounting misplaced chunks after a change of failure domains."];
   const waitingCount = concentrated_chunks - misplaced_chunks;
   return [
     `Pieces of a chunk per provider: at most ${provider_cap}. `,
+    ...levels.filter((level) => level.name !== "provider" && level.domains > 1).map((level) => `Per ${level.name}, of which there are ${level.domains}: at most ${level.cap}. `),
     misplaced_chunks > 0 ? createBadge(`${formatChunks(misplaced_chunks)} misplaced, to be moved`, "degraded") : "No chunk is misplaced.",
     waitingCount > 0 ? ` ${formatChunks(waitingCount)} cannot meet max_pieces_per_provider until more providers accept pieces.` : "",
   ];

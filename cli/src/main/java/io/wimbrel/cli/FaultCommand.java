@@ -60,7 +60,7 @@ final class FaultCommand implements Runnable {
   @Option(
       names = "--select",
       paramLabel = "S",
-      description = "random (the default), provider or worst_chunk.")
+      description = "random (the default), provider, region or worst_chunk.")
   private @Nullable String select;
 
   @Option(

@@ -32,7 +32,7 @@ final class HostCommand {
       @Option(
               names = "--trust-providers",
               description =
-                  "Accept several providers in one file, whose provider column you have checked.")
+                  "Accept several providers or regions in one file, whose columns you have checked.")
           boolean providersTrusted,
       @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files) {
     Map<Path, List<HostRecord>> hostsByFile = Maps.toMap(files, HostListFile::readHosts);
@@ -43,7 +43,7 @@ final class HostCommand {
     output.printResult(
         cluster.runQuery(access -> {
           if (!providersTrusted) {
-            HostControl.requireOneProviderPerFile(access, hostsByFile);
+            HostControl.requireOneDomainPerFile(access, hostsByFile);
           }
           return HostControl.registerHosts(access, hosts);
         }),
@@ -62,18 +62,14 @@ final class HostCommand {
           @Nullable List<HostQuery.Condition> conditions,
       @Option(names = "--hosts", split = ",", paramLabel = "ID", description = "List these hosts.")
           @Nullable List<Integer> hostIds,
-      @Option(
-              names = "--provider",
-              paramLabel = "NAME",
-              description = "List this provider's hosts.")
-          @Nullable List<String> providers) {
+      @Mixin DomainOptions domains) {
     List<HostQuery.Row> rows =
         cluster.runQuery(access ->
             HostQuery.listHosts(
                 access,
                 Objects.requireNonNullElse(conditions, List.of()),
                 Objects.requireNonNullElse(hostIds, List.of()),
-                Objects.requireNonNullElse(providers, List.of())));
+                domains.listDomains()));
     output.printResult(rows, _ -> rows.isEmpty() ? "No host matches." : formatHosts(rows));
   }
 
@@ -164,6 +160,7 @@ final class HostCommand {
             "ID",
             "ADDRESS",
             "PROVIDER",
+            "REGION",
             "CAPACITY",
             "FREE",
             "LATENCY",
@@ -175,6 +172,7 @@ final class HostCommand {
                 row.id(),
                 row.address(),
                 row.provider(),
+                row.region(),
                 TextFormat.formatBytes(row.capacityBytes()),
                 TextFormat.formatBytes(row.freeBytes()),
                 row.latencyMs() + " ms",

@@ -7,19 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** The hosts that a command changes, by id or by provider. */
+/** The hosts that a command changes, by id or by failure domain. */
 final class HostSelection {
   @Parameters(paramLabel = "ID", arity = "0..*", split = ",", description = "Host ids.")
   private List<Integer> hostIds = new ArrayList<>();
 
-  @Option(names = "--provider", paramLabel = "NAME", description = "All hosts of this provider.")
-  private List<String> providers = new ArrayList<>();
+  @Mixin private DomainOptions domains = new DomainOptions();
 
   Set<Integer> fetchHostIds(ClusterAccess access) {
-    return HostQuery.selectHostIds(access, hostIds, providers);
+    return HostQuery.selectHostIds(access, hostIds, domains.listDomains());
   }
 
   /** Returns the ids that action was applied to. */

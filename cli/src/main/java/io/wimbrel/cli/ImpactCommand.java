@@ -6,6 +6,7 @@ import io.wimbrel.admin.query.ImpactQuery;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,16 +16,13 @@ final class ImpactCommand extends ClientCommand implements Runnable {
   @Option(names = "--hosts", split = ",", paramLabel = "ID", description = "Hosts that fail.")
   private List<Integer> hostIds = new ArrayList<>();
 
-  @Option(
-      names = "--provider",
-      paramLabel = "NAME",
-      description = "A provider whose hosts all fail.")
-  private List<String> providers = new ArrayList<>();
+  @Mixin private DomainOptions domains = new DomainOptions();
 
   @Override
   public void run() {
     output.printResult(
-        cluster.runQuery(access -> ImpactQuery.computeImpact(access, hostIds, providers)),
+        cluster.runQuery(
+            access -> ImpactQuery.computeImpact(access, hostIds, domains.listDomains())),
         ImpactCommand::formatResult);
   }
 

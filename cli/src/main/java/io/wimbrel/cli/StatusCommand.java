@@ -113,11 +113,16 @@ final class StatusCommand extends ClientCommand implements Runnable {
   }
 
   private static String formatSpread(SpreadStatus spread) {
-    return "the hosts allow a cap of %s per provider; %s%s"
+    return "the hosts allow a cap of %s per provider%s; %s%s"
         .formatted(
             formatCount(spread.providerCap(), "piece"),
+            spread.levels().stream()
+                .skip(1)
+                .filter(level -> level.domains() > 1)
+                .map(level -> ", %d per %s".formatted(level.cap(), level.name()))
+                .collect(Collectors.joining()),
             spread.recounting()
-                ? "recounting after a change of providers"
+                ? "recounting after a change of failure domains"
                 : "%s misplaced, %,d above max_pieces_per_provider"
                     .formatted(
                         formatCount(spread.misplacedChunks(), "chunk"),

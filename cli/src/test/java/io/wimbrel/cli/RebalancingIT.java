@@ -68,7 +68,7 @@ class RebalancingIT {
       await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(this::uploadFile);
     }
 
-    assertThat(queryJson("status").at("/spread/dependent_chunks").asInt()).isZero();
+    assertThat(queryJson("status").at("/spread/levels/0/dependent_chunks").asInt()).isZero();
     assertThat(queryJson("fsck").get("mismatch_count").asInt()).isZero();
     cluster
         .getHosts()

@@ -27,7 +27,7 @@ final class CheckpointReader implements AutoCloseable {
 
   /** Valid after the first section was read. */
   boolean hasProviders() {
-    return format == CheckpointWriter.PROVIDER_FORMAT;
+    return format == CheckpointWriter.PROVIDER_FORMAT || format == CheckpointWriter.DOMAIN_FORMAT;
   }
 
   long readLong() {

@@ -38,8 +38,12 @@ import java.nio.file.StandardCopyOption;
  *   <li>Per such page, one section per binary digit of total pieces: that digit of each chunk's
  *       required cap minus max_pieces_per_provider, as a little-endian bit set without trailing
  *       zeros.
- *   <li>Two sections: the next chunk index to recount; the hosts whose provider changed.
+ *   <li>Two sections: the next chunk index to recount; the hosts whose domains changed.
  * </ol>
+ *
+ * <p>Version 3 is written once the shard knows further levels of failure domain. For each, it
+ * appends its two caps, its possible caps, and to each page the binary digits of the required cap's
+ * position among those.
  */
 final class CheckpointWriter implements AutoCloseable {
   static final String FILE_NAME = "health-state";
@@ -50,17 +54,19 @@ final class CheckpointWriter implements AutoCloseable {
   /** Version 2, which appends the provider sections. */
   static final long PROVIDER_FORMAT = FORMAT + 1;
 
+  static final long DOMAIN_FORMAT = FORMAT + 2;
+
   private final Path directory;
   private final Path temporaryFile;
   private final DataOutputStream output;
 
-  CheckpointWriter(Path directory, boolean hasProviders) {
+  CheckpointWriter(Path directory, int levelCount) {
     this.directory = directory;
     temporaryFile = directory.resolve(FILE_NAME + ".tmp");
     try {
       Files.createDirectories(directory);
       output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(temporaryFile)));
-      output.writeLong(hasProviders ? PROVIDER_FORMAT : FORMAT);
+      output.writeLong(Math.min(FORMAT + levelCount, DOMAIN_FORMAT));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

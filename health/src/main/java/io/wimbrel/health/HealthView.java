@@ -38,10 +38,16 @@ public interface HealthView {
   /** Counts the live pieces that chunks have beyond totalPieces. */
   long getSurplusPieceCount();
 
-  ProviderSpread getProviderSpread();
+  /** Counts the chunks that are misplaced at any level. */
+  long countMisplacedChunks();
 
-  /** Counts the chunks that exceed both cap and maxPiecesPerProvider. */
-  long countChunksAboveCap(int cap);
+  /** Returns whether the required caps do not yet reflect a change of the hosts' domains. */
+  boolean hasStaleCaps();
+
+  DomainSpread getSpread(int level);
+
+  /** Lists, ascending from fromChunkIndex inclusive, up to maxCount dependent chunks of level. */
+  int[] listDependentChunks(int level, int fromChunkIndex, int maxCount);
 
   /** Lists the chunks that need repair only because of {@link #setReadable}. */
   List<ChunkHealth> listReadableChunks();

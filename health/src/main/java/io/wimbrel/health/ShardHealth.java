@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * <em>schedulable</em> when it needs repair and is not marked. Marks and forced unavailability are
  * local to this instance and not checkpointed.
  *
- * <p>A chunk is <em>misplaced</em> when its required provider cap exceeds the attainable one. The
- * caller computes both.
+ * <p>A chunk is <em>misplaced</em> when, at some level of failure domain, its required cap exceeds
+ * the attainable one. The caller computes both, and numbers the levels as in the options.
  *
  * <p>Health can exceed totalPieces. Histograms and scheduling count such a chunk at totalPieces.
  */
@@ -89,7 +89,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
         health.misplaced.readCheckpoint(reader);
         health.staleChunks.readCheckpoint(reader);
         health.restoreMovingFlags();
-        health.enforceProviderCap();
+        health.enforceCaps();
       }
       JitWarmup.startIfLarge(health.chunks.getCapacity());
       return health;
@@ -103,13 +103,13 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
     // A request sets the same flag as a drain, but must not outlive this instance.
     Runnable restoreRequests = moveRequests.withdrawAll();
-    try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.hasProviders())) {
+    try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.countKnownLevels())) {
       writer.writeLong(logIndex);
       index.writeCheckpoint(writer, checkpointDirectory);
       hosts.writeCheckpoint(writer);
       chunks.writeCheckpoint(writer);
       tree.writeCheckpoint(writer);
-      if (misplaced.hasProviders()) {
+      if (misplaced.countKnownLevels() > 0) {
         misplaced.writeCheckpoint(writer);
         staleChunks.writeCheckpoint(writer);
       }
@@ -171,7 +171,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
     moveRequests.removeRequest(chunkIndex);
-    requiredCaps.setCap(chunkIndex, 0);
+    requiredCaps.setCaps(chunkIndex);
     misplaced.setPostponed(chunkIndex, false);
     unavailable.setReadable(chunkIndex, false);
     for (int i = 0; i < pieces.hostIds().length; i++) {
@@ -183,7 +183,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
     checkCurrentPieces(chunkIndex, before);
     moveRequests.removeRequest(chunkIndex);
-    int state = computeState(after) | getMisplacedFlag(chunkIndex);
+    int state = computeState(after) | misplaced.getFlag(chunkIndex);
     // Tombstones come first, because a host may move to another piece index of the same chunk.
     for (int i = 0; i < before.hostIds().length; i++) {
       if (before.getListKey(i) != after.getListKey(i)) {
@@ -224,24 +224,22 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     }
   }
 
-  /** Sets the lowest provider cap that an existing chunk meets; pieces is its current record. */
-  public synchronized void setRequiredCap(int chunkIndex, ChunkPieces pieces, int cap) {
-    HealthOptions.checkRange("cap", cap, 0, options.totalPieces());
+  /** Sets, by level, the lowest caps that an existing chunk meets; pieces is its current record. */
+  public synchronized void setRequiredCaps(int chunkIndex, ChunkPieces pieces, int... caps) {
+
     chunks.checkPresent(chunkIndex);
-    int oldFlag = getMisplacedFlag(chunkIndex);
-    requiredCaps.setCap(chunkIndex, cap);
+    int oldFlag = misplaced.getFlag(chunkIndex);
+    requiredCaps.setCaps(chunkIndex, caps);
     misplaced.setPostponed(chunkIndex, false);
-    if (getMisplacedFlag(chunkIndex) != oldFlag) {
+    if (misplaced.getFlag(chunkIndex) != oldFlag) {
       updateChunk(chunkIndex, pieces, pieces);
     }
   }
 
-  /**
-   * Sets the lowest provider cap that the hosts let every chunk meet; 0 if providers are unknown.
-   */
-  public synchronized void setAttainableCap(int cap) {
-    misplaced.setAttainableCap(cap);
-    enforceProviderCap();
+  /** Sets, by level, the lowest caps that the hosts let every chunk meet; 0 without domains. */
+  public synchronized void setAttainableCaps(int... caps) {
+    misplaced.setAttainableCaps(caps);
+    enforceCaps();
   }
 
   @Override
@@ -258,7 +256,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   @Override
   public synchronized void postponeAllMoves() {
     misplaced.postponeAll();
-    enforceProviderCap();
+    enforceCaps();
   }
 
   @Override
@@ -266,7 +264,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     if (misplaced.resumeAll()) {
       restoreMovingFlags();
     }
-    enforceProviderCap();
+    enforceCaps();
   }
 
   @Override
@@ -287,24 +285,24 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     }
   }
 
-  private void enforceProviderCap() {
-    long countChange = misplaced.enforceCap(!staleChunks.isEmpty());
-    if (countChange != 0) {
+  private void enforceCaps() {
+    MisplacedChunks.FlagChanges changes = misplaced.enforceCaps(!staleChunks.isEmpty());
+    if (changes.set() || changes.cleared()) {
       recomputeTree();
     }
-    if (countChange < 0) {
+    if (changes.cleared()) {
       applyHostStates(List.of(), true);
     }
   }
 
   /**
-   * Makes the required caps of the hosts' chunks stale, because the hosts' providers changed. No
+   * Makes the required caps of the hosts' chunks stale, because the hosts' domains changed. No
    * chunk needs a move until all are polled.
    */
   public synchronized void invalidateRequiredCaps(Collection<Integer> hostIds) {
     if (!hostIds.isEmpty()) {
       staleChunks.addHosts(hostIds);
-      enforceProviderCap();
+      enforceCaps();
     }
   }
 
@@ -314,37 +312,38 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
       return new int[0];
     }
     int[] chunkIndexes = staleChunks.pollChunks(maxCount);
-    enforceProviderCap();
+    enforceCaps();
     return chunkIndexes;
   }
 
-  /** Returns the lowest provider cap that the chunk meets, and at least maxPiecesPerProvider. */
-  public synchronized int getRequiredCap(int chunkIndex) {
-    return requiredCaps.getCap(chunkIndex);
+  /** Returns the lowest of the level's caps that the chunk meets. */
+  public synchronized int getRequiredCap(int chunkIndex, int level) {
+    return requiredCaps.getCap(chunkIndex, level);
   }
 
   @Override
   public synchronized boolean isMisplaced(int chunkIndex) {
-    return requiredCaps.getCap(chunkIndex) > misplaced.getAttainableCap();
+    return misplaced.isMisplaced(chunkIndex);
   }
 
   @Override
-  public synchronized ProviderSpread getProviderSpread() {
-    return new ProviderSpread(
-        options.maxPiecesPerProvider(),
-        misplaced.getAttainableCap(),
-        requiredCaps.countChunksAbove(misplaced.getAttainableCap()),
-        requiredCaps.countChunksAbove(options.maxPiecesPerProvider()),
-        !staleChunks.isEmpty());
+  public synchronized long countMisplacedChunks() {
+    return misplaced.countMisplacedChunks();
   }
 
   @Override
-  public synchronized long countChunksAboveCap(int cap) {
-    return requiredCaps.countChunksAbove(Math.max(cap, options.maxPiecesPerProvider()));
+  public synchronized boolean hasStaleCaps() {
+    return !staleChunks.isEmpty();
   }
 
-  private int getMisplacedFlag(int chunkIndex) {
-    return misplaced.needsMove(chunkIndex) ? ChunkStates.MOVING : 0;
+  @Override
+  public synchronized DomainSpread getSpread(int level) {
+    return misplaced.getSpread(level);
+  }
+
+  @Override
+  public synchronized int[] listDependentChunks(int level, int fromChunkIndex, int maxCount) {
+    return misplaced.listDependentChunks(level, fromChunkIndex, maxCount);
   }
 
   private void recomputeTree() {
@@ -555,7 +554,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   /** Copies all cached health, so that a recount can be compared with it without the lock. */
   public synchronized HealthCopy copyHealth() {
-    return HealthCopy.copyState(chunks, requiredCaps, tree);
+    return HealthCopy.copyState(chunks, requiredCaps, options.capSteps().size(), tree);
   }
 
   /** Opens a snapshot of the index, to be compared with the chunk table without the lock. */

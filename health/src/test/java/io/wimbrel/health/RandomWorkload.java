@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.health.ReferenceModel.Chunk;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -40,7 +41,7 @@ final class RandomWorkload implements AutoCloseable {
         IntStream.rangeClosed(1, HOST_COUNT)
             .mapToObj(id -> new HostState(id, true, false, false))
             .toList());
-    health.setAttainableCap(model.attainableCap);
+    health.setAttainableCaps(model.attainableCaps);
     addDirectory(ROOT);
     uploadFile();
   }
@@ -111,7 +112,7 @@ final class RandomWorkload implements AutoCloseable {
   private HealthOptions createOptions() {
     return new HealthOptions(
             DATA_PIECES, TOTAL_PIECES, model.repairThreshold, deltaCapacity, heapCapacity)
-        .withProviderCap(ReferenceModel.PROVIDER_CAP);
+        .withCapSteps(ReferenceModel.CAP_STEPS);
   }
 
   private static int findFreeIndex(NavigableMap<Integer, ?> map, int start) {
@@ -236,8 +237,8 @@ final class RandomWorkload implements AutoCloseable {
         .limit(20)
         .forEach(entry -> {
           Chunk chunk = entry.getValue();
-          chunk.requiredCap = random.nextInt(TOTAL_PIECES + 1);
-          health.setRequiredCap(entry.getKey(), chunk.pieces, chunk.requiredCap);
+          Arrays.setAll(chunk.requiredCaps, _ -> random.nextInt(TOTAL_PIECES + 1));
+          health.setRequiredCaps(entry.getKey(), chunk.pieces, chunk.requiredCaps);
           chunk.postponed = false;
           if (random.nextInt(4) == 0 && model.drainingHosts.stream().noneMatch(chunk::hasHost)) {
             chunk.postponed = model.needsMove(chunk);
@@ -247,8 +248,9 @@ final class RandomWorkload implements AutoCloseable {
   }
 
   private void changeEnforcedCap() {
-    model.attainableCap = random.nextInt(1, TOTAL_PIECES + 1);
-    health.setAttainableCap(model.attainableCap);
+    model.attainableCaps =
+        new int[] {random.nextInt(1, TOTAL_PIECES + 1), 3 * random.nextInt(1, 4), TOTAL_PIECES};
+    health.setAttainableCaps(model.attainableCaps);
     if (random.nextInt(5) == 0) {
       model.movesPostponed = true;
       health.postponeAllMoves();

@@ -7,20 +7,23 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Plain records of a shard, from which every answer is recounted by brute force. */
 final class ReferenceModel {
   static final int DATA_PIECES = 3;
   static final int TOTAL_PIECES = 9;
-  static final int PROVIDER_CAP = 2;
+  static final List<List<Integer>> CAP_STEPS =
+      List.of(List.of(2, 3, 4, 5, 6, 7, 8, 9), List.of(3, 6, 9), List.of(9));
 
   static final class Chunk {
     int fileIndex;
     ChunkPieces pieces;
-    int requiredCap;
+    int[] requiredCaps = new int[CAP_STEPS.size()];
     boolean postponed;
     boolean marked;
     boolean forcedUnavailable;
@@ -42,7 +45,7 @@ final class ReferenceModel {
   final Set<Integer> quarantinedHosts = new HashSet<>();
   final Set<Integer> drainingHosts = new HashSet<>();
   int repairThreshold = 6;
-  int attainableCap = 1;
+  int[] attainableCaps = {1, 3, 9};
   boolean movesPostponed;
 
   Chunk getChunk(int chunkIndex) {
@@ -68,14 +71,21 @@ final class ReferenceModel {
     return Math.min(countLivePieces(chunk), TOTAL_PIECES);
   }
 
-  long countChunksAboveCap(int cap) {
-    return chunks.values().stream().filter(chunk -> chunk.requiredCap > cap).count();
+  long countChunksAboveCap(int level, int cap) {
+    return chunks.values().stream().filter(chunk -> chunk.requiredCaps[level] > cap).count();
+  }
+
+  int getAttainableCap(int level) {
+    return Math.max(CAP_STEPS.get(level).getFirst(), attainableCaps[level]);
+  }
+
+  boolean isMisplaced(Chunk chunk) {
+    return IntStream.range(0, CAP_STEPS.size())
+        .anyMatch(level -> chunk.requiredCaps[level] > getAttainableCap(level));
   }
 
   boolean needsMove(Chunk chunk) {
-    return chunk.requiredCap > Math.max(PROVIDER_CAP, attainableCap)
-        && !chunk.postponed
-        && !movesPostponed;
+    return isMisplaced(chunk) && !chunk.postponed && !movesPostponed;
   }
 
   void resumeMoves() {

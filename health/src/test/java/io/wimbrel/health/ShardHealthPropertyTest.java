@@ -2,6 +2,7 @@ package io.wimbrel.health;
 
 import static io.wimbrel.health.ShardHealth.NO_HEALTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.wimbrel.health.ReferenceModel.Chunk;
@@ -76,19 +77,34 @@ class ShardHealthPropertyTest {
             .mapToLong(chunk -> model.countLivePieces(chunk) - model.getRepairHealth(chunk))
             .sum(),
         health.getSurplusPieceCount());
-    int cap = Math.max(ReferenceModel.PROVIDER_CAP, model.attainableCap);
     assertEquals(
-        new ProviderSpread(
-            ReferenceModel.PROVIDER_CAP,
-            cap,
-            model.countChunksAboveCap(cap),
-            model.countChunksAboveCap(ReferenceModel.PROVIDER_CAP),
-            false),
-        health.getProviderSpread());
+        model.chunks.values().stream().filter(model::isMisplaced).count(),
+        health.countMisplacedChunks());
+    checkSpread(model, health, 0);
+    checkSpread(model, health, 1);
     assertEquals(findMinimum(model, model::needsRepair), health.getMinimumIncludingMarked());
     assertEquals(
         findMinimum(model, chunk -> !chunk.marked && model.needsRepair(chunk)),
         health.getSchedulableMinimum());
+  }
+
+  private static void checkSpread(ReferenceModel model, ShardHealth health, int level) {
+    int cap = model.getAttainableCap(level);
+    int readableCap = ReferenceModel.TOTAL_PIECES - ReferenceModel.DATA_PIECES;
+    assertEquals(
+        new DomainSpread(
+            cap,
+            model.countChunksAboveCap(level, cap),
+            model.countChunksAboveCap(level, ReferenceModel.CAP_STEPS.get(level).getFirst()),
+            model.countChunksAboveCap(level, readableCap)),
+        health.getSpread(level));
+    assertArrayEquals(
+        model.chunks.tailMap(7).keySet().stream()
+            .filter(index -> model.getChunk(index).requiredCaps[level] > readableCap)
+            .limit(50)
+            .mapToInt(Integer::intValue)
+            .toArray(),
+        health.listDependentChunks(level, 7, 50));
   }
 
   private static void checkListings(RandomWorkload workload) {

@@ -2,7 +2,7 @@ package io.wimbrel.transfer;
 
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.protocol.chunk.NewChunks;
-import io.wimbrel.protocol.cluster.UploadTargets;
+import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.transfer.fleet.Placement;
 import io.wimbrel.transfer.piece.PieceUpload;
@@ -131,7 +131,8 @@ final class DefaultChunkWriter implements ChunkWriter {
           if (!upload.spreadSufficient()) {
             throw new TransferException(
                 TransferException.Code.TOO_FEW_TARGETS,
-                targets.describeProviderShortage(
+                targets.describeDomainShortage(
+                    targets.getRequiredLevels(),
                     "confirmed one, and %d requests failed"
                         .formatted(upload.statistics().failedCount())));
           }

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.MetadataClient;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -38,26 +39,29 @@ public final class HostControl {
   private HostControl() {}
 
   /**
-   * Throws IllegalArgumentException if a file names several providers, unless all its hosts are
-   * already registered with them. An untrusted machine writes its own host list, and with invented
-   * providers it would receive enough pieces to lose a chunk.
+   * Throws IllegalArgumentException if a file names several providers or regions, unless all its
+   * hosts are already registered with them. An untrusted machine writes its own host list, and with
+   * invented providers it would receive enough pieces to lose a chunk.
    */
-  public static void requireOneProviderPerFile(
+  public static void requireOneDomainPerFile(
       ClusterAccess access, Map<Path, List<HostRecord>> hostsByFile) {
-    Map<ByteString, String> registeredProviders =
-        access.fetchSnapshot().getHosts().stream()
-            .collect(Collectors.toMap(HostRecord::getIdentity, HostRecord::getProvider));
-    hostsByFile.forEach((file, hosts) -> {
-      long providerCount = hosts.stream().map(HostRecord::getProvider).distinct().count();
-      if (providerCount > 1
-          && !hosts.stream()
-              .allMatch(
-                  host -> host.getProvider().equals(registeredProviders.get(host.getIdentity())))) {
-        throw new IllegalArgumentException(
-            "%s names %d providers, but a host process writes only one; if you combined or edited this list and have checked its provider column, pass --trust-providers"
-                .formatted(file, providerCount));
-      }
-    });
+    List<HostRecord> registered = access.fetchSnapshot().getHosts();
+    for (DomainLevel level : List.of(DomainLevel.PROVIDER, DomainLevel.REGION)) {
+      Map<ByteString, String> registeredNames =
+          registered.stream()
+              .collect(Collectors.toMap(HostRecord::getIdentity, level::getDomainName));
+      hostsByFile.forEach((file, hosts) -> {
+        long domainCount = hosts.stream().map(level::getDomainName).distinct().count();
+        if (domainCount > 1
+            && !hosts.stream()
+                .allMatch(host ->
+                    level.getDomainName(host).equals(registeredNames.get(host.getIdentity())))) {
+          throw new IllegalArgumentException(
+              "%s names %d %ss, but a host process writes only one; if you combined or edited this list and have checked its %s column, pass --trust-providers"
+                  .formatted(file, domainCount, level.getLabel(), level.getLabel()));
+        }
+      });
+    }
   }
 
   /** Registers or updates hosts. One that was removed returns as an offline host. */

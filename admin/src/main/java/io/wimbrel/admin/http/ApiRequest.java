@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.wimbrel.admin.query.CapacityQuery;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.admin.query.ExplainQuery;
+import io.wimbrel.admin.query.FailureDomain;
 import io.wimbrel.admin.query.HealthQuery;
 import io.wimbrel.admin.query.HistoryQuery;
 import io.wimbrel.admin.query.HostQuery;
@@ -41,14 +42,13 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
       case "/api/v1/loss/subscribers.csv" -> LossExport.exportSubscribers(access);
       case "/api/v1/subscribers" -> LossQuery.listUsage(access);
       case "/api/v1/explain" -> ExplainQuery.explainPath(access, getText("path"));
-      case "/api/v1/impact" ->
-          ImpactQuery.computeImpact(access, getHostIds(), getValues("provider"));
+      case "/api/v1/impact" -> ImpactQuery.computeImpact(access, getHostIds(), getDomains());
       case "/api/v1/hosts" ->
           HostQuery.listHosts(
               access,
               getValues("condition").stream().map(HostQuery.Condition::parse).toList(),
               getHostIds(),
-              getValues("provider"));
+              getDomains());
       case "/api/v1/providers" -> HostQuery.listProviders(access);
       case "/api/v1/incidents" ->
           HistoryQuery.listIncidents(access, getInteger("limit", DEFAULT_LIMIT));
@@ -105,5 +105,9 @@ record ApiRequest(ClusterAccess access, Map<String, List<String>> parameters) {
           name + " must be a non-negative integer, but was '" + value + "'");
     }
     return Integer.parseInt(value);
+  }
+
+  private List<FailureDomain> getDomains() {
+    return FailureDomain.listDomains(level -> getValues(level.getLabel()));
   }
 }

@@ -144,9 +144,7 @@ public final class CapacityQuery {
         .filter(host -> !host.getStatus().getRemoved())
         .map(host -> {
           HostSpace space =
-              spaces
-                  .getOrDefault(host.getStatus().getHostId(), HostSpace.of(host))
-                  .limitTo(host.getCapacityBytes());
+              spaces.getOrDefault(host.getStatus().getHostId(), HostSpace.of(host)).limitTo(host);
           return host.toBuilder()
               .setStoredBytes(space.storedBytes())
               .setTrashBytes(space.trashBytes())

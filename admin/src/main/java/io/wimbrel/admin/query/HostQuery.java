@@ -1,5 +1,6 @@
 package io.wimbrel.admin.query;
 
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.time.Instant;
@@ -72,6 +73,8 @@ public final class HostQuery {
       int id,
       String address,
       String provider,
+      String region,
+      String subnet,
       List<Condition> conditions,
       long capacityBytes,
       long freeBytes,
@@ -92,6 +95,8 @@ public final class HostQuery {
           host.getStatus().getHostId(),
           host.getAddress(),
           host.getProvider(),
+          host.getRegion(),
+          DomainLevel.SUBNET.getDomainName(host),
           conditions,
           host.getCapacityBytes(),
           host.getFreeBytes(),
@@ -111,19 +116,19 @@ public final class HostQuery {
   private HostQuery() {}
 
   /**
-   * Lists hosts with any of the conditions. If hostIds or providers are given, it lists only those
+   * Lists hosts with any of the conditions. If hostIds or domains are given, it lists only those
    * hosts. Without conditions and hostIds, it omits removed hosts.
    */
   public static List<Row> listHosts(
       ClusterAccess access,
       Collection<Condition> conditions,
       Collection<Integer> hostIds,
-      Collection<String> providers) {
+      Collection<FailureDomain> domains) {
     DetectionSurvey detection = DetectionSurvey.surveyDetectors(access);
     Collection<HostRecord> hosts =
-        hostIds.isEmpty() && providers.isEmpty()
+        hostIds.isEmpty() && domains.isEmpty()
             ? access.fetchSnapshot().getHosts()
-            : selectHosts(access, hostIds, providers);
+            : selectHosts(access, hostIds, domains);
     return convertHosts(hosts, detection).stream()
         .filter(row ->
             conditions.isEmpty()
@@ -169,26 +174,26 @@ public final class HostQuery {
     return counts;
   }
 
-  /** Returns hostIds and the ids of the providers' hosts. An empty selection is an error. */
+  /** Returns hostIds and the ids of the domains' hosts. An empty selection is an error. */
   public static Set<Integer> selectHostIds(
-      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    List<HostRecord> hosts = selectHosts(access, hostIds, providers);
+      ClusterAccess access, Collection<Integer> hostIds, Collection<FailureDomain> domains) {
+    List<HostRecord> hosts = selectHosts(access, hostIds, domains);
     if (hosts.isEmpty()) {
-      throw new IllegalArgumentException("at least one host or provider is required");
+      throw new IllegalArgumentException(
+          "at least one host, provider, region or subnet is required");
     }
     return hosts.stream().map(host -> host.getStatus().getHostId()).collect(Collectors.toSet());
   }
 
-  /** Returns hostIds and every host of providers, each once. An unknown one is an error. */
+  /** Returns hostIds and every host of domains, each once. An unknown one is an error. */
   private static List<HostRecord> selectHosts(
-      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
+      ClusterAccess access, Collection<Integer> hostIds, Collection<FailureDomain> domains) {
     List<HostRecord> hosts = new ArrayList<>(access.fetchHosts(hostIds));
-    for (String provider : providers) {
+    for (FailureDomain domain : domains) {
       if (!hosts.addAll(
-          access.fetchSnapshot().getHosts().stream()
-              .filter(host -> host.getProvider().equalsIgnoreCase(provider))
-              .toList())) {
-        throw new IllegalArgumentException("no host has provider '" + provider + "'");
+          access.fetchSnapshot().getHosts().stream().filter(domain::containsHost).toList())) {
+        throw new IllegalArgumentException(
+            "no host has %s '%s'".formatted(domain.level().getLabel(), domain.name()));
       }
     }
     return hosts.stream().distinct().toList();

@@ -33,10 +33,10 @@ public final class ImpactQuery {
 
   private ImpactQuery() {}
 
-  /** Computes the impact of losing hostIds and every host of providers. */
+  /** Computes the impact of losing hostIds and every host of domains. */
   public static Result computeImpact(
-      ClusterAccess access, Collection<Integer> hostIds, Collection<String> providers) {
-    Set<Integer> selectedIds = HostQuery.selectHostIds(access, hostIds, providers);
+      ClusterAccess access, Collection<Integer> hostIds, Collection<FailureDomain> domains) {
+    Set<Integer> selectedIds = HostQuery.selectHostIds(access, hostIds, domains);
     var request =
         ImpactRequest.newBuilder().addAllHostIds(selectedIds).setMaxFiles(WORST_FILE_COUNT);
     HealthCertainty certainty = HealthCertainty.fetchCertainty(access);

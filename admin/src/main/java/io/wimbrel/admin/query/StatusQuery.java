@@ -3,12 +3,12 @@ package io.wimbrel.admin.query;
 import static io.wimbrel.admin.query.Quantities.formatCount;
 
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
-import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
@@ -69,8 +69,10 @@ public final class StatusQuery {
                 * histogram.computeMeanPieceBytes(storedBytes, config));
     SpaceCheck.findProblem(snapshot.getHosts(), backlogBytes, config.totalPieces())
         .ifPresent(message -> alerts.add(createAlert("space_low", message)));
-    SpreadStatus spread = SpreadStatus.fromShards(shards, snapshot.getHosts(), config);
-    addPlacementAlerts(new UploadTargets(snapshot.getHosts(), config), spread, alerts);
+    var targets = new UploadTargets(snapshot.getHosts(), config);
+    SpreadStatus spread =
+        SpreadStatus.fromShards(shards, snapshot.getHosts(), targets.getPolicy(), config);
+    addPlacementAlerts(targets, spread, alerts);
     if (unavailableCount > 0) {
       alerts.add(
           createAlert(
@@ -131,12 +133,17 @@ public final class StatusQuery {
   private static void addPlacementAlerts(
       UploadTargets targets, SpreadStatus spread, List<Alert> alerts) {
     targets.findRefusal().ifPresent(message -> alerts.add(createAlert("uploads_refused", message)));
-    if (targets.isSpreadRequired() && spread.dependentChunks() > 0 && !spread.recounting()) {
-      alerts.add(
-          createAlert(
-              "provider_dependence",
-              "the loss of one provider would make %s unavailable"
-                  .formatted(formatCount(spread.dependentChunks(), "chunk"))));
+    for (SpreadStatus.Level level : spread.levels()) {
+      if (!level.criticalDomains().isEmpty() && !spread.recounting()) {
+        alerts.add(
+            createAlert(
+                "domain_dependence",
+                "%s would be unavailable without %s '%s'"
+                    .formatted(
+                        formatCount(level.dependentChunks(), "chunk"),
+                        level.name(),
+                        String.join("' or '", level.criticalDomains()))));
+      }
     }
   }
 

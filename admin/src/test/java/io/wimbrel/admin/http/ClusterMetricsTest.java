@@ -29,7 +29,7 @@ class ClusterMetricsTest {
             0,
             0,
             0,
-            new SpreadStatus(5, 0, 0, 0, 0, false),
+            new SpreadStatus(5, 0, 0, List.of(), 0, false),
             0,
             0,
             0,

@@ -13,11 +13,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One shard's health state, with the generators of its contents. */
 final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor {
   private static final HealthOptions OPTIONS =
-      new HealthOptions(DATA_PIECES, TOTAL_PIECES, REPAIR_THRESHOLD).withProviderCap(PROVIDER_CAP);
+      new HealthOptions(DATA_PIECES, TOTAL_PIECES, REPAIR_THRESHOLD)
+          .withCapSteps(
+              List.of(IntStream.rangeClosed(PROVIDER_CAP, TOTAL_PIECES).boxed().toList()));
 
   private final SyntheticNamespace namespace;
   private final SyntheticPlacement placement;
@@ -34,7 +37,7 @@ final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor 
     this.directory = directory;
     placement = new SyntheticPlacement(namespace.getSeed(), options);
     health = ShardHealth.createEmpty(directory.resolve("working"), OPTIONS);
-    health.setAttainableCap(PROVIDER_CAP);
+    health.setAttainableCaps(PROVIDER_CAP);
     pieces = new ChunkPieces(new int[placement.getMaxPieces()], 0, 0);
   }
 
@@ -101,7 +104,7 @@ final class BenchmarkShard implements AutoCloseable, SyntheticNamespace.Visitor 
       health.addChunk(firstChunkIndex + i, fileIndex, pieces);
       if (placement.isMisplaced()) {
         int requiredCap = TOTAL_PIECES - (firstChunkIndex + i) % (TOTAL_PIECES - PROVIDER_CAP);
-        health.setRequiredCap(firstChunkIndex + i, pieces, requiredCap);
+        health.setRequiredCaps(firstChunkIndex + i, pieces, requiredCap);
       }
     }
   }

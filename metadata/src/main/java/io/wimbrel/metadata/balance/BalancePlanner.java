@@ -3,6 +3,11 @@ package io.wimbrel.metadata.balance;
 import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.HostDomains;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.protocol.v1.HostBalance.Role;
 import io.wimbrel.protocol.v1.HostChange;
@@ -11,14 +16,16 @@ import io.wimbrel.protocol.v1.HostStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * Decides the provider cap that the stored data needs, each host's share of it, and the hosts that
- * give and take pieces. The cap and the shares depend on the hosts' sizes and on the amount of
- * data, and not on where that is, so no move changes the plan that caused it. It performs no I/O.
- * See journal/rebalancing.md.
+ * Decides the caps that the stored data needs, each host's share of it, and the hosts that give and
+ * take pieces. The caps and the shares depend on the hosts' sizes and on the amount of data, and
+ * not on where that is, so no move changes the plan that caused it. It performs no I/O. See
+ * journal/rebalancing.md.
  */
 public final class BalancePlanner {
   /** The cap rises when the data exceeds this fraction of what fits with it. */
@@ -44,8 +51,11 @@ public final class BalancePlanner {
   /** Chunks differ in size and location, so the last moves need targets at their share too. */
   private static final double TARGET_SHARE_FACTOR = 1.05;
 
-  /** A host or provider is oversized if it has this multiple of the space that it can use. */
+  /** A host or failure domain is oversized if it has this multiple of the space that it can use. */
   private static final double OVERSIZE_FACTOR = 1.1;
+
+  /** A host that holds more than its capacity keeps this fraction of it, or its share. */
+  private static final double SHED_FILL = 0.8;
 
   /** A smaller relative change of a share is not worth a host event. */
   private static final double SHARE_TOLERANCE = 0.01;
@@ -91,69 +101,100 @@ public final class BalancePlanner {
 
   /** Returns an empty plan if space does not constrain placement, or no whole chunk fits. */
   private Map<HostRecord, HostBalance> planHosts(List<HostRecord> hosts, long stripeBytes) {
-    var space = new SpaceModel(hosts, BalancePlanner::getSizeBytes, config.totalPieces());
-    int minCap = config.maxPiecesPerProvider();
-    while (space.computeCapacity(minCap) == 0) {
-      if (++minCap > config.totalPieces()) {
-        return Map.of();
-      }
+    DomainCaps minCaps = computeMinCaps(hosts);
+    Function<DomainLevel, SpaceModel> space = createModels(hosts, BalancePlanner::getSizeBytes);
+    if (computeCapacity(space, minCaps) == 0) {
+      return Map.of();
     }
-    int publishedCap = HostStatuses.computeSpaceCap(hosts.stream().map(HostRecord::getStatus));
-    int cap =
-        Math.clamp(
-            publishedCap,
-            findCap(space, minCap, stripeBytes / CAP_RAISE_FILL),
-            findCap(space, minCap, stripeBytes / CAP_LOWER_FILL));
-    long capacityBytes = space.computeCapacity(cap);
-    long roomBytes =
-        new SpaceModel(hosts, BalancePlanner::getRoomBytes, config.totalPieces())
-            .computeCapacity(cap);
+    DomainCaps publishedCaps =
+        SpreadPolicy.computeSpaceCaps(hosts.stream().map(HostRecord::getStatus).toList());
+    DomainCaps lowCaps = findCaps(space, minCaps, stripeBytes / CAP_RAISE_FILL);
+    DomainCaps highCaps = findCaps(space, minCaps, stripeBytes / CAP_LOWER_FILL);
+    DomainCaps caps =
+        DomainCaps.computeCaps(level ->
+            Math.clamp(publishedCaps.getCap(level), lowCaps.getCap(level), highCaps.getCap(level)));
+    long capacityBytes = computeCapacity(space, caps);
+    long roomBytes = computeCapacity(createModels(hosts, BalancePlanner::getRoomBytes), caps);
     boolean imbalanced =
         stripeBytes + roomBytes < MIN_USABLE_FRACTION * getUploadBytes(capacityBytes);
 
-    Map<String, Double> providerShares =
-        hosts.stream()
-            .collect(
-                Collectors.groupingBy(
-                    HostRecord::getProvider,
-                    Collectors.summingDouble(host -> computeShare(host, capacityBytes))));
     Map<HostRecord, HostBalance> plan = new HashMap<>();
-    for (HostRecord host : hosts) {
-      double providerShare = providerShares.getOrDefault(host.getProvider(), 0.0);
-      double share = computeShare(host, capacityBytes) * cap / Math.max(cap, providerShare);
+    for (HostShare share :
+        HostShare.computeShares(hosts, host -> (double) getSizeBytes(host) / capacityBytes, caps)) {
       plan.put(
-          host,
-          assignRole(host, share, stripeBytes, imbalanced)
-              .setOversized(
-                  hasRoom(host)
-                      && (getSizeBytes(host) > OVERSIZE_FACTOR * capacityBytes
-                          || providerShare > OVERSIZE_FACTOR * cap))
+          share.host(),
+          assignRole(share.host(), share.fraction(), stripeBytes, imbalanced)
+              .setOversized(hasRoom(share.host()) && share.oversize() > OVERSIZE_FACTOR)
               .setProviderCap(
-                  Math.clamp((long) Math.ceil(providerShare), config.maxPiecesPerProvider(), cap))
+                  Math.clamp(
+                      (long) Math.ceil(share.providerPieces()),
+                      config.maxPiecesPerProvider(),
+                      caps.providerCap()))
+              .setRegionCap(caps.regionCap())
+              .setSubnetCap(caps.subnetCap())
               .build());
     }
     if (plan.values().stream().map(HostBalance::getRole).noneMatch(Role.SOURCE::equals)) {
       plan.replaceAll((_, balance) -> balance.toBuilder().clearRole().build());
       boolean steersUploads =
-          (imbalanced || publishedCap > 0)
+          (imbalanced || publishedCaps.providerCap() > 0)
               && plan.values().stream().anyMatch(HostBalance::getOversized);
-      return cap > minCap || steersUploads ? plan : Map.of();
+      return !caps.equals(minCaps) || steersUploads ? plan : Map.of();
     }
     return plan;
   }
 
+  /** Returns the caps that the hosts would allow if all had space. */
+  private DomainCaps computeMinCaps(List<HostRecord> hosts) {
+    List<HostStatus> statuses =
+        hosts.stream()
+            .map(host ->
+                HostDomains.getLabelledStatus(host).toBuilder().clearFull().clearBalance().build())
+            .toList();
+    return new SpreadPolicy(config, statuses).computePlacementCaps();
+  }
+
+  private Function<DomainLevel, SpaceModel> createModels(
+      List<HostRecord> hosts, ToLongFunction<HostRecord> hostBytes) {
+    List<SpaceModel> models =
+        DomainLevel.ALL.stream()
+            .map(level -> new SpaceModel(hosts, level, hostBytes, config.totalPieces()))
+            .toList();
+    return level -> models.get(level.ordinal());
+  }
+
+  /** Returns an upper bound, which is exact while only one level limits the space. */
+  private static long computeCapacity(Function<DomainLevel, SpaceModel> space, DomainCaps caps) {
+    return DomainLevel.ALL.stream()
+        .mapToLong(level -> space.apply(level).computeCapacity(caps.getCap(level)))
+        .min()
+        .orElseThrow();
+  }
+
   /**
-   * Returns the lowest cap with which stripeBytes fit. Space raises it only so far that a chunk
-   * just above the repair threshold still survives the loss of a provider.
+   * Returns the lowest caps with which stripeBytes fit. Space raises one only so far that a chunk
+   * just above the repair threshold still survives the loss of a domain.
    */
-  private int findCap(SpaceModel space, int minCap, double stripeBytes) {
-    int maxCap = Math.max(minCap, config.repairThreshold() + 1 - config.dataPieces());
-    double neededBytes = Math.min(stripeBytes, SUFFICIENT_CAPACITY * space.computeCapacity(maxCap));
-    int cap = minCap;
-    while (space.computeCapacity(cap) < neededBytes) {
-      cap++;
-    }
-    return cap;
+  private DomainCaps findCaps(
+      Function<DomainLevel, SpaceModel> space, DomainCaps minCaps, double stripeBytes) {
+    DomainCaps maxCaps = DomainCaps.computeCaps(level -> listCaps(level, minCaps).getLast());
+    double neededBytes =
+        Math.min(stripeBytes, SUFFICIENT_CAPACITY * computeCapacity(space, maxCaps));
+    return DomainCaps.computeCaps(level ->
+        listCaps(level, minCaps).stream()
+            .filter(cap -> space.apply(level).computeCapacity(cap) >= neededBytes)
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private List<Integer> listCaps(DomainLevel level, DomainCaps minCaps) {
+    int minCap = minCaps.getCap(level);
+    int maxCap = config.repairThreshold() + 1 - config.dataPieces();
+    return Stream.concat(
+            Stream.of(minCap),
+            CapSteps.fromConfig(config).listSteps(level).stream()
+                .filter(cap -> cap > minCap && cap <= maxCap))
+        .toList();
   }
 
   /**
@@ -161,13 +202,20 @@ public final class BalancePlanner {
    * The shards stop by their own counts.
    */
   private static HostBalance.Builder assignRole(
-      HostRecord host, double share, long stripeBytes, boolean imbalanced) {
+      HostRecord host, double evenShare, long stripeBytes, boolean imbalanced) {
     HostStatus status = host.getStatus();
+    boolean overfull = host.getStoredBytes() > getSizeBytes(host);
+    // Without an imbalance, a host whose capacity was lowered gives up only its excess.
+    double keptShare =
+        overfull
+            ? Math.min(1, SHED_FILL * getSizeBytes(host) / stripeBytes)
+            : status.getBalance().getPieceShare();
+    double share = imbalanced ? evenShare : Math.max(evenShare, keptShare);
     double excess = (host.getStoredBytes() - share * stripeBytes) / Math.max(1, getSizeBytes(host));
     var balance = HostBalance.newBuilder();
     if (HostStatuses.isBalanceSource(status)
         ? excess > STOP_EXCESS
-        : imbalanced && excess > START_EXCESS && computeFill(host) >= SOURCE_FILL) {
+        : (imbalanced || overfull) && excess > START_EXCESS && computeFill(host) >= SOURCE_FILL) {
       float publishedShare = status.getBalance().getPieceShare();
       boolean changed = Math.abs(share - publishedShare) > SHARE_TOLERANCE * share;
       return balance.setRole(Role.SOURCE).setPieceShare(changed ? (float) share : publishedShare);
@@ -183,20 +231,15 @@ public final class BalancePlanner {
         && computeFill(host) < SOURCE_FILL;
   }
 
-  /**
-   * Returns the fraction of chunks that the host could hold in a full cluster, ignoring the cap.
-   */
-  private static double computeShare(HostRecord host, long capacityBytes) {
-    return Math.min(1, (double) getSizeBytes(host) / capacityBytes);
-  }
-
   private static double computeFill(HostRecord host) {
     return (double) host.getStoredBytes() / Math.max(1, getSizeBytes(host));
   }
 
-  /** A host's disk may be smaller than its registered capacity. */
+  /** A host's disk may be smaller than its registered capacity, and may hold more than that. */
   private static long getSizeBytes(HostRecord host) {
-    return host.getStoredBytes() + host.getTrashBytes() + host.getFreeBytes();
+    return Math.min(
+        host.getCapacityBytes(),
+        host.getStoredBytes() + host.getTrashBytes() + host.getFreeBytes());
   }
 
   /** Trash counts as room, because a host that is low on space deletes it. */

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On a shard's leader: requests moves until no source has more than its share of the shard's
- * pieces. A request makes its chunk wait for an ordinary repair. None is made while another chunk
- * waits to be queued, and none without a target, so every repair that it causes can commit.
+ * pieces, and no dependent chunk has a free host outside its domain. A request makes its chunk wait
+ * for an ordinary repair. None is made while another chunk waits to be queued, and none without a
+ * target, so every repair that it causes can commit.
  */
 public final class Rebalancer {
   public static final int MAX_REQUEST_COUNT = 256;
@@ -47,7 +48,7 @@ public final class Rebalancer {
 
   private MoveSelector selector;
   private List<HostStatus> sources = List.of();
-  private @Nullable ExcessPieces pass;
+  private @Nullable MovePass pass;
 
   /** A source or target has appeared since the pass began. */
   private boolean passOutdated;
@@ -85,11 +86,11 @@ public final class Rebalancer {
               .removeIf(
                   entry -> !renewRequest(health, entry.getKey(), entry.getValue(), hostsChanged)));
     }
-    if (sources.isEmpty() || !selector.hasTargets()) {
+    if (sources.isEmpty() && selector.getDependenceLevels().isEmpty()) {
       pass = null;
       return;
     }
-    ExcessPieces current = pass == null || isPassDue(pass) ? startPass() : pass;
+    MovePass current = pass == null || isPassDue(pass) ? startPass() : pass;
     if (current != null && !current.isFinished() && clock.getAsLong() - idleUntilNanos >= 0) {
       shard.updateSchedule(health -> requestMoves(health, current));
     }
@@ -101,10 +102,15 @@ public final class Rebalancer {
       return false;
     }
     selector = new MoveSelector(config, hosts);
-    sources = hosts.getStatuses().stream().filter(HostStatuses::isBalanceSource).toList();
+    sources =
+        selector.hasTargets()
+            ? hosts.getStatuses().stream().filter(HostStatuses::isBalanceSource).toList()
+            : List.of();
     passOutdated |=
         gainsHost(previous, hosts, HostStatuses::isBalanceSource)
-            || gainsHost(previous, hosts, HostStatuses::isBalanceTarget);
+            || gainsHost(previous, hosts, HostStatuses::isBalanceTarget)
+            || (!selector.getDependenceLevels().isEmpty()
+                && gainsHost(previous, hosts, HostStatuses::acceptsPieces));
     return true;
   }
 
@@ -133,7 +139,7 @@ public final class Rebalancer {
         && pieceMask != 0;
   }
 
-  private boolean isPassDue(ExcessPieces current) {
+  private boolean isPassDue(MovePass current) {
     return passOutdated
         || (current.isFinished()
             && requestedRecords.isEmpty()
@@ -141,14 +147,18 @@ public final class Rebalancer {
   }
 
   /** Returns the current pass, which is the previous one if the last count was too recent. */
-  private @Nullable ExcessPieces startPass() {
-    ExcessPieces previous = pass;
+  private @Nullable MovePass startPass() {
+    MovePass previous = pass;
     long startNanos = clock.getAsLong();
     if (startNanos - nextCountNanos < 0) {
       return previous;
     }
     var next =
-        new ExcessPieces(shard, sources, previous == null ? 0 : previous.getNextChunkIndex());
+        new MovePass(
+            shard,
+            sources,
+            selector.getDependenceLevels(),
+            previous == null ? 0 : previous.getNextChunkIndex());
     requestedRecords.forEach((chunkIndex, record) ->
         next.subtractPieces(
             record, shard.updateSchedule(health -> health.getRequestedMoves(chunkIndex))));
@@ -170,7 +180,7 @@ public final class Rebalancer {
   }
 
   /** Reads under the shard's lock, so that each record is current. Returns the count of reads. */
-  private int requestMoves(RepairSchedule health, ExcessPieces current) {
+  private int requestMoves(RepairSchedule health, MovePass current) {
     if (!shard.isLeader() || health.getSchedulableMinimum() != ShardHealth.NO_HEALTH) {
       return 0;
     }
@@ -180,7 +190,8 @@ public final class Rebalancer {
             .filter(index ->
                 !health.needsRepair(index)
                     && !health.isMisplaced(index)
-                    && MoveSelector.isMovable(config, health.getChunkHealth(index)))
+                    && (current.isDependent(index)
+                        || MoveSelector.isMovable(config, health.getChunkHealth(index))))
             .toArray();
     List<@Nullable ChunkRecord> records = shard.readChunks(ReadPurpose.MAINTENANCE, indexes);
     for (int i = 0; i < indexes.length; i++) {

@@ -11,8 +11,8 @@ import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreBatch;
-import io.wimbrel.protocol.cluster.HostStatuses;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HistoryEntry;
@@ -275,13 +275,20 @@ final class ClusterTables {
 
   /**
    * Stores host. A status whose event sequence is logIndex is a new host event, and so is a changed
-   * provider.
+   * failure domain.
    */
   HostRecord putHost(HostRecord.Builder builder, long logIndex) {
-    int providerId = HostStatuses.computeProviderId(builder.getProvider());
-    if (getFeatureLevel() >= FeatureLevels.LEVEL_2
-        && builder.getStatus().getProviderId() != providerId) {
-      builder.getStatusBuilder().setProviderId(providerId).setEventSequence(logIndex);
+    HostStatus.Builder status = builder.getStatus().toBuilder();
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+      status.setProviderId(DomainLevel.PROVIDER.computeDomainId(builder));
+    }
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_4) {
+      status
+          .setRegionId(DomainLevel.REGION.computeDomainId(builder))
+          .setSubnetId(DomainLevel.SUBNET.computeDomainId(builder));
+    }
+    if (!status.build().equals(builder.getStatus())) {
+      builder.setStatus(status.setEventSequence(logIndex));
     }
     HostRecord host = builder.setVersion(logIndex).build();
     indexHost(host);

@@ -47,6 +47,10 @@ final class HostCommands {
                       HostStatus.newBuilder()
                           .setHostId(tables.getNextHostId())
                           .setEventSequence(logIndex));
+      // A host process writes no region, so importing its own list again keeps the assigned one.
+      if (!host.getRegion().isEmpty() && tables.getFeatureLevel() >= FeatureLevels.LEVEL_4) {
+        updated.setRegion(host.getRegion());
+      }
       registered.addHosts(
           known != null && known.equals(updated.build())
               ? known

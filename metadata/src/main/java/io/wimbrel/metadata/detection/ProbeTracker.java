@@ -319,14 +319,15 @@ final class ProbeTracker {
       return;
     }
     HostStatus status = record.getStatus();
-    HostSpace space = result.space().limitTo(record.getCapacityBytes());
+    HostSpace space = result.space().limitTo(record);
+    boolean full = result.full() || space.storedBytes() > record.getCapacityBytes();
     HostSpace recordedSpace = HostSpace.of(record);
     int latencyMs = (int) NANOSECONDS.toMillis(host.latency.getMedianNanos());
     boolean deferring = featureLevel >= FeatureLevels.LEVEL_3 && result.defersRoutineRepair();
     boolean statusChanged =
         !status.getOnline()
             || status.getBootId() != result.bootId()
-            || status.getFull() != result.full()
+            || status.getFull() != full
             || status.getDefersRoutineRepair() != deferring
             || space.acceptsUploads() != recordedSpace.acceptsUploads()
             || ((space.isLow() || recordedSpace.isLow())
@@ -343,7 +344,7 @@ final class ProbeTracker {
               .setHostId(status.getHostId())
               .setOnline(true)
               .setBootId(result.bootId())
-              .setFull(result.full())
+              .setFull(full)
               .setDefersRoutineRepair(deferring)
               .setFreeBytes(space.freeBytes())
               .setStoredBytes(space.storedBytes())

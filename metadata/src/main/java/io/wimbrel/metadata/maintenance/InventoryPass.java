@@ -92,7 +92,7 @@ final class InventoryPass {
     trashBudget = new PieceBudget(options.maxPieces, hosts.size());
     deletionBudget = new PieceBudget(options.maxPieces, hosts.size());
     committedFence = Suppliers.memoize(() -> Rpcs.await(shard.fenceEpochs(0)))::get;
-    spareRelease = new SpareRelease(shard, context.config().totalPieces());
+    spareRelease = new SpareRelease(shard, context.config());
     adoptableChunks = new AdoptableChunks(shard, context.config());
     adoptableChunks.addUnavailableChunks();
     // A trash request names the boot id that the shard had applied before the references were read.

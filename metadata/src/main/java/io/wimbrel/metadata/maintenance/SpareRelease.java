@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.SurplusPieces;
 import io.wimbrel.protocol.chunk.SpareIndexes;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -22,12 +23,14 @@ final class SpareRelease {
   private static final int BATCH_CHUNK_COUNT = 1024;
 
   private final Shard shard;
+  private final ClusterConfig config;
   private final int totalPieces;
   private final IntSet chunkIndexes = new IntOpenHashSet();
 
-  SpareRelease(Shard shard, int totalPieces) {
+  SpareRelease(Shard shard, ClusterConfig config) {
     this.shard = shard;
-    this.totalPieces = totalPieces;
+    this.config = config;
+    totalPieces = config.totalPieces();
   }
 
   void offerChunk(int chunkIndex, ChunkRecord record, long liveMask) {
@@ -42,7 +45,7 @@ final class SpareRelease {
 
   /** Blocks until the releases are committed. */
   void releasePieces() {
-    var surplus = new SurplusPieces(shard, totalPieces);
+    var surplus = new SurplusPieces(shard, config);
     for (List<Integer> batch : Iterables.partition(chunkIndexes, BATCH_CHUNK_COUNT)) {
       Rpcs.await(surplus.releaseSparePieces(Ints.toArray(batch)));
     }

@@ -29,7 +29,7 @@ record SurplusRelease(
    * @param unfencedListener runs if a surplus piece is above the fence
    */
   List<InventoryEntry> releasePieces(int maxCount, Runnable unfencedListener) {
-    var surplus = new SurplusPieces(pass.shard, pass.context.config().totalPieces());
+    var surplus = new SurplusPieces(pass.shard, pass.context.config());
     IntSet surplusIndexes =
         new IntOpenHashSet(
             surplus.selectChunks(

@@ -9,6 +9,7 @@ import io.wimbrel.metadata.shard.ChunkRules;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardListener;
+import io.wimbrel.metadata.shard.SpreadRules;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.AlertRegistry;
@@ -58,7 +59,7 @@ public final class RepairCoordinator {
       RepairLeases leases,
       ReadGate gate,
       UndecodableChunks undecodable,
-      ProviderMoves moves) {
+      SpreadMoves moves) {
     /** Forgets the failures of a chunk that made progress or was deleted. */
     void removeFailures(RepairSchedule health, int chunkIndex) {
       blocked.removeChunk(health, chunkIndex);
@@ -82,7 +83,7 @@ public final class RepairCoordinator {
   private final SourceChecker sourceChecker;
   private final AbsenceTimer absenceTimer;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostStatusTable.EMPTY);
-  private volatile int providerCap;
+  private volatile SpreadMoves.Limits spreadLimits;
   private boolean hostsChanged;
   private long lastCommitNanos;
   private volatile @Nullable Leadership leadership;
@@ -99,6 +100,7 @@ public final class RepairCoordinator {
     this.clock = clock;
     this.alerts = alerts;
     this.sourceChecker = sourceChecker;
+    spreadLimits = SpreadMoves.Limits.fromHosts(config, HostStatusTable.EMPTY);
     lastCommitNanos = clock.getAsLong() - CAPACITY_EVIDENCE_NANOS;
     absenceTimer =
         new AbsenceTimer(
@@ -249,10 +251,14 @@ public final class RepairCoordinator {
         .setLiveMask(hosts.computeLiveMask(record))
         .setDrainingMask(
             hosts.computeDrainingMask(record)
-                | ProviderMoves.selectPieces(
-                    config, hosts, record, providerCap, repair.getDrainingMask()));
+                | SpreadMoves.selectPieces(
+                    config, hosts, record, spreadLimits, repair.getDrainingMask()));
     if (repair.getDrainingMask() != 0) {
-      repair.setUncheckedMask(shard.computeUncheckedMask(record));
+      repair.setUncheckedMask(
+          shard.computeUncheckedMask(record)
+              | new SpreadRules(hosts, config)
+                  .selectNonRedundantPieces(
+                      record, repair.getDrainingMask(), spreadLimits.requiredLevels()));
     }
     int maxPieces = ChunkRules.computeMaxPieces(config.totalPieces(), shard.getFeatureLevel());
     var order =
@@ -424,7 +430,7 @@ public final class RepairCoordinator {
     }
     if (hostsChanged) {
       hostsChanged = false;
-      providerCap = health.getProviderSpread().attainableCap();
+      spreadLimits = SpreadMoves.Limits.fromHosts(config, shard.getHostTable());
       AcceptingHosts previous = acceptingHosts;
       acceptingHosts = new AcceptingHosts(shard.getHostTable());
       current.blocked().resetRetryDelay();
@@ -453,7 +459,7 @@ public final class RepairCoordinator {
               leases,
               gate,
               new UndecodableChunks(shard.getShardId(), alerts),
-              new ProviderMoves(config));
+              new SpreadMoves(config));
       hostsChanged = true;
     }
 

@@ -8,6 +8,7 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreBatch;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.node.EventSink;
+import io.wimbrel.protocol.spread.CapSteps;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.protocol.v1.ShardEntryApplied;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ final class ApplyContext {
   final ShardRows rows;
   final ShardCounters.Builder counters;
   final List<ShardListener> listeners;
+  final CapSteps capSteps;
 
   /** Cached health as of the last committed batch. Commands change it only by deferred updates. */
   final ShardHealth health;
@@ -60,6 +62,7 @@ final class ApplyContext {
     store = storage.getStore();
     health = storage.getHealth();
     this.events = events;
+    capSteps = CapSteps.fromConfig(config);
 
     this.listeners = listeners;
     batch = store.createBatch();

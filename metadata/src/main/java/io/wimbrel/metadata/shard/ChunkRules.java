@@ -16,7 +16,7 @@ import io.wimbrel.protocol.v1.StoredPiece;
  * epoch.
  *
  * <p>A replacement applies if the location that it replaces is unchanged and is not live, is
- * draining or moves to a less used provider or for rebalancing; its target is live with the
+ * draining or moves to a less used failure domain or for rebalancing; its target is live with the
  * acknowledged boot id; and no other piece of the chunk is recorded on the target. From feature
  * level 3, {@link #adoptPiece} decides adoptions.
  */
@@ -159,8 +159,8 @@ public final class ChunkRules {
     if (replacedHostId != ChunkLocations.NO_HOST
         && hosts.isPieceLive(record, pieceIndex)
         && (piece.getHostId() == replacedHostId
-            || !new ProviderRules(hosts, parameters.totalPieces())
-                .permitsMove(record.build(), replacedHostId, piece.getHostId(), parameters))) {
+            || !new SpreadRules(hosts, parameters.dataPieces(), parameters.totalPieces())
+                .permitsMove(record.build(), replacedHostId, piece.getHostId()))) {
       return false;
     }
     int heldIndex = new ChunkLocations(record).findPieceIndex(piece.getHostId());

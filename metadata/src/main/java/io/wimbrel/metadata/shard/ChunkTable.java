@@ -3,8 +3,10 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.protocol.chunk.NewChunks;
-import io.wimbrel.protocol.cluster.ProviderLoss;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.StoredPiece;
@@ -81,24 +83,26 @@ final class ChunkTable {
     return record;
   }
 
-  /** Rejects pieces that would survive any provider's loss only with those of restarted hosts. */
+  /** Rejects pieces that would survive any domain's loss only with those of restarted hosts. */
   private void requireConfirmedSpread(List<StoredPiece> pieces) {
     if (pieces.stream().allMatch(context.hosts::matchesBootId)) {
       return;
     }
-    if (survivesProviderLoss(pieces.stream())
-        && !survivesProviderLoss(pieces.stream().filter(context.hosts::matchesBootId))) {
-      throw new RejectedRequestException(
-          "ServiceUnavailable",
-          "host restarts left a chunk fewer than data_pieces (%d) pieces outside one provider",
-          context.counters.getDataPieces());
+    DomainCounts all = countPieces(pieces.stream());
+    DomainCounts confirmed = countPieces(pieces.stream().filter(context.hosts::matchesBootId));
+    for (DomainLevel level : DomainLevel.ALL) {
+      if (!confirmed.keepsSurvivability(all, List.of(level), context.counters.getDataPieces())) {
+        throw new RejectedRequestException(
+            "ServiceUnavailable",
+            "host restarts left a chunk fewer than data_pieces (%d) pieces outside one %s",
+            context.counters.getDataPieces(),
+            level.getLabel());
+      }
     }
   }
 
-  private boolean survivesProviderLoss(Stream<StoredPiece> pieces) {
-    return ProviderLoss.isSurvivable(
-        pieces.map(piece -> context.hosts.getStatus(piece.getHostId()).getProviderId()).toList(),
-        context.counters.getDataPieces());
+  private DomainCounts countPieces(Stream<StoredPiece> pieces) {
+    return DomainCounts.countHosts(pieces.map(piece -> context.hosts.getStatus(piece.getHostId())));
   }
 
   /** Rejects the request unless every chunk of extent has min_upload_pieces live pieces. */
@@ -178,7 +182,7 @@ final class ChunkTable {
       context.putRow(ShardKeys.encodeKey(ShardKeys.CHUNKS, chunkIndex), record);
       ChunkPieces pieces = HealthInputs.toChunkPieces(record);
       context.deferHealthUpdate(health -> health.addChunk(chunkIndex, fileIndex, pieces));
-      updateRequiredCap(chunkIndex, record, pieces);
+      updateRequiredCaps(chunkIndex, record, pieces);
     }
     Extent extent =
         Extent.newBuilder()
@@ -228,14 +232,15 @@ final class ChunkTable {
       health.updateChunk(chunkIndex, oldPieces, newPieces);
       context.listeners.forEach(listener -> listener.handleChunkUpdated(chunkIndex, after));
     });
-    updateRequiredCap(chunkIndex, after, newPieces);
+    updateRequiredCaps(chunkIndex, after, newPieces);
   }
 
-  private void updateRequiredCap(int chunkIndex, ChunkRecord record, ChunkPieces pieces) {
-    int cap =
-        new ProviderRules(context.hosts, context.counters.getTotalPieces())
-            .computeRequiredCap(record);
-    context.deferHealthUpdate(health -> health.setRequiredCap(chunkIndex, pieces, cap));
+  private void updateRequiredCaps(int chunkIndex, ChunkRecord record, ChunkPieces pieces) {
+    DomainCaps caps =
+        new SpreadRules(
+                context.hosts, context.counters.getDataPieces(), context.counters.getTotalPieces())
+            .computeRequiredCaps(record);
+    context.deferHealthUpdate(health -> health.setRequiredCaps(chunkIndex, pieces, caps.toArray()));
   }
 
   private static boolean hasMarks(ChunkRecord record) {

@@ -2,9 +2,9 @@ package io.wimbrel.metadata.shard;
 
 import com.google.common.primitives.Longs;
 import io.wimbrel.health.ChunkHealth;
+import io.wimbrel.health.DomainSpread;
 import io.wimbrel.health.HostImpact;
 import io.wimbrel.health.NodeHealth;
-import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.Extent;
@@ -13,6 +13,7 @@ import io.wimbrel.metadata.shard.v1.NameRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UploadRow;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.EntryHealth;
 import io.wimbrel.protocol.v1.Impact;
 import io.wimbrel.protocol.v1.ImpactRequest;
@@ -48,14 +49,13 @@ final class HealthQueries {
   ShardStatus getShardStatus(String nodeName) {
     return stateMachine.callLocked(health -> {
       ShardCounters counters = rows.readCounters();
-      ProviderSpread spread = health.getProviderSpread();
+      DomainSpread spread = health.getSpread(DomainLevel.PROVIDER.ordinal());
       return ShardStatus.newBuilder()
           .setProviderCap(spread.attainableCap())
-          .setMisplacedChunks(spread.misplacedCount())
+          .setMisplacedChunks(health.countMisplacedChunks())
           .setConcentratedChunks(spread.concentratedCount())
-          .setDependentChunks(
-              health.countChunksAboveCap(counters.getTotalPieces() - counters.getDataPieces()))
-          .setRecountingProviders(spread.stale())
+          .addAllLevels(new SpreadQuery(stateMachine, rows).describeLevels(health, counters))
+          .setRecountingProviders(health.hasStaleCaps())
           .addAllHealthHistogram(Longs.asList(health.getHistogram()))
           .putAllUndecodableChunksByHealth(
               health.listForcedUnavailableChunks().stream()
@@ -161,7 +161,11 @@ final class HealthQueries {
     return response
         .setMisplacedChunks((int) IntStream.of(chunkIndexes).filter(health::isMisplaced).count())
         .setRequiredProviderCap(
-            IntStream.of(chunkIndexes).map(health::getRequiredCap).max().orElse(0))
+            IntStream.of(chunkIndexes)
+                .map(
+                    chunkIndex -> health.getRequiredCap(chunkIndex, DomainLevel.PROVIDER.ordinal()))
+                .max()
+                .orElse(0))
         .setEntry(describeNode(new NodeHealth(false, index, health.getFileHealth(index))))
         .setUndecodable(streamUndecodableFiles(health).anyMatch(node -> node.index() == index))
         .addAllChunks(

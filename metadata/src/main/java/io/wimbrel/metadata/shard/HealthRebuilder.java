@@ -4,16 +4,21 @@ import io.wimbrel.health.ChunkPieces;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.NameRow;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.spread.SpreadPolicy;
+import io.wimbrel.protocol.v1.HostStatus;
+import java.util.Collection;
 
 /** Derives cached health from the store, when there is no usable checkpoint. */
 final class HealthRebuilder {
   private HealthRebuilder() {}
 
   /** Adds every host, directory, file and chunk of rows to health, which is empty. */
-  static void rebuildHealth(ShardRows rows, ShardHealth health) {
-    var providers = new ProviderRules(rows.readHostTable(), rows.readCounters().getTotalPieces());
-    health.updateHosts(HealthInputs.toHostStates(providers.hosts().getStatuses()));
-    health.setAttainableCap(providers.computeAttainableCap());
+  static void rebuildHealth(ShardRows rows, ShardHealth health, ClusterConfig config) {
+    var rules = new SpreadRules(rows.readHostTable(), config);
+    Collection<HostStatus> statuses = rules.hosts().getStatuses();
+    health.updateHosts(HealthInputs.toHostStates(statuses));
+    health.setAttainableCaps(new SpreadPolicy(config, statuses).computeAttainableCaps().toArray());
     // A parent's path is a prefix of its children's, so key order visits parents first.
     rows.forEachRow(
         ShardKeys.DIRECTORIES,
@@ -36,7 +41,8 @@ final class HealthRebuilder {
               (chunkIndex, record) -> {
                 ChunkPieces pieces = HealthInputs.toChunkPieces(record);
                 health.addChunk(chunkIndex, owners[chunkIndex], pieces);
-                health.setRequiredCap(chunkIndex, pieces, providers.computeRequiredCap(record));
+                health.setRequiredCaps(
+                    chunkIndex, pieces, rules.computeRequiredCaps(record).toArray());
                 return true;
               }));
     }

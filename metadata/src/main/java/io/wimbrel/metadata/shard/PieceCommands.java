@@ -6,6 +6,9 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.HostDomains;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -222,29 +225,30 @@ final class PieceCommands {
       context.publishedHosts = hosts;
       context.listeners.forEach(listener -> listener.handleHostEvent(statuses));
     });
-    updateProviders(previous, command);
+    updateDomains(previous, command);
     context.traceChange(() -> ShardChanges.describeHostStatuses(eventSequence, statuses));
     if (!releasedHostIds.isEmpty()) {
       clearVerifiedMarks(releasedHostIds);
     }
   }
 
-  private void updateProviders(HostStatusTable previous, UpdateHostStatuses command) {
+  private void updateDomains(HostStatusTable previous, UpdateHostStatuses command) {
     List<Integer> relabelledHostIds =
         command.getStatusesList().stream()
             .filter(status ->
-                status.getProviderId() != previous.getStatus(status.getHostId()).getProviderId())
+                !HostDomains.fromStatus(status)
+                    .equals(HostDomains.fromStatus(previous.getStatus(status.getHostId()))))
             .map(HostStatus::getHostId)
             .toList();
-    int cap =
-        new ProviderRules(context.hosts, context.counters.getTotalPieces()).computeAttainableCap();
+    DomainCaps caps =
+        new SpreadPolicy(context.capSteps, context.hosts.getStatuses()).computeAttainableCaps();
     context.deferHealthUpdate(health -> {
       health.invalidateRequiredCaps(relabelledHostIds);
       health.invalidateRequiredCaps(
           command.getExpiredHostIdsList().stream()
               .filter(hostId -> health.countHostPieces(hostId) > 0)
               .toList());
-      health.setAttainableCap(cap);
+      health.setAttainableCaps(caps.toArray());
     });
   }
 

@@ -1,9 +1,9 @@
 package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.ChunkPieces;
+import io.wimbrel.health.DomainSpread;
 import io.wimbrel.health.HealthCopy;
 import io.wimbrel.health.IndexCheck;
-import io.wimbrel.health.ProviderSpread;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
 import io.wimbrel.metadata.shard.v1.FileRow;
@@ -13,14 +13,21 @@ import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UsageRow;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.metadata.store.StoreSnapshot;
+import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ShardCheck;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -49,7 +56,9 @@ final class ShardChecker {
   private record FrozenState(
       HealthCopy health,
       List<Long> histogram,
-      ProviderSpread spread,
+      List<DomainSpread> spreads,
+      long misplacedCount,
+      boolean staleCaps,
       IndexCheck indexCheck,
       StoreSnapshot snapshot) {}
 
@@ -57,24 +66,24 @@ final class ShardChecker {
   private final ShardCounters counters;
   private final ShardCheck.Builder result = ShardCheck.newBuilder();
   private final byte[] chunkHealth;
-  private final byte[] requiredCaps;
-  private final ProviderRules providers;
+  private final byte[][] requiredCaps;
+  private final SpreadRules rules;
   private final byte[] fileHealth;
   private final int[] fileParents;
   private final byte[] directoryHealth;
   private final long[] histogram;
   private final LongAdder storedBytes = new LongAdder();
 
-  private ShardChecker(ShardRows rows, int totalPieces) {
+  private ShardChecker(ShardRows rows, ClusterConfig config) {
     this.rows = rows;
     counters = rows.readCounters();
     chunkHealth = createHealthArray(counters.getChunkIndexes());
-    requiredCaps = new byte[chunkHealth.length];
-    providers = new ProviderRules(rows.readHostTable(), totalPieces);
+    requiredCaps = new byte[DomainLevel.ALL.size()][chunkHealth.length];
+    rules = new SpreadRules(rows.readHostTable(), config);
     fileHealth = createHealthArray(counters.getFileIndexes());
     fileParents = new int[fileHealth.length];
     directoryHealth = createHealthArray(counters.getDirectoryIndexes());
-    histogram = new long[totalPieces + 1];
+    histogram = new long[config.totalPieces() + 1];
   }
 
   static ShardCheck checkShard(ShardStateMachine stateMachine) {
@@ -83,19 +92,20 @@ final class ShardChecker {
             new FrozenState(
                 health.copyHealth(),
                 Arrays.stream(health.getHistogram()).boxed().toList(),
-                health.getProviderSpread(),
+                DomainLevel.ALL.stream().map(level -> health.getSpread(level.ordinal())).toList(),
+                health.countMisplacedChunks(),
+                health.hasStaleCaps(),
                 health.openIndexCheck(),
                 stateMachine.getStore().openSnapshot()));
     try (StoreSnapshot snapshot = state.snapshot();
         IndexCheck indexCheck = state.indexCheck()) {
       var checker =
-          new ShardChecker(
-              new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getConfig().totalPieces());
+          new ShardChecker(new ShardRows(snapshot, ReadPurpose.FSCK), stateMachine.getConfig());
       checker.recountChunksAndFiles(indexCheck);
       indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
       checker.compareUsage();
-      checker.compareSpread(state, stateMachine.getConfig().maxPiecesPerProvider());
+      checker.compareSpread(state, CapSteps.fromConfig(stateMachine.getConfig()));
       return checker.compareWithCache(state);
     }
   }
@@ -108,7 +118,7 @@ final class ShardChecker {
 
   /** Scans ranges of the chunk table on other threads, while this one reads the file tables. */
   private void recountChunksAndFiles(IndexCheck indexCheck) {
-    HostStatusTable hosts = providers.hosts();
+    HostStatusTable hosts = rules.hosts();
     int threadCount = Math.min(1 + chunkHealth.length / CHUNKS_PER_THREAD, MAX_THREAD_COUNT);
     // Closing the executor waits for its tasks, so none outlives the snapshot.
     try (var executor =
@@ -155,7 +165,9 @@ final class ShardChecker {
               return true;
             }
             chunkHealth[chunkIndex] = (byte) hosts.computeHealth(record);
-            requiredCaps[chunkIndex] = (byte) providers.computeRequiredCap(record);
+            DomainCaps caps = rules.computeRequiredCaps(record);
+            DomainLevel.ALL.forEach(
+                level -> requiredCaps[level.ordinal()][chunkIndex] = (byte) caps.getCap(level));
             storedBytes.add(record.getLength());
             ChunkPieces pieces = HealthInputs.toChunkPieces(record);
             hostIds.clear();
@@ -263,22 +275,38 @@ final class ShardChecker {
     return result.build();
   }
 
-  private void compareSpread(FrozenState state, int configuredCap) {
-    int attainableCap = Math.max(configuredCap, providers.computeAttainableCap());
-    compareValue("attainable provider cap", state.spread().attainableCap(), attainableCap);
-    if (state.spread().stale()) {
-      return;
-    }
-    byte[] cachedCaps = state.health().requiredCaps();
-    long misplacedCount = 0;
-    for (int index = 0; index < Math.min(cachedCaps.length, requiredCaps.length); index++) {
-      int requiredCap = Math.max(configuredCap, requiredCaps[index]);
-      misplacedCount += requiredCap > attainableCap ? 1 : 0;
-      if (cachedCaps[index] != requiredCap) {
-        compareValue("required provider cap of chunk " + index, cachedCaps[index], requiredCap);
+  private void compareSpread(FrozenState state, CapSteps steps) {
+    DomainCaps attainableCaps =
+        new SpreadPolicy(steps, rules.hosts().getStatuses())
+            .computeAttainableCaps()
+            .raiseTo(steps.getLowestCaps());
+    var misplacedChunks = new BitSet();
+    for (DomainLevel level : DomainLevel.ALL) {
+      int attainableCap = attainableCaps.getCap(level);
+      compareValue(
+          "attainable %s cap".formatted(level.getLabel()),
+          state.spreads().get(level.ordinal()).attainableCap(),
+          attainableCap);
+      byte[] cachedCaps = state.health().requiredCaps()[level.ordinal()];
+      byte[] recountedCaps = requiredCaps[level.ordinal()];
+      var caps = new TreeSet<>(steps.listSteps(level));
+      int chunkCount = state.staleCaps() ? 0 : Math.min(cachedCaps.length, recountedCaps.length);
+      for (int index = 0; index < chunkCount; index++) {
+        int requiredCap = caps.ceiling((int) recountedCaps[index]);
+        if (requiredCap > attainableCap) {
+          misplacedChunks.set(index);
+        }
+        if (cachedCaps[index] != requiredCap) {
+          compareValue(
+              "required %s cap of chunk %d".formatted(level.getLabel(), index),
+              cachedCaps[index],
+              requiredCap);
+        }
       }
     }
-    compareValue("misplaced chunk count", state.spread().misplacedCount(), misplacedCount);
+    if (!state.staleCaps()) {
+      compareValue("misplaced chunk count", state.misplacedCount(), misplacedChunks.cardinality());
+    }
   }
 
   private void compareHealth(String kind, byte[] cached, byte[] recounted) {

@@ -544,7 +544,7 @@ public final class ShardReplica implements Shard {
 
   /** Recounts some chunks whose hosts changed provider, and returns whether more remain. */
   public boolean recountProviders() {
-    return ProviderRecount.recountBatch(stateMachine);
+    return DomainRecount.recountBatch(stateMachine);
   }
 
   /** Recounts this replica's health from its tables, and compares it with the cache. */

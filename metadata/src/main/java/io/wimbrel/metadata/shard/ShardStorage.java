@@ -7,6 +7,8 @@ import io.wimbrel.metadata.store.MetadataStore;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,16 +37,19 @@ final class ShardStorage implements AutoCloseable {
 
   private final Path directory;
   private final Path checkpointDirectory;
+  private final ClusterConfig config;
   private final HealthOptions options;
   private final MetadataStore store;
   private ShardHealth health;
 
   ShardStorage(Path directory, ClusterConfig config) {
     this.directory = directory;
+    this.config = config;
     checkpointDirectory = directory.resolve("checkpoint");
     options =
         new HealthOptions(config.dataPieces(), config.totalPieces(), config.repairThreshold())
-            .withProviderCap(config.maxPiecesPerProvider());
+            .withCapSteps(
+                DomainLevel.ALL.stream().map(CapSteps.fromConfig(config)::listSteps).toList());
     store = MetadataStore.open(directory.resolve("store"), FORMAT_VERSION);
     try {
       health = recoverHealth();
@@ -101,7 +106,7 @@ final class ShardStorage implements AutoCloseable {
     }
     ShardHealth rebuilt = ShardHealth.createEmpty(directory.resolve("health"), options);
     try {
-      HealthRebuilder.rebuildHealth(new ShardRows(store, ReadPurpose.RECOVERY), rebuilt);
+      HealthRebuilder.rebuildHealth(new ShardRows(store, ReadPurpose.RECOVERY), rebuilt, config);
       return rebuilt;
     } catch (RuntimeException e) {
       rebuilt.close();

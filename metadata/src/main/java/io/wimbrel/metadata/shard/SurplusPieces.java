@@ -7,6 +7,11 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.chunk.SpareIndexes;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.ArrayList;
@@ -17,11 +22,11 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Removes pieces from the records of chunks that have more than totalPieces live pieces. */
-public record SurplusPieces(Shard shard, int totalPieces) {
+public record SurplusPieces(Shard shard, ClusterConfig config) {
   /**
    * Releases the host's pieces of those chunks that keep totalPieces live, checked pieces and their
-   * spread over providers without them, and returns their count. Collection can then delete them.
-   * Reads only records that have a surplus.
+   * spread without them, and returns their count. Collection can then delete them. Reads only
+   * records that have a surplus.
    */
   public CompletableFuture<Integer> releasePieces(int hostId, int[] chunkIndexes) {
     return releaseSelected(
@@ -45,8 +50,10 @@ public record SurplusPieces(Shard shard, int totalPieces) {
     List<@Nullable ChunkRecord> records =
         shard.readChunks(ReadPurpose.GARBAGE_COLLECTION, candidates);
     HostStatusTable hosts = shard.getHostTable();
-    var providers = new ProviderRules(hosts, totalPieces);
-    int cap = shard.callLocked(health -> health.getProviderSpread().configuredCap());
+    var rules = new SpreadRules(hosts, config);
+    DomainCaps caps = CapSteps.fromConfig(config).getLowestCaps();
+    List<DomainLevel> requiredLevels =
+        new SpreadPolicy(config, hosts.getStatuses()).listRequiredLevels();
     var commits = new ArrayList<RepairCommit>();
     for (int i = 0; i < candidates.length; i++) {
       ChunkRecord record = records.get(i);
@@ -59,8 +66,8 @@ public record SurplusPieces(Shard shard, int totalPieces) {
       long pieceMask = 0;
       for (int pieceIndex : PieceMasks.toIndexes(selector.applyAsLong(record))) {
         long releasedMask = pieceMask | 1L << pieceIndex;
-        if (Long.bitCount(keptMask & ~releasedMask) >= totalPieces
-            && providers.keepsSpreadWithout(record, releasedMask, cap)) {
+        if (Long.bitCount(keptMask & ~releasedMask) >= config.totalPieces()
+            && rules.keepsSpreadWithout(record, releasedMask, caps, requiredLevels)) {
           pieceMask = releasedMask;
         }
       }
@@ -85,7 +92,7 @@ public record SurplusPieces(Shard shard, int totalPieces) {
   public int[] selectChunks(int[] chunkIndexes) {
     return shard.callLocked(health ->
         Arrays.stream(chunkIndexes)
-            .filter(index -> hasSurplus(health, index, totalPieces))
+            .filter(index -> hasSurplus(health, index, config.totalPieces()))
             .toArray());
   }
 

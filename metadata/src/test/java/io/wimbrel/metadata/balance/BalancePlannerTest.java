@@ -135,6 +135,42 @@ class BalancePlannerTest {
         .noneMatch(change -> change.getHostId() == 1);
   }
 
+  @Test
+  void shedsOnlyTheExcessOfAHostWhoseCapacityWasLowered() {
+    addHosts("old", 20, 100, 1, 0.2);
+    long stripeBytes = computeStripeBytes();
+    HostRecord.Builder host = hosts.getFirst().setCapacityBytes(HOST_BYTES / 10).setFreeBytes(0);
+
+    applyPlan(stripeBytes);
+    assertThat(getBalance(0).getRole()).isEqualTo(Role.SOURCE);
+    assertThat((double) getBalance(0).getPieceShare() * stripeBytes)
+        .isCloseTo(0.08 * HOST_BYTES, within(100.0));
+    assertThat(getBalance(1).getRole()).isEqualTo(Role.TARGET);
+
+    setStoredBytes(host, HOST_BYTES * 9 / 100);
+    assertThat(applyPlan(stripeBytes)).isEmpty();
+    setStoredBytes(host, HOST_BYTES * 8 / 100);
+    applyPlan(stripeBytes);
+    assertThat(getBalance(0)).isEqualTo(HostBalance.getDefaultInstance());
+  }
+
+  @Test
+  void raisesTheRegionCapOnlyWhenTheDataNeedsIt() {
+    addHosts("old", 8, 40, 1, 0.95);
+    addHosts("new", 8, 40, 8, 0);
+    hosts.forEach(host ->
+        host.getStatusBuilder()
+            .setRegionId(
+                host.getProvider().startsWith("new") ? 3 : 1 + host.getStatus().getHostId() % 2));
+    long stripeBytes = computeStripeBytes();
+
+    applyPlan(stripeBytes);
+    assertThat(getBalance(40).getRegionCap()).isEqualTo(10);
+    assertThat(getBalance(0).getPieceShare()).isCloseTo(20f / 40, within(0.001f));
+    applyPlan(2 * stripeBytes);
+    assertThat(getBalance(40).getRegionCap()).isEqualTo(18);
+  }
+
   private void addHosts(
       String name, int providerCount, int hostCount, int sizeFactor, double fill) {
     for (int index = 0; index < hostCount; index++) {

@@ -6,6 +6,7 @@ import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.balance.Rebalancer;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.protocol.v1.HostBalance.Role;
@@ -64,6 +65,26 @@ class RebalancerTest extends CoordinatorTestBase {
     assertThat(movedCount).isEqualTo(2000);
     assertThat(countDependentChunks()).isZero();
     assertThat(countRecordReads()).isEqualTo(1000);
+    assertNothingWaits();
+  }
+
+  @Test
+  void endsADependenceAsSoonAsOneOtherHostHasSpace() {
+    setBalance(Role.NONE, 0, SOURCE_IDS);
+    setBalance(Role.NONE, 0, TARGET_IDS);
+    fixture.updateHosts(status -> status.setFull(true), TARGET_IDS);
+    fixture.putFile("free-target", 1, 1, 2, 3, 4, 6);
+    fixture.putFileWithIds("holder", 100, 1, 1, 2, 3, 4, 7);
+    IntStream.range(0, 10).forEach(_ -> runStep());
+    assertNothingWaits();
+    assertThat(countRecordReads()).isZero();
+
+    fixture.updateHosts(status -> status.setFull(false), 7);
+    runStep();
+
+    assertThat(listRequestedChunks(2)).containsExactly(0);
+    assertThat(commitMoves(0, beginRepair(5).getDrainingMask(), 7)).isOne();
+    assertThat(countDependentChunks()).isOne();
     assertNothingWaits();
   }
 
@@ -207,7 +228,8 @@ class RebalancerTest extends CoordinatorTestBase {
   }
 
   private long countDependentChunks() {
-    return fixture.shard.callLocked(health -> health.countChunksAboveCap(3));
+    return fixture.shard.callLocked(
+        health -> health.getSpread(DomainLevel.PROVIDER.ordinal()).dependentCount());
   }
 
   private void assertNothingWaits() {

@@ -2,6 +2,8 @@ package io.wimbrel.metadata.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.List;
@@ -32,9 +34,11 @@ class AttainableCapTest {
                     .setProviderId(hostId <= TOTAL_PIECES ? 1 : 2)
                     .build())
             .toList();
-    var rules = new ProviderRules(HostStatusTable.EMPTY.withStatuses(1, statuses), TOTAL_PIECES);
+    var rules = new SpreadRules(HostStatusTable.EMPTY.withStatuses(1, statuses), 2, TOTAL_PIECES);
+    var policy = new SpreadPolicy(new CapSteps(2, TOTAL_PIECES, 3, 1, true), statuses);
     ChunkRecord record = ChunkRecord.newBuilder().addAllHostIds(List.of(1, 2, 3, 4)).build();
 
-    assertThat(rules.computeRequiredCap(record)).isGreaterThan(rules.computeAttainableCap());
+    assertThat(rules.computeRequiredCaps(record).providerCap())
+        .isGreaterThan(policy.computeAttainableCaps().providerCap());
   }
 }

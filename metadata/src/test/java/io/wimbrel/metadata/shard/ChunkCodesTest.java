@@ -114,7 +114,7 @@ class ChunkCodesTest {
     // Leaves 32 live pieces, of which one is unchecked, and the spare piece 43 offline.
     shard.setOnline(false, 1, 2, 44);
     shard.replica.setHostVerifier(status -> status.getHostId() != 3);
-    var surplus = new SurplusPieces(shard.replica, 30);
+    var surplus = new SurplusPieces(shard.replica, shard.stateMachine.getConfig());
 
     assertThat(Rpcs.await(surplus.releaseSparePieces(new int[] {getChunk().getChunkIndex()})))
         .isEqualTo(2);

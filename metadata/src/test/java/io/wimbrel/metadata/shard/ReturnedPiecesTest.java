@@ -156,7 +156,7 @@ class ReturnedPiecesTest extends ShardFixture {
   void releaseDoesNotRelyOnDrainingHosts() {
     createSurplus();
     shard.updateHosts(status -> status.setDraining(true), 8);
-    var surplus = new SurplusPieces(shard.replica, TOTAL_PIECES);
+    var surplus = new SurplusPieces(shard.replica, shard.stateMachine.getConfig());
 
     assertThat(surplus.releasePieces(3, new int[] {0}).join()).isOne();
     assertThat(surplus.releasePieces(4, new int[] {0}).join()).isZero();

@@ -25,6 +25,7 @@ public record ClusterConfig(
     int pieceBytes,
     int repairThreshold,
     int maxPiecesPerProvider,
+    boolean spreadOverSubnets,
     int workerMemoryMib,
     int gatewayMemoryMib,
     int gatewayDrainS,

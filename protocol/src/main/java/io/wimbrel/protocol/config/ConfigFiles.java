@@ -27,6 +27,7 @@ public final class ConfigFiles {
         "piece_bytes": 786432,
         "repair_threshold": 27,
         "max_pieces_per_provider": 5,
+        "spread_over_subnets": true,
         "worker_memory_mib": 1024,
         "gateway_memory_mib": 0,
         "gateway_drain_s": 10,

@@ -30,6 +30,7 @@ public final class HostListFile {
   private static final String VERSION_PREFIX = "# wimbrel host list format ";
   private static final List<String> COLUMNS =
       List.of("address", "provider", "capacity_bytes", "identity", "secret_key");
+  private static final String REGION_COLUMN = "region";
   private static final Pattern VERSION_PATTERN =
       Pattern.compile("[\\s\"]*" + VERSION_PREFIX + "([^\\s\",;]*)", Pattern.CASE_INSENSITIVE);
   private static final List<CSVFormat> FORMATS =
@@ -56,7 +57,9 @@ public final class HostListFile {
 
   /** Replaces the file atomically, with mode 0600. */
   public static void writeHosts(Path file, List<HostRecord> hosts) {
-    var text = new StringBuilder(VERSION_PREFIX + "1\n" + String.join(",", COLUMNS) + "\n");
+    boolean hasRegions = hosts.stream().anyMatch(host -> !host.getRegion().isEmpty());
+    var text = new StringBuilder(VERSION_PREFIX + "1\n" + String.join(",", COLUMNS));
+    text.append(hasRegions ? "," + REGION_COLUMN + "\n" : "\n");
     for (HostRecord host : hosts) {
       text.append(
               String.join(
@@ -66,6 +69,7 @@ public final class HostListFile {
                   Long.toString(host.getCapacityBytes()),
                   HexFormat.of().formatHex(host.getIdentity().toByteArray()),
                   HexFormat.of().formatHex(host.getSecretKey().toByteArray())))
+          .append(hasRegions ? "," + checkName(REGION_COLUMN, host.getRegion()) : "")
           .append('\n');
     }
     SecretFiles.writeSecretFile(file, text.toString().getBytes(StandardCharsets.UTF_8));
@@ -102,13 +106,18 @@ public final class HostListFile {
 
   /** Returns provider if a host list can hold it. An empty provider is allowed. */
   public static String checkProvider(String provider) {
-    if (!provider.matches("([\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._:/-]{0,127})?")) {
+    return checkName("provider", provider);
+  }
+
+  private static String checkName(String column, String name) {
+    if (!name.matches("([\\p{L}\\p{N}][\\p{L}\\p{M}\\p{N} ._:/-]{0,127})?")) {
       throw new IllegalArgumentException(
-          "provider must be at most 128 letters, digits, spaces or ._:/- and start with a letter or digit, but was '"
-              + provider
+          column
+              + " must be at most 128 letters, digits, spaces or ._:/- and start with a letter or digit, but was '"
+              + name
               + "'");
     }
-    return provider;
+    return name;
   }
 
   private static List<String> readLines(Path file) {
@@ -186,6 +195,10 @@ public final class HostListFile {
     return HostRecord.newBuilder()
         .setAddress(Endpoint.parse(column.apply("address")).toString())
         .setProvider(checkProvider(column.apply("provider")))
+        .setRegion(
+            header.contains(REGION_COLUMN)
+                ? checkName(REGION_COLUMN, column.apply(REGION_COLUMN))
+                : "")
         .setCapacityBytes(parseCapacity(column.apply("capacity_bytes")))
         .setIdentity(parseHex("identity", column.apply("identity"), HostIdentities.IDENTITY_BYTES))
         .setSecretKey(

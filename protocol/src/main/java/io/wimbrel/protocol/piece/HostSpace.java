@@ -45,11 +45,16 @@ public record HostSpace(long storedBytes, long trashBytes, long freeBytes) {
     return freeBytes < getReserveBytes() / 2;
   }
 
-  /** Bounds each value, so that an untrusted host gains nothing by reporting more. */
-  public HostSpace limitTo(long capacityBytes) {
+  /**
+   * Bounds each value by the host's capacity, so that an untrusted host gains nothing by reporting
+   * more. The stored bytes that exceed a lowered capacity remain visible, but can only fall.
+   */
+  public HostSpace limitTo(HostRecord host) {
+    long capacityBytes = host.getCapacityBytes();
+    long limitedBytes = Math.clamp(storedBytes, 0, Math.max(capacityBytes, host.getStoredBytes()));
     return new HostSpace(
-        Math.clamp(storedBytes, 0, capacityBytes),
+        limitedBytes,
         Math.clamp(trashBytes, 0, capacityBytes),
-        Math.clamp(freeBytes, 0, capacityBytes));
+        Math.clamp(freeBytes, 0, Math.max(0, capacityBytes - limitedBytes)));
   }
 }

@@ -44,6 +44,15 @@ class HostListFileTest {
   }
 
   @Test
+  void keepsTheOptionalRegion() {
+    List<HostRecord> labelled =
+        List.of(hosts.getFirst().toBuilder().setRegion("eu-west").build(), hosts.getLast());
+    HostListFile.writeHosts(file, labelled);
+
+    assertThat(HostListFile.readHosts(file)).isEqualTo(labelled);
+  }
+
+  @Test
   void readsFilesSavedByOtherPrograms() throws IOException {
     for (String variant :
         List.of(

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.spread.CapSteps;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ScenarioStarted;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -155,17 +156,25 @@ final class ClusterModel {
     }
   }
 
-  /** Recomputes the shard's provider cap, and recounts its chunks if that or a provider changed. */
-  void updateSpread(ShardModel shard, boolean providersChanged) {
+  CapSteps getCapSteps() {
+    int providerCap = parameters.getMaxPiecesPerProvider();
+    return new CapSteps(
+        parameters.getDataPieces(),
+        parameters.getTotalPieces(),
+        parameters.getMinUploadPieces(),
+        providerCap > 0 ? providerCap : parameters.getTotalPieces(),
+        parameters.getSpreadOverSubnets());
+  }
+
+  /** Recomputes the shard's caps, and recounts its chunks if those or a host's domains changed. */
+  void updateSpread(ShardModel shard, boolean domainsChanged) {
     int totalPieces = parameters.getTotalPieces();
-    boolean spreading =
-        parameters.getMaxPiecesPerProvider() > 0 && shard.failedMoveCount < MAX_FAILED_MOVE_COUNT;
-    var spread =
-        SpreadModel.fromHosts(
-            shard.hosts.values().stream().map(host -> host.status).toList(),
-            spreading ? parameters.getMaxPiecesPerProvider() : totalPieces,
-            totalPieces);
-    if (providersChanged || !spread.equals(shard.spread)) {
+    SpreadModel spread =
+        shard.failedMoveCount < MAX_FAILED_MOVE_COUNT
+            ? SpreadModel.fromHosts(
+                shard.hosts.values().stream().map(host -> host.status).toList(), getCapSteps())
+            : new SpreadModel(totalPieces, totalPieces);
+    if (domainsChanged || !spread.equals(shard.spread)) {
       shard.spread = spread;
       shard
           .chunksByIndex

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.checker;
 
-import io.wimbrel.protocol.cluster.ProviderLoss;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ClientCompleted;
 import io.wimbrel.protocol.v1.ClientInvoked;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -55,24 +56,20 @@ final class FailedWriteCheck implements ClientOperations.Listener {
     }
   }
 
-  /** An upload is refused if a fault or full hosts would make it depend on one provider. */
+  /** An upload is refused if a fault or full hosts would make it depend on one domain. */
   private boolean canStoreChunk(List<HostModel> writableHosts) {
-    int totalPieces = model.parameters.getTotalPieces();
-    return writableHosts.size() >= totalPieces
-        && (model.parameters.getMaxPiecesPerProvider() >= totalPieces
-            || survivesProviderLoss(writableHosts)
-            || !survivesProviderLoss(model.listHosts()));
+    DomainCounts targets = DomainCounts.countHosts(listStatuses(writableHosts).stream());
+    return writableHosts.size() >= model.parameters.getTotalPieces()
+        && new SpreadPolicy(model.getCapSteps(), listStatuses(model.listHosts()))
+            .listRequiredLevels().stream()
+                .allMatch(level -> targets.isSurvivable(level, model.parameters.getDataPieces()));
   }
 
-  private boolean survivesProviderLoss(Collection<HostModel> hosts) {
-    return ProviderLoss.isSurvivable(
-        hosts.stream()
-            .flatMap(host -> host.shardHosts.stream().limit(1))
-            .map(copy -> copy.status)
-            .filter(status -> !status.getDraining() && !status.getRemoved())
-            .map(HostStatus::getProviderId)
-            .toList(),
-        model.parameters.getDataPieces());
+  private static List<HostStatus> listStatuses(Collection<HostModel> hosts) {
+    return hosts.stream()
+        .flatMap(host -> host.shardHosts.stream().limit(1))
+        .map(copy -> copy.status)
+        .toList();
   }
 
   /** A host that is marked offline without a fault counts, because that is the cluster's error. */

@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.spread.HostDomains;
 import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksRemoved;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -39,16 +40,17 @@ final class MetadataReplay implements EventHandler {
 
   private void applyStatuses(ShardModel shard, HostStatusesApplied applied) {
     var changedHosts = new ArrayList<ShardHost>();
-    boolean providersChanged = false;
+    boolean domainsChanged = false;
     for (HostStatus status : applied.getStatusesList()) {
       ShardHost host = shard.getHost(model.getHost(status.getHostId()));
-      providersChanged |=
-          host.status.getHostId() != 0 && host.status.getProviderId() != status.getProviderId();
+      domainsChanged |=
+          host.status.getHostId() != 0
+              && !HostDomains.fromStatus(host.status).equals(HostDomains.fromStatus(status));
       host.status = status;
       changedHosts.add(host);
     }
     model.recountChunks(changedHosts);
-    model.updateSpread(shard, providersChanged);
+    model.updateSpread(shard, domainsChanged);
   }
 
   private void addChunks(ShardModel shard, ChunksAdded added) {

@@ -1,6 +1,8 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.codec.PieceMasks;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.ShardChange;
 import java.util.HashMap;
@@ -9,8 +11,8 @@ import java.util.stream.IntStream;
 
 /**
  * Tells the releases that a worker can have made from those that only collection makes. A worker
- * releases a piece only if its host is draining or its chunk exceeds the provider cap. This handler
- * must see each change before the model applies it.
+ * releases a piece only if its host is draining or its chunk exceeds a cap. This handler must see
+ * each change before the model applies it.
  */
 final class Releases implements EventHandler {
   private final ClusterModel model;
@@ -58,9 +60,21 @@ final class Releases implements EventHandler {
   }
 
   private boolean exceedsCap(ChunkModel chunk, ShardHost holder) {
-    int providerId = holder.status.getProviderId();
-    return providerId != 0
-        && chunk.countHolders(host -> host.status.getProviderId() == providerId)
-            > model.parameters.getMaxPiecesPerProvider();
+    // The region's and the subnet's lowest caps are often unattainable, and would excuse any
+    // release.
+    DomainCaps caps =
+        model
+            .getShard(chunk.shardId)
+            .spread
+            .caps()
+            .withCap(DomainLevel.PROVIDER, model.parameters.getMaxPiecesPerProvider());
+    return DomainLevel.ALL.stream()
+        .anyMatch(level -> {
+          int domainId = level.getDomainId(holder.status);
+          int cap = caps.getCap(level);
+          return domainId != 0
+              && cap < model.parameters.getTotalPieces()
+              && chunk.countHolders(host -> level.getDomainId(host.status) == domainId) > cap;
+        });
   }
 }

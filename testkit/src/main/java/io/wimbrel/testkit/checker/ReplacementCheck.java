@@ -1,6 +1,7 @@
 package io.wimbrel.testkit.checker;
 
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.testkit.history.HistoryEvent;
@@ -95,35 +96,33 @@ final class ReplacementCheck implements EventHandler {
   }
 
   /**
-   * Returns whether the source's provider has at least two live pieces more than the target's, in
-   * some order of the commit's replacements. The history does not record their order.
+   * Returns whether the source's domain of level has at least two live pieces more than the
+   * target's, in some order of the commit's replacements. The history does not record their order.
    */
-  private boolean movesToLessUsedProvider(
-      ChunkModel chunk, IntList newHostIds, ShardHost source, int targetHostId) {
-    int sourceProviderId = source.status.getProviderId();
-    int targetProviderId = getProviderId(chunk, targetHostId);
+  private boolean movesToLessUsedDomain(
+      DomainLevel level, ChunkModel chunk, IntList newHostIds, ShardHost source, int targetHostId) {
+    int sourceDomainId = level.getDomainId(source.status);
+    int targetDomainId = getDomainId(level, chunk, targetHostId);
     int sourceCount = 0;
     int targetCount = 0;
     for (int piece = 0; piece < newHostIds.size(); piece++) {
       ShardHost location = chunk.locations[piece];
       boolean kept =
           location != null && chunk.isRecordedLive(piece) && !location.status.getDraining();
-      int oldProviderId = kept ? getProviderId(chunk, chunk.getHostId(piece)) : 0;
+      int oldDomainId = kept ? getDomainId(level, chunk, chunk.getHostId(piece)) : 0;
       int newHostId = newHostIds.getInt(piece);
       sourceCount +=
-          oldProviderId == sourceProviderId || getProviderId(chunk, newHostId) == sourceProviderId
+          oldDomainId == sourceDomainId || getDomainId(level, chunk, newHostId) == sourceDomainId
               ? 1
               : 0;
-      targetCount += kept && newHostId == 0 && oldProviderId == targetProviderId ? 1 : 0;
+      targetCount += kept && newHostId == 0 && oldDomainId == targetDomainId ? 1 : 0;
     }
-    return sourceProviderId != 0
-        && sourceProviderId != targetProviderId
-        && targetCount + 1 < sourceCount;
+    return sourceDomainId != 0 && sourceDomainId != targetDomainId && targetCount + 1 < sourceCount;
   }
 
-  private int getProviderId(ChunkModel chunk, int hostId) {
+  private int getDomainId(DomainLevel level, ChunkModel chunk, int hostId) {
     ShardHost host = model.getShard(chunk.shardId).hosts.get(hostId);
-    return host == null ? 0 : host.status.getProviderId();
+    return host == null ? 0 : level.getDomainId(host.status);
   }
 
   private void checkPiece(Replacement replacement, int piece) {
@@ -144,7 +143,9 @@ final class ReplacementCheck implements EventHandler {
         && chunk.isRecordedLive(piece)
         && !oldLocation.status.getDraining()
         && !HostStatuses.isBalanceSource(oldLocation.status)
-        && !movesToLessUsedProvider(chunk, newHostIds, oldLocation, hostId)) {
+        && DomainLevel.ALL.stream()
+            .noneMatch(
+                level -> movesToLessUsedDomain(level, chunk, newHostIds, oldLocation, hostId))) {
       findings.addViolation(
           Rule.SAFE_REPLACEMENT,
           "piece %d of %s was replaced while live on host %d",

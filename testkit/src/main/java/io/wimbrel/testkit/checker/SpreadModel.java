@@ -2,8 +2,13 @@ package io.wimbrel.testkit.checker;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.Collection;
 import java.util.function.IntFunction;
@@ -13,18 +18,38 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The definition of a misplaced chunk, independent of the shard's code.
+ * The definition of a misplaced chunk, independent of the shard's code. Only the caps of a cluster
+ * that spreads over regions or subnets are the product's.
  *
- * @param cap the lowest provider cap that the hosts let every chunk meet
+ * @param caps the lowest caps that the hosts let every chunk meet
  */
-public record SpreadModel(int cap, int totalPieces) {
-  /** Returns the model for hosts, with a cap of at least configuredCap. */
+public record SpreadModel(DomainCaps caps, int totalPieces) {
+  /** Creates a model in which only providers have a cap. */
+  public SpreadModel(int cap, int totalPieces) {
+    this(new DomainCaps(cap, totalPieces, totalPieces), totalPieces);
+  }
+
+  public int cap() {
+    return caps.providerCap();
+  }
+
+  /** Returns the model for hosts at every level. */
+  static SpreadModel fromHosts(Collection<HostStatus> hosts, CapSteps steps) {
+    int totalPieces = steps.totalPieces();
+    DomainCaps caps =
+        new SpreadPolicy(steps, hosts).computeAttainableCaps().removeIneffectiveCaps(totalPieces);
+    return Math.min(caps.regionCap(), caps.subnetCap()) < totalPieces
+        ? new SpreadModel(caps, totalPieces)
+        : fromHosts(hosts, steps.maxPiecesPerProvider(), totalPieces);
+  }
+
+  /** Returns the model for the providers of hosts, with a cap of at least configuredCap. */
   public static SpreadModel fromHosts(
       Collection<HostStatus> hosts, int configuredCap, int totalPieces) {
-    Multiset<Integer> registered = countProviders(hosts.stream());
+    Multiset<Integer> registered = countDomains(hosts.stream(), DomainLevel.PROVIDER);
     Multiset<Integer> accepting =
-        countProviders(hosts.stream().filter(HostStatuses::acceptsPieces));
-    int minCap = Math.max(configuredCap, HostStatuses.computeSpaceCap(hosts.stream()));
+        countDomains(hosts.stream().filter(HostStatuses::acceptsPieces), DomainLevel.PROVIDER);
+    int minCap = Math.max(configuredCap, SpreadPolicy.computeSpaceCaps(hosts).providerCap());
     return IntStream.range(minCap, totalPieces)
         .mapToObj(candidate -> new SpreadModel(candidate, totalPieces))
         .filter(model -> !registered.isEmpty() && model.hasTargets(registered, accepting))
@@ -43,10 +68,10 @@ public record SpreadModel(int cap, int totalPieces) {
     return pieceIndexes.mapToLong(index -> 1L << index).sum();
   }
 
-  /** Returns whether a chunk needs pieces beyond the cap, with or without its superseded ones. */
+  /** Returns whether a chunk needs pieces beyond a cap, with or without its superseded ones. */
   public boolean isMisplaced(
       long recordedMask, long supersededMask, IntFunction<HostStatus> getHolder) {
-    return cap < totalPieces
+    return Ints.min(caps.toArray()) < totalPieces
         && LongStream.of(recordedMask, recordedMask & ~supersededMask)
             .distinct()
             .mapToObj(mask -> IntStream.of(PieceMasks.toIndexes(mask)).mapToObj(getHolder).toList())
@@ -54,27 +79,29 @@ public record SpreadModel(int cap, int totalPieces) {
   }
 
   private boolean exceedsCap(Collection<HostStatus> holders) {
-    return countExcess(countProviders(holders.stream()))
-        > Math.max(0, holders.size() - totalPieces);
+    return DomainLevel.ALL.stream()
+        .filter(level -> caps.getCap(level) < totalPieces)
+        .anyMatch(level ->
+            countExcess(countDomains(holders.stream(), level), caps.getCap(level))
+                > Math.max(0, holders.size() - totalPieces));
   }
 
   private boolean hasTargets(Multiset<Integer> registered, Multiset<Integer> accepting) {
-    int targetCount = accepting.size() - countExcess(accepting);
+    int cap = cap();
+    int targetCount = accepting.size() - countExcess(accepting, cap);
     return registered.elementSet().stream()
         .filter(provider -> registered.count(provider) > cap)
         .allMatch(provider ->
             targetCount - Math.min(cap, accepting.count(provider)) >= totalPieces - cap);
   }
 
-  private int countExcess(Multiset<Integer> providers) {
-    return providers.entrySet().stream()
-        .mapToInt(entry -> Math.max(0, entry.getCount() - cap))
-        .sum();
+  private static int countExcess(Multiset<Integer> domains, int cap) {
+    return domains.entrySet().stream().mapToInt(entry -> Math.max(0, entry.getCount() - cap)).sum();
   }
 
-  private static Multiset<Integer> countProviders(Stream<HostStatus> hosts) {
-    Multiset<Integer> providers = HashMultiset.create();
-    hosts.map(HostStatus::getProviderId).filter(id -> id != 0).forEach(providers::add);
-    return providers;
+  private static Multiset<Integer> countDomains(Stream<HostStatus> hosts, DomainLevel level) {
+    Multiset<Integer> domains = HashMultiset.create();
+    hosts.map(level::getDomainId).filter(id -> id != 0).forEach(domains::add);
+    return domains;
   }
 }

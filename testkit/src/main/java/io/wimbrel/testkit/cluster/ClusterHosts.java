@@ -98,6 +98,7 @@ public final class ClusterHosts implements AutoCloseable {
                       hostId,
                       state.getPort(),
                       state.getRecord().getProvider(),
+                      state.getRecord().getRegion(),
                       process,
                       state.getOffline()));
             }
@@ -334,7 +335,8 @@ public final class ClusterHosts implements AutoCloseable {
             .addAddresses(host.getAddress())
             .addCapacitiesBytes(host.getCapacityBytes())
             .addBandwidthsMbit(bandwidthMbitByPort.getOrDefault(port, 0.0));
-        hosts.add(new LocalHost(hostId, port, host.getProvider(), process, false));
+        hosts.add(
+            new LocalHost(hostId, port, host.getProvider(), host.getRegion(), process, false));
       }
       events.recordEvent(added::build);
     });

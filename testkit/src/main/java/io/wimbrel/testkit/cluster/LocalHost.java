@@ -6,4 +6,5 @@ package io.wimbrel.testkit.cluster;
  * @param process the host process that serves it
  * @param offline whether an injected fault kept it silent when it was listed
  */
-public record LocalHost(int hostId, int port, String provider, NodeSpec process, boolean offline) {}
+public record LocalHost(
+    int hostId, int port, String provider, String region, NodeSpec process, boolean offline) {}

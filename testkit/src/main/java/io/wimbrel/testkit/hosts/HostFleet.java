@@ -207,6 +207,7 @@ final class HostFleet implements AutoCloseable {
         identity.toBuilder()
             .setAddress(hostName + ":" + listener.port())
             .setProvider(spec.getProvider())
+            .setRegion(spec.getRegion())
             .setCapacityBytes(capacityBytes)
             .build();
     hostsByPort.put(

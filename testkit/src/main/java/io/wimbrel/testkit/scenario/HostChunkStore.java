@@ -1,7 +1,6 @@
 package io.wimbrel.testkit.scenario;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.base.Suppliers;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.chunk.NewChunks;
@@ -10,6 +9,10 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.HostDomains;
+import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.NewChunk;
 import io.wimbrel.protocol.v1.StoredPiece;
@@ -24,12 +27,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
  * Stores chunks on a cluster's hosts. An ordinary chunk gets the product's placement. A chunk of an
- * {@link OutageSample} gets random hosts from inside and outside the outage, within the provider
- * cap.
+ * {@link OutageSample} gets random hosts from inside and outside the outage, within the caps.
  */
 final class HostChunkStore implements ChunkStore, AutoCloseable {
   private final ClusterClient client;
@@ -38,11 +41,14 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
   private final Transfers transfers;
   private final ChunkCodecFactory codecs;
   private final Set<Integer> outageHostIds;
+  private final Supplier<DomainCaps> placementCaps =
+      Suppliers.memoize(this::computePlacementCaps)::get;
 
   HostChunkStore(ClusterClient client, Set<Integer> outageHostIds) {
     this.client = client;
     this.outageHostIds = outageHostIds;
     config = client.getConfig();
+
     hostClient = NettyHostClient.open(client.getContext(), client.getView());
     transfers = Transfers.open(client.getContext(), client.getView(), hostClient);
     codecs =
@@ -67,11 +73,18 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
     transfers.close();
   }
 
+  private DomainCaps computePlacementCaps() {
+    return new UploadTargets(client.getView().getSnapshot().getHosts(), config)
+        .getPolicy()
+        .computePlacementCaps();
+  }
+
   private List<HostRecord> drawHosts(int pieceCount, int lostCount) {
     List<HostRecord> allHosts = client.getView().getSnapshot().getHosts();
     var hosts = new ArrayList<HostRecord>();
-    Multiset<Integer> providerIds = HashMultiset.create();
-    for (int cap = config.maxPiecesPerProvider(); cap <= config.totalPieces(); cap++) {
+    var pieceCounts = new DomainCounts();
+    for (int cap = placementCaps.get().providerCap(); cap <= config.totalPieces(); cap++) {
+      DomainCaps caps = placementCaps.get().raiseTo(new DomainCaps(cap, cap, cap));
       for (boolean lost : List.of(true, false)) {
         int targetCount = lost ? lostCount : pieceCount;
         Iterator<Integer> indexes =
@@ -84,10 +97,10 @@ final class HostChunkStore implements ChunkStore, AutoCloseable {
           HostRecord host = allHosts.get(indexes.next());
           if (outageHostIds.contains(host.getStatus().getHostId()) == lost
               && HostStatuses.acceptsPieces(host.getStatus())
-              && providerIds.count(host.getStatus().getProviderId()) < cap
+              && pieceCounts.isBelowCaps(HostDomains.fromStatus(host.getStatus()), caps)
               && !hosts.contains(host)) {
             hosts.add(host);
-            providerIds.add(host.getStatus().getProviderId());
+            pieceCounts.addPieces(HostDomains.fromStatus(host.getStatus()), 1);
           }
         }
         if (hosts.size() < targetCount) {

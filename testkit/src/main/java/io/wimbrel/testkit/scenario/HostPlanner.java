@@ -44,6 +44,9 @@ final class HostPlanner {
 
   private HostSpec createSpec(int providerIndex, int classIndex) {
     var spec = HostSpec.newBuilder().setProvider("provider-" + providerIndex);
+    if (hosts.regions() > 0) {
+      spec.setRegion("region-" + providerIndex % hosts.regions());
+    }
     if (classIndex < hosts.classes().size()) {
       Scenario.HostClass hostClass = hosts.classes().get(classIndex);
       spec.setLatencyMs(hostClass.latencyMs())

@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,15 +58,15 @@ final class HostSelector {
     var hosts = new ArrayList<>(onlineHosts);
     Collections.shuffle(hosts, random);
     long targetChunkId = 0;
-    if (event.select().equals("provider")) {
-      var providers =
-          new ArrayList<>(onlineHosts.stream().map(LocalHost::provider).distinct().toList());
-      Collections.shuffle(providers, random);
-      Map<String, List<LocalHost>> hostsByProvider =
-          hosts.stream().collect(Collectors.groupingBy(LocalHost::provider));
+    if (event.select().equals("provider") || event.select().equals("region")) {
+      Function<LocalHost, String> domainName =
+          event.select().equals("region") ? LocalHost::region : LocalHost::provider;
+      var domains = new ArrayList<>(onlineHosts.stream().map(domainName).distinct().toList());
+      Collections.shuffle(domains, random);
+      Map<String, List<LocalHost>> hostsByDomain =
+          hosts.stream().collect(Collectors.groupingBy(domainName));
       hosts.clear();
-      providers.forEach(
-          provider -> hosts.addAll(hostsByProvider.getOrDefault(provider, List.of())));
+      domains.forEach(domain -> hosts.addAll(hostsByDomain.getOrDefault(domain, List.of())));
     } else if (event.select().equals("worst_chunk")) {
       Candidate target =
           findWorstChunk(

@@ -100,15 +100,20 @@ public record Scenario(
     }
   }
 
-  /** The hosts at the start. */
+  /** The hosts at the start. The providers are assigned to the regions in turn; 0 is none. */
   public record Hosts(
-      Integer count, Integer providers, Double providerZipf, List<HostClass> classes) {
+      Integer count,
+      Integer providers,
+      Double providerZipf,
+      Integer regions,
+      List<HostClass> classes) {
     public Hosts {
       requireRange("count", count, 1, MAX_HOST_COUNT);
       providers = requireRange("providers", requireNonNullElse(providers, count), 1, count);
       providerZipf =
           requireRange(
               "provider_zipf", requireNonNullElse(providerZipf, 0.0), 0, MAX_ZIPF_EXPONENT);
+      regions = requireRange("regions", requireNonNullElse(regions, 0), 0, providers);
       classes = Checks.copyList("classes", classes);
       double fractionSum = classes.stream().mapToDouble(HostClass::fraction).sum();
       checkRange("the sum of classes[].fraction", Math.round(fractionSum * 1e3) / 1e3, 0, 1);

@@ -43,7 +43,7 @@ public record ScenarioEvent(
             select,
             action.isProcessAction()
                 ? List.of("random", "leader", "all", "silent")
-                : List.of("random", "provider", "worst_chunk"));
+                : List.of("random", "provider", "region", "worst_chunk"));
     disk = Checks.requireChoice("disk", disk, List.of("same", "empty", "old"));
     from = Checks.copyList("from", from);
     checkRange("duration_s", durationS, 0, Checks.MAX_SECONDS);

@@ -215,6 +215,7 @@ public final class ScenarioRunner {
         .setRepairThreshold(config.repairThreshold())
         .setShardCount(config.shardCount())
         .setMaxPiecesPerProvider(config.maxPiecesPerProvider())
+        .setSpreadOverSubnets(config.spreadOverSubnets())
         .setWorkerBandwidthMbit(requireNonNullElse(scenario.cluster().workerBandwidthMbit(), 0.0))
         .setExternalCluster(external)
         .build();

@@ -1,14 +1,16 @@
 package io.wimbrel.transfer.fleet;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Collections2;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.cluster.ProviderLoss;
-import io.wimbrel.protocol.cluster.UploadTargets;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.HostDomains;
+import io.wimbrel.protocol.spread.Move;
+import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -30,9 +32,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the provider cap or the
- * machine cap only after a host within both was tried, and a piece that moves between providers
- * never does. Not thread-safe.
+ * Chooses distinct hosts for the pieces of one chunk. A piece exceeds the cap of a failure domain
+ * or of a machine only after a host within all was tried. A piece that moves for the spread does so
+ * only to end a dependence on one domain. Not thread-safe.
  */
 public final class Placement {
   private static final int MAX_SAMPLE_COUNT = 32;
@@ -49,6 +51,11 @@ public final class Placement {
 
   /** One entry for each live or planned piece. */
   private final List<TrackedHost> countedHosts = new ArrayList<>(32);
+
+  /** The domains under which each of countedHosts was counted; a host can be relabelled. */
+  private final List<HostDomains> countedDomains = new ArrayList<>(32);
+
+  private final DomainCounts pieceCounts = new DomainCounts();
 
   private final ListMultimap<Integer, TrackedHost> choicesByPiece = ArrayListMultimap.create();
 
@@ -79,8 +86,9 @@ public final class Placement {
   /** The pieces that may go to hosts that defer routine repair. */
   private long urgentMask = ~0L;
 
-  private int maxProviderPieceCount = Integer.MAX_VALUE;
-  private boolean spreadRequired;
+  /** The levels at which no domain may get so many pieces that a new chunk depends on it. */
+  private List<DomainLevel> requiredLevels = List.of();
+
   private List<TrackedHost> firstSlots = List.of();
 
   /**
@@ -128,12 +136,9 @@ public final class Placement {
     return pool.getUploadTargets();
   }
 
-  /** Requires that a new chunk can be rebuilt without any one provider, if the cluster does. */
+  /** Requires that a new chunk can be rebuilt without any one domain, where the cluster does. */
   public void requireSpread() {
-    spreadRequired = getUploadTargets().isSpreadRequired();
-    if (spreadRequired) {
-      maxProviderPieceCount = pool.getConfig().totalPieces() - pool.getConfig().dataPieces();
-    }
+    requiredLevels = getUploadTargets().getRequiredLevels();
   }
 
   /**
@@ -146,12 +151,10 @@ public final class Placement {
 
   /** Returns whether one piece on each of holders meets {@link #requireSpread}. */
   public boolean isSpreadSufficient(Collection<TrackedHost> holders) {
-    return !spreadRequired || survivesProviderLoss(holders);
-  }
-
-  private boolean survivesProviderLoss(Collection<TrackedHost> holders) {
-    return ProviderLoss.isSurvivable(
-        Collections2.transform(holders, TrackedHost::getProviderId), pool.getConfig().dataPieces());
+    var counts = new DomainCounts();
+    holders.forEach(host -> counts.addPieces(host.getDomains(), 1));
+    return requiredLevels.stream()
+        .allMatch(level -> counts.isSurvivable(level, pool.getConfig().dataPieces()));
   }
 
   /** Marks every piece outside pieceMask as one that the chunk is safe without. */
@@ -159,7 +162,7 @@ public final class Placement {
     urgentMask = pieceMask;
   }
 
-  /** A move between providers is not routine, because the chunk may depend on its source. */
+  /** A move between domains is not routine, because the chunk may depend on its source. */
   public boolean isRoutinePiece(int pieceIndex) {
     return !PieceMasks.containsIndex(urgentMask | misplacedMask, pieceIndex);
   }
@@ -169,13 +172,21 @@ public final class Placement {
     excludedHostIds.add(hostId);
   }
 
-  /** Counts a piece on host toward the provider cap. */
+  /** Counts a piece on host toward the caps. */
   public void addProviderPiece(TrackedHost host) {
     countedHosts.add(host);
+    countedDomains.add(host.getDomains());
+    pieceCounts.addPieces(countedDomains.getLast(), 1);
   }
 
-  public void removeProviderPiece(TrackedHost host) {
-    countedHosts.remove(host);
+  /** Returns whether a piece on host was counted. */
+  public boolean removeProviderPiece(TrackedHost host) {
+    int position = countedHosts.indexOf(host);
+    if (position >= 0) {
+      countedHosts.remove(position);
+      pieceCounts.addPieces(countedDomains.remove(position), -1);
+    }
+    return position >= 0;
   }
 
   /** Lets an excluded host replace its own unreadable piece when no other host is eligible. */
@@ -186,7 +197,7 @@ public final class Placement {
 
   /**
    * Marks a live piece, which gets a host last because its move does not raise health. The move
-   * serves a drain or rebalancing if the status of source says so, and otherwise the provider cap.
+   * serves a drain or rebalancing if the status of source says so, and otherwise the spread.
    */
   public void movePiece(int pieceIndex, TrackedHost source) {
     deferredMask |= 1L << pieceIndex;
@@ -261,18 +272,20 @@ public final class Placement {
     List<TrackedHost> choices = choicesByPiece.get(pieceIndex);
     boolean strict = choices.size() < STRICT_CHOICE_COUNT;
     // Only one copy of a piece is recorded, so a hedge does not compete with its overdue request.
-    boolean hedging = strict && !choices.isEmpty() && countedHosts.remove(choices.getLast());
+    boolean hedging = strict && !choices.isEmpty() && removeProviderPiece(choices.getLast());
     if (!choices.isEmpty()) {
       failedProviderIds.add(choices.getLast().getProviderId());
     }
     TrackedHost source = sourceHosts.get(pieceIndex);
-    if (source != null && PieceMasks.containsIndex(balancedMask, pieceIndex)) {
-      checkBalancedPiece(pieceIndex, source, nowNanos);
+    Move move = source == null ? null : describeMove(pieceIndex, source);
+    if (move != null && PieceMasks.containsIndex(balancedMask, pieceIndex)) {
+      checkBalancedPiece(pieceIndex, move, nowNanos);
     }
     boolean misplaced = PieceMasks.containsIndex(misplacedMask | balancedMask, pieceIndex);
     Predicate<TrackedHost> filter = createSpaceFilter(isRoutinePiece(pieceIndex));
-    if (source != null) {
-      filter = filter.and(createMoveFilter(pieceIndex, source));
+    if (move != null) {
+      filter = filter.and(createMoveFilter(pieceIndex, move));
+      misplaced &= PieceMasks.containsIndex(balancedMask, pieceIndex) || !move.reducesDependence();
     }
     TrackedHost host =
         !misplaced && PieceMasks.containsIndex(divertedMask, pieceIndex)
@@ -281,14 +294,14 @@ public final class Placement {
     if (host != null && !isBelowCap(host)) {
       TrackedHost trial =
           strict && !trialHosts.containsKey(pieceIndex)
-              ? scanProviders(filter.and(this::isBelowCap))
+              ? scanGroups(this::isBelowDomainCaps, filter.and(this::isBelowMachineCap))
               : null;
       if (trial != null) {
         trialHosts.put(pieceIndex, trial);
       }
       host = trial != null || misplaced ? trial : host;
     }
-    if (hedging && (host == null || host.getProviderId() != choices.getLast().getProviderId())) {
+    if (hedging && (host == null || !host.getDomains().equals(choices.getLast().getDomains()))) {
       addProviderPiece(choices.getLast());
     }
     if (host == null && PieceMasks.containsIndex(overwritableMask, pieceIndex)) {
@@ -304,8 +317,8 @@ public final class Placement {
   }
 
   /** A piece that exceeds the cap at a source of rebalancing moves also if no target takes it. */
-  private void checkBalancedPiece(int pieceIndex, TrackedHost source, long nowNanos) {
-    if (countProviderPieces(source) >= pool.getCaps().providerCap()
+  private void checkBalancedPiece(int pieceIndex, Move move, long nowNanos) {
+    if ((move.reducesDependence() || !pieceCounts.isBelowCaps(move.source(), pool.getCaps()))
         && findHost(this::isBalanceTarget, nowNanos) == null) {
       balancedMask &= ~(1L << pieceIndex);
       misplacedMask |= 1L << pieceIndex;
@@ -315,27 +328,33 @@ public final class Placement {
   private boolean isBalanceTarget(TrackedHost host) {
     HostStatus status = host.getRecord().getStatus();
     return HostStatuses.isBalanceTarget(status)
-        && countProviderPieces(host) < status.getBalance().getProviderCap();
+        && pieceCounts.isBelowCaps(host.getDomains(), DomainCaps.fromBalance(status.getBalance()));
   }
 
-  /** No move makes a chunk depend on one provider. A drain rather waits for other hosts. */
-  private Predicate<TrackedHost> createMoveFilter(int pieceIndex, TrackedHost source) {
-    if (PieceMasks.containsIndex(balancedMask, pieceIndex)) {
-      return this::isBalanceTarget;
-    }
-    List<TrackedHost> holders = new ArrayList<>(countedHosts);
+  private Move describeMove(int pieceIndex, TrackedHost source) {
+    var holders = new DomainCounts();
+    countedDomains.forEach(domains -> holders.addPieces(domains, 1));
     sourceHosts.forEach((index, host) -> {
       if (index == pieceIndex || !choicesByPiece.containsKey(index)) {
-        holders.add(host);
+        holders.addPieces(host.getDomains(), 1);
       }
     });
-    if (!getUploadTargets().isSpreadRequired() || !survivesProviderLoss(holders)) {
-      return _ -> true;
+    return new Move(
+        holders,
+        source.getDomains(),
+        getUploadTargets().getRequiredLevels(),
+        pool.getConfig().dataPieces());
+  }
+
+  /** No move makes a chunk depend on one domain. A drain rather waits for other hosts. */
+  private Predicate<TrackedHost> createMoveFilter(int pieceIndex, Move move) {
+    Predicate<TrackedHost> filter = host -> move.keepsSurvivability(host.getDomains());
+    if (PieceMasks.containsIndex(balancedMask, pieceIndex)) {
+      return filter.and(this::isBalanceTarget);
     }
-    holders.remove(source);
-    return host ->
-        survivesProviderLoss(
-            ImmutableList.<TrackedHost>builder().addAll(holders).add(host).build());
+    return PieceMasks.containsIndex(misplacedMask, pieceIndex)
+        ? filter.and(host -> move.improvesSpread(host.getDomains()))
+        : filter;
   }
 
   /** Returns whether the piece's request to a chosen host is awaited before another is sent. */
@@ -393,8 +412,8 @@ public final class Placement {
 
   /** The machine cap precedes the provider cap, because a host states its own provider. */
   private @Nullable TrackedHost scanMachines(Predicate<TrackedHost> filter) {
-    TrackedHost host = scanProviders(filter.and(this::isBelowMachineCap));
-    return host != null ? host : scanProviders(filter);
+    TrackedHost host = scanGroups(_ -> true, filter.and(this::isBelowMachineCap));
+    return host != null ? host : scanGroups(_ -> true, filter);
   }
 
   private boolean isPreferred(TrackedHost host, long nowNanos) {
@@ -402,12 +421,16 @@ public final class Placement {
   }
 
   private boolean isBelowCap(TrackedHost host) {
-    return countProviderPieces(host) < pool.getCaps().providerCap() && isBelowMachineCap(host);
+    return isBelowDomainCaps(host.getDomains()) && isBelowMachineCap(host);
+  }
+
+  private boolean isBelowDomainCaps(HostDomains domains) {
+    return pieceCounts.isBelowCaps(domains, pool.getCaps());
   }
 
   private boolean isBelowMachineCap(TrackedHost host) {
-    return countedHosts.size() < pool.getCaps().machineCap()
-        || countPieces(host, TrackedHost::getMachineId) < pool.getCaps().machineCap();
+    return countedHosts.size() < pool.getMachineCap()
+        || countPieces(host, TrackedHost::getMachineId) < pool.getMachineCap();
   }
 
   private @Nullable TrackedHost sampleHosts(Predicate<TrackedHost> filter, long nowNanos) {
@@ -433,37 +456,55 @@ public final class Placement {
     return best;
   }
 
-  /** Returns an eligible host of the provider with the fewest pieces, ignoring the cap. */
-  private @Nullable TrackedHost scanProviders(Predicate<TrackedHost> filter) {
-    List<List<TrackedHost>> providers = pool.getHostsByProvider();
+  /** Returns an eligible host of the least used group that passes groupFilter. */
+  private @Nullable TrackedHost scanGroups(
+      Predicate<HostDomains> groupFilter, Predicate<TrackedHost> filter) {
+    List<List<TrackedHost>> groups = pool.getHostsByDomains();
     int offset = random.get().nextInt(1 << 30);
     TrackedHost best = null;
-    int bestPieceCount = Integer.MAX_VALUE;
-    for (int provider = 0; provider < providers.size() && bestPieceCount > 0; provider++) {
-      List<TrackedHost> hosts = providers.get((offset + provider) % providers.size());
-      int pieceCount = countProviderPieces(hosts.getFirst());
-      int hostOffset = offset / providers.size();
-      for (int index = 0; index < hosts.size() && pieceCount < bestPieceCount; index++) {
+    int bestUsage = Integer.MAX_VALUE;
+    for (int group = 0; group < groups.size() && bestUsage > 0; group++) {
+      List<TrackedHost> hosts = groups.get((offset + group) % groups.size());
+      HostDomains domains = hosts.getFirst().getDomains();
+      int usage = groupFilter.test(domains) ? computeUsage(domains) : Integer.MAX_VALUE;
+      int hostOffset = offset / groups.size();
+      for (int index = 0; index < hosts.size() && usage < bestUsage; index++) {
         TrackedHost host = hosts.get((hostOffset + index) % hosts.size());
         if (isEligible(host) && filter.test(host)) {
           best = host;
-          bestPieceCount = pieceCount;
+          bestUsage = usage;
         }
       }
     }
     return best;
   }
 
+  /** Orders groups by their most used domain that is at its cap, and then by their provider. */
+  private int computeUsage(HostDomains domains) {
+    int cappedCount = 0;
+    for (DomainLevel level : DomainLevel.ALL) {
+      int pieceCount = pieceCounts.getCount(level, domains);
+      cappedCount =
+          Math.max(cappedCount, pieceCount >= pool.getCaps().getCap(level) ? pieceCount : 0);
+    }
+    return cappedCount << Byte.SIZE | pieceCounts.getCount(DomainLevel.PROVIDER, domains);
+  }
+
   private boolean isEligible(TrackedHost host) {
     // The pool is from the start of the transfer, so the status is checked again.
     return HostStatuses.acceptsPieces(host.getRecord().getStatus())
         && !excludedHostIds.contains(host.getHostId())
-        && (countedHosts.size() < maxProviderPieceCount
-            || countProviderPieces(host) < maxProviderPieceCount);
+        && isBelowReadableCap(host);
   }
 
-  private int countProviderPieces(TrackedHost host) {
-    return countPieces(host, TrackedHost::getProviderId);
+  private boolean isBelowReadableCap(TrackedHost host) {
+    int readableCap = pool.getConfig().totalPieces() - pool.getConfig().dataPieces();
+    for (DomainLevel level : requiredLevels) {
+      if (pieceCounts.getCount(level, host.getDomains()) >= readableCap) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Counts the pieces in the group of host. */

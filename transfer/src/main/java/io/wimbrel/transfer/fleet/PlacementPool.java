@@ -2,8 +2,13 @@ package io.wimbrel.transfer.fleet;
 
 import com.google.common.math.Quantiles;
 import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.cluster.UploadTargets;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.HostDomains;
+import io.wimbrel.protocol.spread.UploadTargets;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -30,24 +35,13 @@ final class PlacementPool {
   /** An age group gets at most this multiple of its even share of a chunk. */
   private static final double AGE_GROUP_CAP_FACTOR = 1.5;
 
-  /**
-   * The most pieces of a chunk in one group of hosts.
-   *
-   * @param providerCap max_pieces_per_provider, raised as little as lets a whole chunk be placed
-   *     and the stored data fit
-   * @param machineCap for one address, whatever providers its hosts claim: as many as a chunk can
-   *     lose and stay safe, raised as little as lets a whole chunk be placed without any address
-   *     exceeding providerCap. It is never below providerCap, so it has no effect while each
-   *     address has one provider.
-   */
-  record Caps(int providerCap, int machineCap) {}
-
   /** Each host appears in proportion to its bounded free space, and at least once. */
   private final List<TrackedHost> slots = new ArrayList<>();
 
   private final List<TrackedHost> oversizedSlots;
-  private final List<List<TrackedHost>> hostsByProvider;
-  private final Caps caps;
+  private final List<List<TrackedHost>> hostsByDomains;
+  private final DomainCaps caps;
+  private final int machineCap;
   private final Int2IntMap ageGroupsByHostId = new Int2IntOpenHashMap();
   private final int ageGroupCap;
   private final UploadTargets uploadTargets;
@@ -84,8 +78,20 @@ final class PlacementPool {
     this.config = config;
     uploadTargets =
         new UploadTargets(registeredHosts.stream().map(TrackedHost::getRecord).toList(), config);
-    hostsByProvider = groupHosts(hosts, TrackedHost::getProviderId);
-    caps = computeCaps(hosts, config);
+    hostsByDomains = groupHosts(hosts, TrackedHost::getDomains);
+    DomainCaps placementCaps =
+        uploadTargets
+            .getPolicy()
+            .computePlacementCaps()
+            .removeIneffectiveCaps(config.totalPieces());
+    machineCap = computeMachineCap(hosts, placementCaps);
+    // The few hosts outside a domain come first, even if they cannot take the rest of a chunk.
+    caps =
+        DomainCaps.computeCaps(level ->
+            uploadTargets.getRequiredLevels().contains(level)
+                ? Math.min(
+                    placementCaps.getCap(level), CapSteps.fromConfig(config).getReadableCap())
+                : placementCaps.getCap(level));
   }
 
   boolean isEmpty() {
@@ -105,12 +111,22 @@ final class PlacementPool {
     return oversizedSlots;
   }
 
-  List<List<TrackedHost>> getHostsByProvider() {
-    return hostsByProvider;
+  /** Returns the groups of hosts that share all their failure domains. */
+  List<List<TrackedHost>> getHostsByDomains() {
+    return hostsByDomains;
   }
 
-  Caps getCaps() {
+  DomainCaps getCaps() {
     return caps;
+  }
+
+  /**
+   * Returns the cap for one address, whatever providers its hosts claim: as many pieces as a chunk
+   * can lose and stay safe, raised as little as lets a whole chunk be placed within the other caps.
+   * It is never below the provider cap, so it has no effect while each address has one provider.
+   */
+  int getMachineCap() {
+    return machineCap;
   }
 
   /**
@@ -135,48 +151,35 @@ final class PlacementPool {
   }
 
   private static List<List<TrackedHost>> groupHosts(
-      List<TrackedHost> hosts, Function<TrackedHost, Integer> groupId) {
+      List<TrackedHost> hosts, Function<TrackedHost, ?> groupId) {
     return List.copyOf(hosts.stream().collect(Collectors.groupingBy(groupId)).values());
   }
 
-  private static Caps computeCaps(List<TrackedHost> hosts, ClusterConfig config) {
+  private int computeMachineCap(List<TrackedHost> hosts, DomainCaps domainCaps) {
+    List<List<TrackedHost>> machines = groupHosts(hosts, TrackedHost::getMachineId);
     int pieceCount = Math.min(config.totalPieces(), hosts.size());
-    int minProviderCap =
-        Math.max(
-            config.maxPiecesPerProvider(),
-            HostStatuses.computeSpaceCap(hosts.stream().map(host -> host.getRecord().getStatus())));
-    int providerCap = computeAttainableCap(countProviderHosts(hosts), minProviderCap, pieceCount);
-    int[] machineLimits =
-        groupHosts(hosts, TrackedHost::getMachineId).stream()
-            .mapToInt(machineHosts -> countPiecesWithinCap(machineHosts, providerCap))
-            .toArray();
-    int minMachineCap = Math.max(providerCap, config.totalPieces() - config.minUploadPieces());
-    return new Caps(
-        providerCap,
-        machineLimits.length <= 1
-            ? Integer.MAX_VALUE
-            : computeAttainableCap(machineLimits, minMachineCap, pieceCount));
-  }
-
-  private static int[] countProviderHosts(List<TrackedHost> hosts) {
-    return groupHosts(hosts, TrackedHost::getProviderId).stream().mapToInt(List::size).toArray();
-  }
-
-  /** Returns the lowest cap from minCap at which groups that take groupLimits hold pieceCount. */
-  private static int computeAttainableCap(int[] groupLimits, int minCap, int pieceCount) {
-    int cap = minCap;
-    while (countPlaceablePieces(groupLimits, cap) < pieceCount) {
+    int cap = Math.max(domainCaps.providerCap(), config.totalPieces() - config.minUploadPieces());
+    while (cap < config.totalPieces() && !isPlaceable(machines, cap, domainCaps, pieceCount)) {
       cap++;
     }
-    return cap;
+    return cap < config.totalPieces() ? cap : Integer.MAX_VALUE;
   }
 
-  private static int countPlaceablePieces(int[] groupLimits, int cap) {
-    return Arrays.stream(groupLimits).map(limit -> Math.min(cap, limit)).sum();
-  }
-
-  private static int countPiecesWithinCap(List<TrackedHost> hosts, int providerCap) {
-    return countPlaceablePieces(countProviderHosts(hosts), providerCap);
+  /** A machine is in one subnet and, as a rule, in one region, but can claim many providers. */
+  private static boolean isPlaceable(
+      List<List<TrackedHost>> machines, int cap, DomainCaps domainCaps, int pieceCount) {
+    var pieces = new DomainCounts();
+    for (int index = 0; index < machines.size() && pieces.getTotalCount() < pieceCount; index++) {
+      List<TrackedHost> machineHosts = machines.get(index);
+      int hostCount =
+          groupHosts(machineHosts, TrackedHost::getProviderId).stream()
+              .mapToInt(providerHosts -> Math.min(providerHosts.size(), domainCaps.providerCap()))
+              .sum();
+      HostDomains first = machineHosts.getFirst().getDomains();
+      var location = new HostDomains(DomainLevel.NO_DOMAIN, first.regionId(), first.subnetId());
+      pieces.addWithinCaps(location, Math.min(cap, hostCount), domainCaps);
+    }
+    return pieces.getTotalCount() >= pieceCount;
   }
 
   /** Hosts report their own free space, so the registered capacity bounds it. */

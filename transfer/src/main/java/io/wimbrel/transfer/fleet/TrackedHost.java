@@ -1,7 +1,8 @@
 package io.wimbrel.transfer.fleet;
 
 import com.google.common.net.InetAddresses;
-import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.HostDomains;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.transfer.host.Direction;
@@ -17,7 +18,7 @@ public final class TrackedHost {
   private final LinkObservations readLink;
   private final LinkObservations writeLink;
   private volatile HostRecord record;
-  private volatile int providerId;
+  private volatile HostDomains domains;
   private volatile int machineId;
   private volatile boolean online;
   private volatile boolean suspect;
@@ -39,8 +40,12 @@ public final class TrackedHost {
     return hostId;
   }
 
+  HostDomains getDomains() {
+    return domains;
+  }
+
   int getProviderId() {
-    return providerId;
+    return domains.providerId();
   }
 
   public HostRecord getRecord() {
@@ -55,7 +60,7 @@ public final class TrackedHost {
   void updateRecord(HostRecord newRecord) {
     record = newRecord;
     online = isOnline(newRecord.getStatus());
-    providerId = HostStatuses.computeProviderId(newRecord.getProvider());
+    domains = HostDomains.fromStatus(HostDomains.getLabelledStatus(newRecord));
     machineId = computeMachineId(newRecord.getAddress());
   }
 
@@ -66,7 +71,7 @@ public final class TrackedHost {
       name =
           Arrays.toString(Arrays.copyOf(InetAddresses.forUriString(name).getAddress(), Long.BYTES));
     }
-    return HostStatuses.computeProviderId(name.toLowerCase(Locale.ROOT));
+    return DomainLevel.computeNameHash(name.toLowerCase(Locale.ROOT));
   }
 
   /** Returns whether the host's record has another boot id, so that a shard would not count it. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.link.TaskTimer;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
 import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -54,10 +56,47 @@ class PlacementMovesTest {
   }
 
   @Test
-  void drainOfAWholeProviderMovesEveryPiece() {
+  void drainOfAWholeSpreadMovesEveryPiece() {
     updateHosts((hostId, status) -> status.setDraining(hostId <= OLD_HOST_COUNT));
 
     assertThat(chooseHosts(createPlacement(IntStream.rangeClosed(26, 55), 15), 15)).hasSize(15);
+  }
+
+  @Test
+  void repairUsesTheFewOtherHostsBeforeAChunkDependsOnOneProvider() {
+    updateHosts((hostId, status) -> status.setFull(hostId <= OLD_HOST_COUNT - 3));
+    IntStream holderIds =
+        IntStream.concat(IntStream.rangeClosed(1, 7), IntStream.rangeClosed(41, 60));
+
+    assertThat(chooseHosts(createPlacement(holderIds, 0), 3)).containsExactlyInAnyOrder(38, 39, 40);
+  }
+
+  @Test
+  void dependentChunkMovesPiecesOnlyOutOfItsProvider() {
+    updateHosts((hostId, status) -> status.setFull(hostId <= OLD_HOST_COUNT - 2));
+    IntStream holderIds =
+        IntStream.concat(IntStream.rangeClosed(41, 63), IntStream.rangeClosed(1, 7));
+
+    assertThat(chooseHosts(createPlacement(holderIds, 3), 3)).containsExactlyInAnyOrder(39, 40);
+  }
+
+  @Test
+  void newChunkMeetsTheCapOfEveryLevel() {
+    updateHosts((hostId, status) ->
+        status
+            .setProviderId(1 + hostId % 10)
+            .setSubnetId(Math.max(1, hostId % 10 - 5))
+            .setRegionId(1 + hostId / 10 % 2));
+    for (int trial = 0; trial < 100; trial++) {
+      List<Integer> hostIds = chooseHosts(createPlacement(IntStream.empty(), 0), 30);
+      DomainCounts counts =
+          DomainCounts.countHosts(
+              hostIds.stream().map(hostId -> tracker.findHost(hostId).getRecord().getStatus()));
+
+      assertThat(hostIds).hasSize(30);
+      assertThat(DomainCaps.computeCaps(counts::getLargestCount))
+          .matches(caps -> caps.isWithin(new DomainCaps(7, 18, 10)));
+    }
   }
 
   private void updateHosts(BiConsumer<Integer, HostStatus.Builder> change) {

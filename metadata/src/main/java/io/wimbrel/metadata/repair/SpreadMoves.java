@@ -3,17 +3,22 @@ package io.wimbrel.metadata.repair;
 import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.balance.MoveSelector;
 import io.wimbrel.metadata.shard.HostStatusTable;
-import io.wimbrel.metadata.shard.ProviderRules;
+import io.wimbrel.metadata.shard.SpreadRules;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.spread.DomainCaps;
+import io.wimbrel.protocol.spread.DomainCounts;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import java.time.Duration;
+import java.util.List;
 
 /**
- * Selects the pieces that move to a less used provider or for rebalancing, and postpones the moves
- * that fail. A chunk whose pieces cannot move is not waiting, so it holds no worker's slot and
- * blocks no other chunk.
+ * Selects the pieces that move to a less used failure domain or for rebalancing, and postpones the
+ * moves that fail. A chunk whose pieces cannot move is not waiting, so it holds no worker's slot
+ * and blocks no other chunk.
  */
-final class ProviderMoves {
+final class SpreadMoves {
   /**
    * Each failure has cost a record read. Beyond this many, plus one for every two commits, all
    * moves are postponed: some hosts fail writes although their status accepts pieces.
@@ -33,27 +38,45 @@ final class ProviderMoves {
 
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-  ProviderMoves(ClusterConfig config) {
+  SpreadMoves(ClusterConfig config) {
     this.config = config;
   }
 
+  /** What the hosts allow, as of one host event. */
+  record Limits(DomainCaps caps, List<DomainLevel> requiredLevels) {
+    static Limits fromHosts(ClusterConfig config, HostStatusTable hosts) {
+      var policy = new SpreadPolicy(config, hosts.getStatuses());
+
+      return new Limits(
+          policy.computeAttainableCaps().removeIneffectiveCaps(config.totalPieces()),
+          policy.listRequiredLevels());
+    }
+  }
+
   /**
-   * Returns the pieces beyond cap, or else those of requestedMask. A chunk at risk moves none,
+   * Returns the pieces beyond the caps, or else those of requestedMask. A chunk at risk moves none,
    * which would delay its repair.
    */
   static long selectPieces(
       ClusterConfig config,
       HostStatusTable hosts,
       ChunkRecord record,
-      int cap,
+      Limits limits,
       long requestedMask) {
     int health = hosts.computeHealth(record);
     if (health < Math.min(config.minUploadPieces(), config.repairThreshold() + 1)) {
       return 0;
     }
-    long excessMask =
-        new ProviderRules(hosts, config.totalPieces()).selectExcessPieces(record, cap);
-    return excessMask == 0 && MoveSelector.isMovable(config, health) ? requestedMask : excessMask;
+    var rules = new SpreadRules(hosts, config);
+    long excessMask = rules.selectExcessPieces(record, limits.caps());
+    if (excessMask != 0 || requestedMask == 0 || health <= config.repairThreshold()) {
+      return excessMask;
+    }
+    DomainCounts holders = rules.countKeptPieces(record);
+    boolean dependent =
+        limits.requiredLevels().stream()
+            .anyMatch(level -> !holders.isSurvivable(level, config.dataPieces()));
+    return dependent || MoveSelector.isMovable(config, health) ? requestedMask : 0;
   }
 
   /**
@@ -97,7 +120,7 @@ final class ProviderMoves {
       resumeMoves(health);
     } else if (retryDelayNanos > MIN_RETRY_DELAY_NANOS
         && !rebalancingFailed
-        && health.getProviderSpread().misplacedCount() == 0) {
+        && health.countMisplacedChunks() == 0) {
       retryDelayNanos = MIN_RETRY_DELAY_NANOS;
     }
   }

@@ -2,9 +2,13 @@ package io.wimbrel.metadata.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wimbrel.health.ProviderSpread;
+import io.wimbrel.health.DomainSpread;
+import io.wimbrel.health.HealthView;
 import io.wimbrel.metadata.shard.SurplusPieces;
+import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.spread.DomainLevel;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ShardReport;
 import java.time.Duration;
@@ -16,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A chunk has five pieces, and max_pieces_per_provider is 2. */
-class ProviderMovesTest extends CoordinatorTestBase {
-  ProviderMovesTest() {
+class SpreadMovesTest extends CoordinatorTestBase {
+  SpreadMovesTest() {
     super(Map.of("max_pieces_per_provider", 2, "min_upload_pieces", 4));
   }
 
@@ -31,14 +35,14 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assignThreeProviders();
     fixture.updateHosts(status -> status.setOnline(false), 7, 8, 9, 10);
     fixture.putFile("a", 1, 1, 2, 3, 4, 5);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 5, 0, 1, false));
+    assertSpread(5, 0, 1);
     assertNothingWaits();
 
     fixture.updateHosts(status -> status.setOnline(true), 7, 8, 9, 10);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 1, 1, false));
+    assertSpread(2, 1, 1);
     assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00111);
     assertThat(commitMove(0, 1, 7) + commitMove(1, 2, 8) + commitMove(2, 3, 9)).isEqualTo(3);
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 0, 0, false));
+    assertSpread(2, 0, 0);
     assertNothingWaits();
   }
 
@@ -116,7 +120,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
   void collectionReleasesNoPieceThatTheSpreadNeeds() {
     repairWithoutThirdProvider();
     fixture.updateHosts(status -> status.setOnline(true).setFull(true), 9, 10);
-    var surplus = new SurplusPieces(fixture.shard, 5);
+    var surplus = new SurplusPieces(fixture.shard, fixture.config);
     assertThat(surplus.releasePieces(9, new int[] {0}).join()).isZero();
     assertThat(surplus.releasePieces(1, new int[] {0}).join()).isOne();
   }
@@ -127,13 +131,13 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assignThreeProviders();
     assertThat(fixture.shard.recountProviders()).isTrue();
     reopenShard();
-    assertThat(getSpread().stale()).isTrue();
+    assertThat(hasStaleCaps()).isTrue();
     while (fixture.shard.recountProviders()) {
       assertNothingWaits();
     }
     reopenShard();
 
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 1500, 1500, false));
+    assertSpread(2, 1500, 1500);
     assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(1500);
   }
 
@@ -157,7 +161,7 @@ class ProviderMovesTest extends CoordinatorTestBase {
     fixture.updateHosts(status -> status.setProviderId(status.getHostId()), hostIds);
     assertNothingWaits();
     fixture.shard.recountProviders();
-    assertThat(getSpread()).isEqualTo(new ProviderSpread(2, 2, 0, 0, false));
+    assertSpread(2, 0, 0);
     assertNothingWaits();
   }
 
@@ -188,8 +192,8 @@ class ProviderMovesTest extends CoordinatorTestBase {
   @Test
   void manyFailuresPostponeAllMovesUntilAHostJoins() {
     assignThreeProviders();
-    fixture.putFile("a", 2 * ProviderMoves.MAX_FAILURE_COUNT, 1, 2, 3, 4, 5);
-    for (int chunkIndex = 0; chunkIndex <= ProviderMoves.MAX_FAILURE_COUNT; chunkIndex++) {
+    fixture.putFile("a", 2 * SpreadMoves.MAX_FAILURE_COUNT, 1, 2, 3, 4, 5);
+    for (int chunkIndex = 0; chunkIndex <= SpreadMoves.MAX_FAILURE_COUNT; chunkIndex++) {
       assertThat(pollShard(0).getReport().getSchedulableMinimum()).isEqualTo(5);
       ChunkRecord record = beginRepair(createBegin(chunkIndex, 5)).getRecord();
       failRepair(chunkIndex, record);
@@ -198,7 +202,58 @@ class ProviderMovesTest extends CoordinatorTestBase {
     assertThat(commitMove(4, 5, 9)).isEqualTo(1);
 
     assignProvider(4, 11);
-    assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(2L * ProviderMoves.MAX_FAILURE_COUNT);
+    assertThat(pollShard(0).getWorstChunkCount()).isEqualTo(2L * SpreadMoves.MAX_FAILURE_COUNT);
+  }
+
+  @Test
+  void drainCopiesThePiecesWithoutWhichAChunkDependsOnOneProvider() {
+    concentrateAndDrainOtherProvider();
+
+    BegunRepair repair = beginRepair(5);
+
+    assertThat(RepairTargets.selectIndexes(repair, 5, repair.getLiveMask(), 0)).isEqualTo(0b11);
+    var attempt = createFailure();
+    attempt.getCommitBuilder().addAllReplacements(RepairTargets.createReleases(repair, 0));
+    assertThat(commitAttempt(attempt).getReplacedPieceCounts(0)).isZero();
+  }
+
+  @Test
+  void collectionReleasesNoDrainingPieceThatTheSpreadNeeds() {
+    concentrateAndDrainOtherProvider();
+
+    assertThat(
+            new SurplusPieces(fixture.shard, fixture.config).releasePieces(7, new int[] {0}).join())
+        .isZero();
+  }
+
+  @Test
+  void movesPiecesOutOfARegionThatExceedsItsCap() {
+    fixture.updateHosts(
+        status ->
+            status
+                .setOnline(true)
+                .setBootId(1)
+                .setProviderId(status.getHostId())
+                .setRegionId(1 + (status.getHostId() - 1) / 4),
+        IntStream.rangeClosed(1, 12).toArray());
+    fixture.putFile("a", 1, 1, 2, 3, 4, 5);
+    reopenShard();
+
+    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b00011);
+    assertThat(commitMove(0, 1, 9) + commitMove(1, 2, 6)).isEqualTo(2);
+    assertNothingWaits();
+    assertThat(commitMove(2, 3, 7)).isZero();
+  }
+
+  /** Leaves five live pieces at provider 1, and two on draining hosts of a full provider. */
+  private void concentrateAndDrainOtherProvider() {
+    assignProvider(1, 1, 2, 3, 4, 5, 6);
+    assignProvider(2, 7, 8, 9, 10);
+    fixture.putFile("a", 1, 7, 8, 1, 2, 3);
+    fixture.updateHosts(status -> status.setOnline(false), 7, 8);
+    assertThat(commitMove(5, 0, 4) + commitMove(6, 0, 5)).isEqualTo(2);
+    fixture.updateHosts(status -> status.setFull(true), 9, 10);
+    fixture.updateHosts(status -> status.setOnline(true).setDraining(true), 7, 8);
   }
 
   private void repairWithoutThirdProvider() {
@@ -227,8 +282,22 @@ class ProviderMovesTest extends CoordinatorTestBase {
     return commitAttempt(attempt).getReplacedPieceCounts(0);
   }
 
-  private ProviderSpread getSpread() {
-    return fixture.shard.callLocked(health -> health.getProviderSpread());
+  private DomainSpread getSpread() {
+    return fixture.shard.callLocked(health -> health.getSpread(DomainLevel.PROVIDER.ordinal()));
+  }
+
+  private boolean hasStaleCaps() {
+    return fixture.shard.callLocked(HealthView::hasStaleCaps);
+  }
+
+  private void assertSpread(int attainableCap, long misplacedCount, long concentratedCount) {
+    assertThat(getSpread())
+        .extracting(
+            DomainSpread::attainableCap,
+            DomainSpread::misplacedCount,
+            DomainSpread::concentratedCount)
+        .containsExactly(attainableCap, misplacedCount, concentratedCount);
+    assertThat(hasStaleCaps()).isFalse();
   }
 
   private void assertNothingWaits() {

@@ -2,28 +2,36 @@ package io.wimbrel.metadata.balance;
 
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.metadata.shard.Shard;
+import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * One pass over the pieces that a shard has on sources beyond their shares. It comes from the host
- * piece index, takes one bit for each chunk, and offers each chunk once.
+ * One pass over the pieces that a shard has on sources beyond their shares, and over its dependent
+ * chunks. It comes from the health cache, takes up to two bits for each chunk, and offers each
+ * chunk once.
  */
-final class ExcessPieces {
+final class MovePass {
   /** Bounds the time for which the shard's lock is held. */
   private static final int PAGE_CHUNK_COUNT = 65_536;
 
   private final Int2LongOpenHashMap excessByHost = new Int2LongOpenHashMap();
   private final BitSet remainingChunks = new BitSet();
+  private final BitSet dependentChunks = new BitSet();
   private final long totalCount;
   private int nextChunkIndex;
 
   /** The pass begins at firstChunkIndex, and wraps around. */
-  ExcessPieces(Shard shard, List<HostStatus> sources, int firstChunkIndex) {
+  MovePass(
+      Shard shard,
+      List<HostStatus> sources,
+      List<DomainLevel> dependenceLevels,
+      int firstChunkIndex) {
     nextChunkIndex = firstChunkIndex;
     long chunkCount = shard.countChunks();
     for (HostStatus source : sources) {
@@ -32,26 +40,37 @@ final class ExcessPieces {
               - (long) Math.ceil((double) source.getBalance().getPieceShare() * chunkCount);
       if (excess > 0) {
         excessByHost.put(source.getHostId(), excess);
-        addChunks(shard, source.getHostId());
+        addChunks(
+            remainingChunks,
+            from ->
+                shard.callLocked(
+                    health -> health.listHostChunks(source.getHostId(), from, PAGE_CHUNK_COUNT)));
       }
     }
-    totalCount = excessByHost.values().longStream().sum();
+    for (DomainLevel level : dependenceLevels) {
+      addChunks(
+          dependentChunks,
+          from ->
+              shard.callLocked(
+                  health -> health.listDependentChunks(level.ordinal(), from, PAGE_CHUNK_COUNT)));
+    }
+    remainingChunks.or(dependentChunks);
+    totalCount = excessByHost.values().longStream().sum() + dependentChunks.cardinality();
   }
 
-  private void addChunks(Shard shard, int hostId) {
-    for (int[] page = listChunks(shard, hostId, 0);
+  private static void addChunks(BitSet chunks, IntFunction<int[]> pageByFirstIndex) {
+    for (int[] page = pageByFirstIndex.apply(0);
         page.length > 0;
-        page = listChunks(shard, hostId, page[page.length - 1] + 1)) {
-      IntStream.of(page).forEach(remainingChunks::set);
+        page = pageByFirstIndex.apply(page[page.length - 1] + 1)) {
+      IntStream.of(page).forEach(chunks::set);
     }
   }
 
-  private static int[] listChunks(Shard shard, int hostId, int fromChunkIndex) {
-    return shard.callLocked(
-        health -> health.listHostChunks(hostId, fromChunkIndex, PAGE_CHUNK_COUNT));
+  boolean isDependent(int chunkIndex) {
+    return dependentChunks.get(chunkIndex);
   }
 
-  /** Returns the excess of all sources when the pass began. */
+  /** Returns the excess of all sources, plus the dependent chunks, when the pass began. */
   long getTotalCount() {
     return totalCount;
   }
@@ -65,7 +84,7 @@ final class ExcessPieces {
   }
 
   boolean isFinished() {
-    return excessByHost.isEmpty() || remainingChunks.isEmpty();
+    return remainingChunks.isEmpty();
   }
 
   /** Removes and returns up to maxCount chunks, ascending. */
@@ -91,8 +110,11 @@ final class ExcessPieces {
   void subtractPieces(ChunkRecord record, long pieceMask) {
     for (int pieceIndex : PieceMasks.toIndexes(pieceMask)) {
       int hostId = record.getHostIds(pieceIndex);
-      if (excessByHost.addTo(hostId, -1) <= 1) {
+      if (excessByHost.containsKey(hostId) && excessByHost.addTo(hostId, -1) <= 1) {
         excessByHost.remove(hostId);
+        if (excessByHost.isEmpty()) {
+          remainingChunks.and(dependentChunks);
+        }
       }
     }
   }

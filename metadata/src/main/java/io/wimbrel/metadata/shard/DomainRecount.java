@@ -5,13 +5,13 @@ import io.wimbrel.protocol.v1.ChunkRecord;
 import java.util.List;
 
 /**
- * Recomputes, on one replica, the required caps of the chunks whose hosts changed provider. It runs
- * outside the log, because the first assignment of providers affects every chunk.
+ * Recomputes, on one replica, the required caps of the chunks whose hosts changed a failure domain.
+ * It runs outside the log, because the first assignment of domains affects every chunk.
  */
-final class ProviderRecount {
+final class DomainRecount {
   private static final int CHUNKS_PER_LOCK = 1024;
 
-  private ProviderRecount() {}
+  private DomainRecount() {}
 
   /** Recounts a batch of stale chunks, and returns whether more remain. */
   static boolean recountBatch(ShardStateMachine stateMachine) {
@@ -19,8 +19,7 @@ final class ProviderRecount {
       return false;
     }
     return stateMachine.callLocked(health -> {
-      var rules =
-          new ProviderRules(stateMachine.getHostTable(), stateMachine.getConfig().totalPieces());
+      var rules = new SpreadRules(stateMachine.getHostTable(), stateMachine.getConfig());
       // A snapshot takes only this monitor, and must not separate the poll from its updates.
       synchronized (health) {
         int[] indexes = health.pollStaleChunks(CHUNKS_PER_LOCK);
@@ -31,10 +30,12 @@ final class ProviderRecount {
             new ShardRows(stateMachine.getStore(), ReadPurpose.HOST_EVENT).getChunks(indexes);
         for (int i = 0; i < indexes.length; i++) {
           ChunkRecord record = records.get(i);
-          health.setRequiredCap(
-              indexes[i], HealthInputs.toChunkPieces(record), rules.computeRequiredCap(record));
+          health.setRequiredCaps(
+              indexes[i],
+              HealthInputs.toChunkPieces(record),
+              rules.computeRequiredCaps(record).toArray());
         }
-        return health.getProviderSpread().stale();
+        return health.hasStaleCaps();
       }
     });
   }
