@@ -27,6 +27,14 @@ public interface ChunkCodec {
     return openFrames(getLayout().getWholeRun(pieceIndex), sealedPiece) != null;
   }
 
+  /**
+   * Returns whether response is what a {@link ContributionEncoder} computes from the authentic
+   * piece. It overwrites the bytes of response that it does not check.
+   */
+  default boolean verifyContributions(int pieceIndex, long targetMask, byte[] response) {
+    return false;
+  }
+
   /** Returns an opener for a whole piece, if opening it while it arrives saves a copy, or null. */
   default @Nullable PieceOpener createOpener(int pieceIndex) {
     return null;

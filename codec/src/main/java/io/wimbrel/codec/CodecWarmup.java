@@ -71,6 +71,7 @@ public final class CodecWarmup {
       download.readRange(0, plaintext.length, plaintext);
       download.readRange(0, 1, plaintext);
       download.rebuildPieces(new RepairGoal(1, List.of(40, 41, 42), missingCount));
+      download.rebuildPieces(new RepairGoal((1L << missingCount) - 1));
     } catch (ChecksumMismatchException e) {
       throw new IllegalStateException("a piece rebuilt during warm-up failed its check", e);
     }

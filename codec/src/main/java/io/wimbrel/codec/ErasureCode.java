@@ -25,4 +25,7 @@ public interface ErasureCode {
   /** Returns the cheapest plan for goal, or null if the pieces of availableMask allow none. */
   @Nullable DownloadPlan planRepair(
       PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs);
+
+  /** Returns the number of sources from which targetCount pieces take the fewest bytes. */
+  int countRepairSources(int targetCount);
 }

@@ -40,9 +40,20 @@ final class FingerprintTable {
     return fingerprints;
   }
 
-  byte[] computeContributionFingerprint(int sourceIndex, int targetIndex) {
-    return ProductMatrix.computeContribution(
-        getPieceFingerprints(sourceIndex), 0, FINGERPRINT_BYTES, targetIndex);
+  /** Returns the concatenated fingerprints of a piece's contributions to targetMask. */
+  byte[] computeContributionFingerprints(int sourceIndex, long targetMask) {
+    byte[] pieceFingerprints = getPieceFingerprints(sourceIndex);
+    int[] targets = PieceMasks.toIndexes(targetMask);
+    byte[] fingerprints = new byte[targets.length * FINGERPRINT_BYTES];
+    for (int target = 0; target < targets.length; target++) {
+      ProductMatrix.computeContribution(
+          pieceFingerprints,
+          FINGERPRINT_BYTES,
+          targets[target],
+          fingerprints,
+          target * FINGERPRINT_BYTES);
+    }
+    return fingerprints;
   }
 
   private static byte[][] computeGenerator() {

@@ -3,10 +3,14 @@ package io.wimbrel.codec;
 import java.util.BitSet;
 import java.util.List;
 
-/** The division of one chunk's sealed pieces into frames, each of which is authenticated alone. */
+/**
+ * The division of one chunk's sealed pieces into frames, each of which is authenticated alone. If
+ * the code has contributions, each counts as one <em>computed frame</em> after the stored ones.
+ */
 public interface PieceLayout {
   int getSealedBytes();
 
+  /** Returns the number of stored frames. */
   int getFrameCount();
 
   /**
@@ -33,5 +37,31 @@ public interface PieceLayout {
 
   default FrameRun getWholeRun(int pieceIndex) {
     return new FrameRun(pieceIndex, 0, getFrameCount());
+  }
+
+  /** Returns the computed frame that is a piece's contribution to targetIndex. */
+  default int getComputedFrame(int targetIndex) {
+    return getFrameCount() + targetIndex;
+  }
+
+  /** Returns the targets of the computed frames among frames. */
+  default long getComputedMask(BitSet frames) {
+    long targetMask = 0;
+    for (int frame = frames.nextSetBit(getFrameCount());
+        frame >= 0;
+        frame = frames.nextSetBit(frame + 1)) {
+      targetMask |= 1L << (frame - getFrameCount());
+    }
+    return targetMask;
+  }
+
+  /** Returns the frames of a response with the contributions to targetMask: the header too. */
+  default BitSet getResponseFrames(long targetMask) {
+    var frames = new BitSet();
+    frames.set(0);
+    for (int targetIndex : PieceMasks.toIndexes(targetMask)) {
+      frames.set(getComputedFrame(targetIndex));
+    }
+    return frames;
   }
 }

@@ -4,6 +4,7 @@ import static io.wimbrel.codec.GaloisField.invertElement;
 import static io.wimbrel.codec.GaloisField.multiplyElements;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,14 @@ final class ProductMatrix {
 
   private static final int[] SPARE_POINTS =
       toPoints(IntStream.range(FIRST_SPARE_INDEX, MAX_PIECES).toArray());
+
+  /** By target index. */
+  private static final List<RowMultiplier> CONTRIBUTION_MULTIPLIERS =
+      IntStream.range(0, MAX_PIECES)
+          .mapToObj(
+              index -> Matrices.computeInterpolation(SPARE_POINTS, toPoints(new int[] {index})))
+          .map(matrix -> VectorKernels.PREFERRED.prepareMatrix(matrix, SUB_BLOCK_COUNT))
+          .toList();
 
   private ProductMatrix() {}
 
@@ -127,22 +136,20 @@ final class ProductMatrix {
     return program.build();
   }
 
-  /** Returns a piece's contribution to targetIndex. Its sub-blocks begin at offset in source. */
-  static byte[] computeContribution(byte[] source, int offset, int subBlockBytes, int targetIndex) {
-    if (targetIndex < 0 || targetIndex >= MAX_PIECES) {
-      throw new IllegalArgumentException(
-          "targetIndex must be from 0 to %d, but was %d".formatted(MAX_PIECES - 1, targetIndex));
-    }
-    byte[] matrix = Matrices.computeInterpolation(SPARE_POINTS, toPoints(new int[] {targetIndex}));
-    byte[][] contribution = new byte[1][subBlockBytes];
-    VectorKernels.PREFERRED
-        .prepareMatrix(matrix, SUB_BLOCK_COUNT)
+  /**
+   * Writes a piece's contribution to targetIndex to output from outputOffset.
+   *
+   * @param subBlocks the same byteCount bytes of each sub-block, concatenated
+   */
+  static void computeContribution(
+      byte[] subBlocks, int byteCount, int targetIndex, byte[] output, int outputOffset) {
+    CONTRIBUTION_MULTIPLIERS
+        .get(targetIndex)
         .multiplyRows(
-            Rows.splitArray(source, offset, subBlockBytes, SUB_BLOCK_COUNT),
-            Rows.wrapArrays(contribution),
+            Rows.splitArray(subBlocks, 0, byteCount, SUB_BLOCK_COUNT),
+            Rows.splitArray(output, outputOffset, 0, 1),
             0,
-            subBlockBytes);
-    return contribution[0];
+            byteCount);
   }
 
   static void requireIndexes(long sourceMask, int sourceCount, long targetMask) {

@@ -1,9 +1,5 @@
 package io.wimbrel.codec;
 
-import static io.wimbrel.codec.ProductMatrix.SUB_BLOCK_COUNT;
-import static io.wimbrel.codec.SubBlockLayout.HEADER_BYTES;
-
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,19 +36,11 @@ public final class ProductMatrixCode implements ErasureCode {
   @Override
   public @Nullable DownloadPlan planRepair(
       PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
-    return SubBlockPlans.planRepair(layout, goal, availableMask, costs);
+    return SubBlockPlans.planRepair((SubBlockLayout) layout, goal, availableMask, costs);
   }
 
-  /** Returns a sealed piece's contribution to any other piece. It needs no key and no record. */
-  public static byte[] computeContribution(byte[] sealedPiece, int targetIndex) {
-    int subBlockBytes =
-        sealedPiece.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(sealedPiece).getInt(1);
-    if (sealedPiece.length != HEADER_BYTES + (long) SUB_BLOCK_COUNT * subBlockBytes
-        || sealedPiece[0] != SubBlockLayout.VERSION) {
-      throw new IllegalArgumentException(
-          "sealedPiece must be a whole piece of format %d, but its %d bytes are not"
-              .formatted(SubBlockLayout.VERSION, sealedPiece.length));
-    }
-    return ProductMatrix.computeContribution(sealedPiece, HEADER_BYTES, subBlockBytes, targetIndex);
+  @Override
+  public int countRepairSources(int targetCount) {
+    return Math.max(ProductMatrix.DATA_PIECES, RepairSystem.getSourceCount(targetCount));
   }
 }

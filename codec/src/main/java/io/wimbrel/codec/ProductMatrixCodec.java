@@ -2,7 +2,6 @@ package io.wimbrel.codec;
 
 import static io.wimbrel.codec.ProductMatrix.DATA_MASK;
 import static io.wimbrel.codec.ProductMatrix.DATA_PIECES;
-import static io.wimbrel.codec.ProductMatrix.FIRST_SPARE_INDEX;
 import static io.wimbrel.codec.SubBlockLayout.HEADER_BYTES;
 
 import io.wimbrel.codec.ReceivedFrames.OpenRun;
@@ -101,8 +100,8 @@ final class ProductMatrixCodec implements ChunkCodec {
         OpenRun source =
             pieces[index] == null
                 ? frames.findRun(index, frame)
-                : new OpenRun(layout.getWholeRun(index), pieces[index]);
-        int offset = getOffset(source.run(), frame);
+                : new OpenRun(layout.getWholeRun(index), pieces[index], 0);
+        int offset = getOffset(source, frame);
         if (!cipher.decryptFrame(index, frame, source.buffer(), offset, start, end, output)) {
           throw new ChecksumMismatchException(chunkId, index, "the tag of its frame " + frame);
         }
@@ -129,7 +128,7 @@ final class ProductMatrixCodec implements ChunkCodec {
     var table = new FingerprintTable(dataFingerprints);
     Fingerprinter fingerprinter = createFingerprinter();
     for (int index : PieceMasks.toIndexes(plan.targetMask())) {
-      clearStoredTags(pieces[index], HEADER_BYTES);
+      clearStoredTags(pieces[index]);
       if (!MessageDigest.isEqual(
           table.getPieceFingerprints(index),
           fingerprinter.computeFingerprints(getSubBlocks(pieces, 1L << index)))) {
@@ -140,26 +139,23 @@ final class ProductMatrixCodec implements ChunkCodec {
     return pieces;
   }
 
-  /**
-   * Returns whether a host computed contribution correctly, with {@link
-   * ProductMatrixCode#computeContribution}.
-   *
-   * @param plan has the header of any piece, and frames has received it
-   */
-  boolean verifyContribution(
-      ReceivedFrames frames,
-      DownloadPlan plan,
-      int sourceIndex,
-      int targetIndex,
-      byte[] contribution) {
-    if (contribution.length != layout.getSubBlockBytes()) {
+  @Override
+  public boolean verifyContributions(int pieceIndex, long targetMask, byte[] response) {
+    int targetCount = Long.bitCount(targetMask);
+    byte[] dataFingerprints =
+        response.length == HEADER_BYTES + targetCount * layout.getSubBlockBytes()
+            ? cipher.openHeader(pieceIndex, response)
+            : null;
+    if (dataFingerprints == null) {
       return false;
     }
-    clearStoredTags(contribution, 0);
+    clearStoredTags(response);
     return MessageDigest.isEqual(
-        new FingerprintTable(openHeader(frames, plan))
-            .computeContributionFingerprint(sourceIndex, targetIndex),
-        createFingerprinter().computeFingerprints(Rows.wrapArrays(new byte[][] {contribution})));
+        new FingerprintTable(dataFingerprints)
+            .computeContributionFingerprints(pieceIndex, targetMask),
+        createFingerprinter()
+            .computeFingerprints(
+                Rows.splitArray(response, HEADER_BYTES, layout.getSubBlockBytes(), targetCount)));
   }
 
   /** Computes at least missingFrames of each target of a read. */
@@ -201,21 +197,37 @@ final class ProductMatrixCodec implements ChunkCodec {
     }
   }
 
-  /** Computes spare pieces from the sub-blocks that are the contributions to them. */
+  /** Computes the targets from the contributions to them. */
   private void regeneratePieces(
       ReceivedFrames frames, long sourceMask, long targetMask, byte[][] pieces) {
     CodingProgram program = new RepairSystem(sourceMask, targetMask).createProgram(kernel);
-    int[] targets = PieceMasks.toIndexes(targetMask);
     for (int position = 0; position < layout.subBlockFrames(); position++) {
-      int[] frameIndexes = layout.listFrames(position);
-      int[] contributionFrames = new int[targets.length];
-      Arrays.setAll(
-          contributionFrames, target -> frameIndexes[targets[target] - FIRST_SPARE_INDEX]);
       program.computeRows(
-          findFrames(frames, sourceMask, contributionFrames),
-          getFrames(pieces, targetMask, frameIndexes),
+          findContributions(frames, sourceMask, targetMask, position),
+          getFrames(pieces, targetMask, layout.listFrames(position)),
           layout.getCodedBytes());
     }
+  }
+
+  /** Returns the part at a frame position of each contribution, by source and then by target. */
+  private Rows findContributions(
+      ReceivedFrames frames, long sourceMask, long targetMask, int position) {
+    int[] targetIndexes = PieceMasks.toIndexes(targetMask);
+    Rows rows = Rows.createUnset(Long.bitCount(sourceMask) * targetIndexes.length);
+    int row = 0;
+    for (int index : PieceMasks.toIndexes(sourceMask)) {
+      for (int targetIndex : targetIndexes) {
+        FrameRun run = layout.locateContribution(index, targetIndex);
+        // Stored frames may have arrived separately. A computed frame spans all positions.
+        OpenRun source =
+            frames.findRun(index, Math.min(run.firstFrame() + position, run.endFrame() - 1));
+        rows.setRow(
+            row++,
+            source.buffer(),
+            getOffset(source, run.firstFrame()) + position * layout.getFrameBytes());
+      }
+    }
+    return rows;
   }
 
   private void copyPiece(ReceivedFrames frames, int pieceIndex, byte[] piece) {
@@ -223,7 +235,7 @@ final class ProductMatrixCodec implements ChunkCodec {
       OpenRun source = frames.findRun(pieceIndex, frame);
       System.arraycopy(
           source.buffer(),
-          getOffset(source.run(), frame),
+          getOffset(source, frame),
           piece,
           layout.getFrameOffset(frame),
           layout.getCodedBytes());
@@ -237,7 +249,7 @@ final class ProductMatrixCodec implements ChunkCodec {
     for (int index : PieceMasks.toIndexes(pieceMask)) {
       for (int frame : frameIndexes) {
         OpenRun source = frames.findRun(index, frame);
-        rows.setRow(row++, source.buffer(), getOffset(source.run(), frame));
+        rows.setRow(row++, source.buffer(), getOffset(source, frame));
       }
     }
     return rows;
@@ -259,6 +271,10 @@ final class ProductMatrixCodec implements ChunkCodec {
     return getFrames(pieces, pieceMask, layout.listFrames(0));
   }
 
+  private int getOffset(OpenRun source, int frameIndex) {
+    return source.offset() + getOffset(source.run(), frameIndex);
+  }
+
   private int getOffset(FrameRun run, int frameIndex) {
     return layout.getFrameOffset(frameIndex) - layout.getFrameOffset(run.firstFrame());
   }
@@ -276,9 +292,9 @@ final class ProductMatrixCodec implements ChunkCodec {
         "a header changed after its authentication");
   }
 
-  /** Sets the stored tags of the frames from offset on to zero, as fingerprints require. */
-  private void clearStoredTags(byte[] buffer, int offset) {
-    for (int start = offset; start < buffer.length; start += layout.getFrameBytes()) {
+  /** Sets the stored tags of the frames after the header to zero, as fingerprints require. */
+  private void clearStoredTags(byte[] buffer) {
+    for (int start = HEADER_BYTES; start < buffer.length; start += layout.getFrameBytes()) {
       Arrays.fill(buffer, start + layout.getCodedBytes(), start + layout.getFrameBytes(), (byte) 0);
     }
   }

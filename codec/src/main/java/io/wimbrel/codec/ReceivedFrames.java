@@ -5,20 +5,34 @@ import java.util.List;
 
 /** The authenticated frames that a download has obtained. Not thread-safe. */
 public final class ReceivedFrames {
-  /** A run, and the buffer that {@link ChunkCodec#openFrames} returned for it. */
+  /** A run, which begins at offset in buffer. */
   @SuppressWarnings("ArrayRecordComponent")
-  record OpenRun(FrameRun run, byte[] buffer) {}
+  record OpenRun(FrameRun run, byte[] buffer, int offset) {}
 
   private final List<OpenRun> runs = new ArrayList<>();
 
   /** Takes ownership of buffer, which {@link ChunkCodec#openFrames} returned for run. */
   public void addRun(FrameRun run, byte[] buffer) {
-    runs.add(new OpenRun(run, buffer));
+    runs.add(new OpenRun(run, buffer, 0));
+  }
+
+  /** Takes ownership of response, which has passed {@link ChunkCodec#verifyContributions}. */
+  public void addResponse(PieceLayout layout, int pieceIndex, long targetMask, byte[] response) {
+    int offset = 0;
+    for (FrameRun run : FrameRun.listRuns(pieceIndex, layout.getResponseFrames(targetMask))) {
+      runs.add(new OpenRun(run, response, offset));
+      offset += layout.getRunBytes(run);
+    }
   }
 
   /** Returns the buffers to the pool. Nothing else may refer to them. */
   public void releaseBuffers() {
-    runs.forEach(openRun -> PieceBuffers.releaseBuffer(openRun.buffer()));
+    for (OpenRun openRun : runs) {
+      // The further runs of a response share the buffer of its first.
+      if (openRun.offset() == 0) {
+        PieceBuffers.releaseBuffer(openRun.buffer());
+      }
+    }
     runs.clear();
   }
 

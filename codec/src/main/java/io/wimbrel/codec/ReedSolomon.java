@@ -36,6 +36,11 @@ public final class ReedSolomon implements ErasureCode {
   }
 
   @Override
+  public int countRepairSources(int targetCount) {
+    return scheme.dataPieces();
+  }
+
+  @Override
   public PieceLayout createLayout(int chunkLength) {
     return PieceFormat.forChunk(scheme, chunkLength);
   }

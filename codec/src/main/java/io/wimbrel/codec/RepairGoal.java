@@ -5,11 +5,11 @@ import java.util.List;
 /**
  * The sets of pieces among which a repair may choose.
  *
- * @param targetMask the pieces to copy, or to build from whole pieces
- * @param spareIndexes the spare pieces that may be built instead, most preferred first
- * @param minSpareCount the fewest spare pieces that are sufficient; at least 1
+ * @param targetMask the pieces to copy or to build
+ * @param partialIndexes the pieces of which a prefix may be built from contributions instead
+ * @param minPartialCount the length of the shortest sufficient prefix; at least 1
  */
-public record RepairGoal(long targetMask, List<Integer> spareIndexes, int minSpareCount) {
+public record RepairGoal(long targetMask, List<Integer> partialIndexes, int minPartialCount) {
   /** Creates the goal of exactly the pieces in targetMask. */
   public RepairGoal(long targetMask) {
     this(targetMask, List.of(), 1);
@@ -17,6 +17,6 @@ public record RepairGoal(long targetMask, List<Integer> spareIndexes, int minSpa
 
   /** Returns whether a plan for an earlier goal of the same repair still builds enough pieces. */
   public boolean isMetBy(DownloadPlan plan) {
-    return plan.targetMask() == targetMask || Long.bitCount(plan.targetMask()) >= minSpareCount;
+    return plan.targetMask() == targetMask || Long.bitCount(plan.targetMask()) >= minPartialCount;
   }
 }

@@ -1,6 +1,7 @@
 package io.wimbrel.codec;
 
 import static io.wimbrel.codec.ProductMatrix.DATA_SUB_BLOCKS;
+import static io.wimbrel.codec.ProductMatrix.FIRST_SPARE_INDEX;
 import static io.wimbrel.codec.ProductMatrix.SUB_BLOCK_COUNT;
 
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ record SubBlockLayout(int subBlockFrames, int plaintextBytes) implements PieceLa
 
   @Override
   public int getFrameOffset(int frameIndex) {
+    if (frameIndex > getFrameCount()) {
+      return getSealedBytes() + (frameIndex - getFrameCount()) * getSubBlockBytes();
+    }
     return frameIndex == 0 ? 0 : HEADER_BYTES + (frameIndex - 1) * getFrameBytes();
   }
 
@@ -72,6 +76,16 @@ record SubBlockLayout(int subBlockFrames, int plaintextBytes) implements PieceLa
     int[] frameIndexes = new int[SUB_BLOCK_COUNT];
     Arrays.setAll(frameIndexes, subBlock -> 1 + subBlock * subBlockFrames + position);
     return frameIndexes;
+  }
+
+  /** Returns the run that is a piece's contribution to targetIndex: stored if that is spare. */
+  FrameRun locateContribution(int pieceIndex, int targetIndex) {
+    if (targetIndex < FIRST_SPARE_INDEX) {
+      return new FrameRun(
+          pieceIndex, getComputedFrame(targetIndex), getComputedFrame(targetIndex) + 1);
+    }
+    int firstFrame = 1 + (targetIndex - FIRST_SPARE_INDEX) * subBlockFrames;
+    return new FrameRun(pieceIndex, firstFrame, firstFrame + subBlockFrames);
   }
 
   /** Returns the length of the part of a frame that the code covers: all but the stored tag. */

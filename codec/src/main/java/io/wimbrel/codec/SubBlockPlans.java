@@ -2,18 +2,13 @@ package io.wimbrel.codec;
 
 import static io.wimbrel.codec.ProductMatrix.COLUMN_DIMENSION;
 import static io.wimbrel.codec.ProductMatrix.DATA_PIECES;
-import static io.wimbrel.codec.ProductMatrix.FIRST_SPARE_INDEX;
-import static io.wimbrel.codec.ProductMatrix.SUB_BLOCK_COUNT;
 
 import io.wimbrel.codec.PlanSelector.Demand;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The plans of the product-matrix code. Frame 0 of its pieces is the header, and the other frames
- * form 9 equal sub-blocks, of which sub-block s is the piece's contribution to spare piece 40 + s.
- */
+/** The plans of the product-matrix code. */
 final class SubBlockPlans {
   private SubBlockPlans() {}
 
@@ -46,30 +41,43 @@ final class SubBlockPlans {
         new Demand(frames, ~targetMask, COLUMN_DIMENSION), direct, targetMask, _ -> true);
   }
 
-  /** Also offers to build each sufficient number of spare pieces from stored sub-blocks. */
+  /** Also offers to build the targets, or each sufficient partial repair, from contributions. */
   static @Nullable DownloadPlan planRepair(
-      PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
+      SubBlockLayout layout, RepairGoal goal, long availableMask, SourceCosts costs) {
     var selector =
         new PlanSelector(layout, availableMask, costs)
             .offerRepair(goal.targetMask(), ~0L, DATA_PIECES);
-    int subBlockFrames = (layout.getFrameCount() - 1) / SUB_BLOCK_COUNT;
-    List<Demand> header = List.of(new Demand(new FrameRun(0, 0, 1).toFrames(), ~0L, 1));
-    var frames = new BitSet();
-    long spareMask = 0;
-    for (int count = 1; count < SUB_BLOCK_COUNT && count <= goal.spareIndexes().size(); count++) {
-      int spareIndex = goal.spareIndexes().get(count - 1);
-      int firstFrame = 1 + (spareIndex - FIRST_SPARE_INDEX) * subBlockFrames;
-      frames.set(firstFrame, firstFrame + subBlockFrames);
-      spareMask |= 1L << spareIndex;
-      if (count >= goal.minSpareCount()) {
-        long targetMask = spareMask;
-        selector.offerDecoding(
-            new Demand(frames, ~targetMask, RepairSystem.getSourceCount(count)),
-            header,
-            targetMask,
-            sourceMask -> new RepairSystem(sourceMask, targetMask).isSolvable());
+    if (goal.partialIndexes().isEmpty()) {
+      offerContributions(selector, layout, goal.targetMask());
+    }
+    long targetMask = 0;
+    for (int targetIndex : goal.partialIndexes()) {
+      targetMask |= 1L << targetIndex;
+      if (Long.bitCount(targetMask) >= goal.minPartialCount()) {
+        offerContributions(selector, layout, targetMask);
       }
     }
     return selector.getBestPlan();
+  }
+
+  private static void offerContributions(
+      PlanSelector selector, SubBlockLayout layout, long targetMask) {
+    int sourceCount = RepairSystem.getSourceCount(Long.bitCount(targetMask));
+    if (targetMask == 0 || sourceCount <= DATA_PIECES) {
+      return;
+    }
+    var frames = new BitSet();
+    for (int targetIndex : PieceMasks.toIndexes(targetMask)) {
+      FrameRun run = layout.locateContribution(0, targetIndex);
+      frames.set(run.firstFrame(), run.endFrame());
+    }
+    // The check of the rebuilt pieces needs one header. Computed frames always arrive with theirs.
+    boolean computed = layout.getComputedMask(frames) != 0;
+    frames.set(0, computed);
+    selector.offerDecoding(
+        new Demand(frames, ~targetMask, sourceCount),
+        computed ? List.of() : List.of(new Demand(new FrameRun(0, 0, 1).toFrames(), ~0L, 1)),
+        targetMask,
+        sourceMask -> new RepairSystem(sourceMask, targetMask).isSolvable());
   }
 }

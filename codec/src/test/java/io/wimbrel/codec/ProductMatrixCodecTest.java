@@ -1,10 +1,12 @@
 package io.wimbrel.codec;
 
 import static io.wimbrel.codec.CodingKernelTest.createRows;
+import static io.wimbrel.codec.ContributionEncoder.computeResponse;
 import static io.wimbrel.codec.ReferenceCode.choosePieces;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -59,14 +61,24 @@ class ProductMatrixCodecTest {
     /** Splits the runs at random, as a download that changes its plan does. */
     ReceivedFrames downloadFrames(DownloadPlan plan) {
       var frames = new ReceivedFrames();
-      for (FrameRun run : plan.runs()) {
-        for (int first = run.firstFrame(); first < run.endFrame(); ) {
-          var part =
-              new FrameRun(run.pieceIndex(), first, random.nextInt(first, run.endFrame()) + 1);
-          frames.addRun(part, Objects.requireNonNull(codec.openFrames(part, readRun(part))));
-          first = part.endFrame();
-        }
-      }
+      var neededFrames = new FrameSets(pieces.length);
+      plan.runs().forEach(neededFrames::addRun);
+      neededFrames.splitIntoRequests(
+          layout,
+          run -> {
+            for (int first = run.firstFrame(); first < run.endFrame(); ) {
+              var part =
+                  new FrameRun(run.pieceIndex(), first, random.nextInt(first, run.endFrame()) + 1);
+              frames.addRun(part, Objects.requireNonNull(codec.openFrames(part, readRun(part))));
+              first = part.endFrame();
+            }
+          },
+          (index, targetMask) -> {
+            long firstMask = targetMask & random.nextLong();
+            for (long partMask : new long[] {firstMask, targetMask & ~firstMask}) {
+              frames.addResponse(layout, index, partMask, computeResponse(pieces[index], partMask));
+            }
+          });
       return frames;
     }
 
@@ -153,6 +165,22 @@ class ProductMatrixCodecTest {
   }
 
   @Test
+  void rebuildsAnyPiecesFromContributions() throws Exception {
+    Set<Integer> sourceCounts = new HashSet<>();
+    for (int seed = 0; seed < 80; seed++) {
+      Chunk chunk = Chunk.createRandom(seed);
+      int count = 1 + seed % 8;
+      long targetMask = choosePieces(chunk.random, ALL_MASK, count);
+      DownloadPlan plan =
+          chunk.planRepair(
+              new RepairGoal(targetMask), choosePieces(chunk.random, ~targetMask, 19 - count));
+      sourceCounts.add(Long.bitCount(plan.sourceMask()));
+      chunk.assertRebuilds(plan);
+    }
+    assertThat(sourceCounts).contains(11, 12, 13, 14, 15, 16, 17, 18);
+  }
+
+  @Test
   void encodesOnlyTheSelectedPieces() {
     Chunk chunk = new Chunk(1, 100_000);
     for (long pieceMask : new long[] {0b101, 1L << 29 | 1L << 3}) {
@@ -223,6 +251,7 @@ class ProductMatrixCodecTest {
       plans.add(chunk.planRepair(new RepairGoal(1L << target), 0x3ffL << 10));
     }
     plans.add(chunk.planRepair(new RepairGoal(1L << 44, List.of(44), 1), 0xfffff));
+    plans.add(chunk.planRepair(new RepairGoal(7L << 30), 0xfffff));
     for (DownloadPlan plan : plans) {
       ReceivedFrames frames = downloadChangedFrames(chunk, plan);
       assertThatThrownBy(() -> chunk.codec.rebuildPieces(frames, plan))
@@ -264,36 +293,74 @@ class ProductMatrixCodecTest {
   void verifiesContributionsThatHostsCompute() {
     for (int seed = 0; seed < 40; seed++) {
       Chunk chunk = Chunk.createRandom(seed);
-      var plan = new DownloadPlan(List.of(new FrameRun(chunk.random.nextInt(49), 0, 1)), 0, 0);
-      ReceivedFrames frames = chunk.downloadFrames(plan);
       int source = chunk.random.nextInt(48);
-      int target = chunk.random.nextInt(49);
-      byte[] contribution = ProductMatrixCode.computeContribution(chunk.pieces[source], target);
+      long targetMask = choosePieces(chunk.random, ALL_MASK >>> 1, 1 + seed % 9);
+      byte[] response = computeResponse(chunk.pieces[source], targetMask);
 
       byte[][] samples = new byte[90][];
       for (int row = 0; row < samples.length; row++) {
         int start = SubBlockLayout.HEADER_BYTES + row % 9 * chunk.layout.getSubBlockBytes();
         samples[row] = Arrays.copyOfRange(chunk.pieces[row / 9], start, start + 16);
       }
-      assertThat(contribution)
-          .startsWith(ReferenceCode.computeContribution(samples, source, target));
-      assertThat(chunk.codec.verifyContribution(frames, plan, source, target, contribution))
-          .isTrue();
-      assertThat(chunk.codec.verifyContribution(frames, plan, source + 1, target, contribution))
-          .isFalse();
-      contribution[chunk.random.nextInt(chunk.layout.getCodedBytes())] ^= 1;
-      assertThat(chunk.codec.verifyContribution(frames, plan, source, target, contribution))
-          .isFalse();
+      int offset = SubBlockLayout.HEADER_BYTES;
+      for (int target : PieceMasks.toIndexes(targetMask)) {
+        assertThat(Arrays.copyOfRange(response, offset, offset + 16))
+            .isEqualTo(ReferenceCode.computeContribution(samples, source, target));
+        offset += chunk.layout.getSubBlockBytes();
+      }
+      assertThat(chunk.codec.verifyContributions(source, targetMask, response)).isTrue();
+      assertThat(chunk.codec.verifyContributions(source + 1, targetMask, response)).isFalse();
+      assertThat(chunk.codec.verifyContributions(source, targetMask << 1, response)).isFalse();
     }
   }
 
   @Test
-  void computesNoContributionFromAnIncompletePiece() {
-    byte[] piece = new Chunk(1, 3000).pieces[0];
-    for (int length : new int[] {0, SubBlockLayout.HEADER_BYTES, piece.length - 9}) {
-      assertThatThrownBy(
-              () -> ProductMatrixCode.computeContribution(Arrays.copyOf(piece, length), 1))
-          .hasMessageContaining("whole piece of format 2");
+  void rejectsAChangeOfAnyHeaderOrCodedByteOfContributions() {
+    Chunk chunk = new Chunk(1, 30_000);
+    byte[] response = computeResponse(chunk.pieces[12], 0b10101);
+    for (int position = 0; position < response.length; position++) {
+      byte[] changed = response.clone();
+      changed[position] ^= (byte) (1 << position % 8);
+      boolean storedTag =
+          (position - SubBlockLayout.HEADER_BYTES) % chunk.layout.getFrameBytes()
+              >= chunk.layout.getCodedBytes();
+      assertThat(chunk.codec.verifyContributions(12, 0b10101, changed)).isEqualTo(storedTag);
+    }
+  }
+
+  @Test
+  void computesEachRangeOfAResponseByItself() throws IOException {
+    Chunk chunk = new Chunk(1, 4_000_000);
+    byte[] piece = chunk.pieces[20];
+    byte[] expected = computeResponse(piece, 0b1101);
+    var encoder =
+        new ContributionEncoder(
+            (target, offset) -> target.put(piece, offset, target.remaining()),
+            piece.length,
+            0b1101);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      int start = chunk.random.nextInt(iteration < 20 ? 2000 : expected.length);
+      int end = Math.min(expected.length, start + chunk.random.nextInt(1 << iteration % 18));
+      assertThat(encoder.computeRange(start, end - start))
+          .isEqualTo(Arrays.copyOfRange(expected, start, end));
+    }
+  }
+
+  @Test
+  void rejectsTheContributionsOfAnIncompletePiece() {
+    Chunk chunk = new Chunk(1, 3000);
+    for (int length :
+        new int[] {0, 7, SubBlockLayout.HEADER_BYTES, chunk.layout.getSealedBytes() - 1}) {
+      byte[] response = computeResponse(Arrays.copyOf(chunk.pieces[0], length), 0b110);
+      assertThat(chunk.codec.verifyContributions(0, 0b110, response)).isFalse();
+    }
+  }
+
+  @Test
+  void computesAtMostNineContributionsToValidIndexes() {
+    for (long targetMask : new long[] {1L << 49, 0x3ff, -1}) {
+      assertThatThrownBy(() -> computeResponse(new byte[2000], targetMask))
+          .hasMessageContaining("at most 9 pieces below 49");
     }
   }
 
@@ -322,10 +389,14 @@ class ProductMatrixCodecTest {
   /** Changes the first byte of the first frame after a header. */
   private static ReceivedFrames downloadChangedFrames(Chunk chunk, DownloadPlan plan) {
     ReceivedFrames frames = chunk.downloadFrames(plan);
-    FrameRun run = plan.runs().getFirst();
+    FrameRun run =
+        plan.runs().stream().filter(other -> other.endFrame() > 1).findFirst().orElseThrow();
     ReceivedFrames.OpenRun received =
         frames.findRun(run.pieceIndex(), Math.max(1, run.firstFrame()));
-    received.buffer()[received.run().firstFrame() == 0 ? SubBlockLayout.HEADER_BYTES : 0] ^= 1;
+    received
+            .buffer()[
+            received.run().firstFrame() == 0 ? SubBlockLayout.HEADER_BYTES : received.offset()] ^=
+        1;
     return frames;
   }
 }

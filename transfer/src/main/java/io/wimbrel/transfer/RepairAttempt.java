@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import static io.wimbrel.codec.PieceMasks.containsIndex;
 
+import com.google.common.primitives.Ints;
 import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.DownloadPlan;
@@ -26,9 +27,11 @@ import io.wimbrel.transfer.piece.StoredChunk;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferPolicy;
 import io.wimbrel.transfer.piece.TransferStatistics;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +46,7 @@ final class RepairAttempt {
   private final StoredChunk chunk;
   private final ChunkLocations locations;
   private final RepairCommit.Builder commit;
-  private List<Integer> spareIndexes = List.of();
+  private int maxPartialCount;
   private long targetMask;
   private long liveMask;
   private long unreadableMask;
@@ -76,7 +79,8 @@ final class RepairAttempt {
       return completeRepair();
     }
     if (createPlacement().hasEligibleHost(context.getTimeNanos())) {
-      spareIndexes = request.spareIndexes();
+      // Only a code with spare indexes has contributions.
+      maxPartialCount = chunk.codec().getCode().getSpareMask() == 0 ? 0 : request.maxPartialCount();
     } else if (getOverwritableMask() == 0) {
       return finishRepair(Outcome.BLOCKED);
     }
@@ -92,11 +96,26 @@ final class RepairAttempt {
   /** Returns the targets, given the pieces that the download has found bad so far. */
   private RepairGoal createGoal(long badMask) {
     long ordinaryMask = selectTargets(liveMask & ~badMask, unreadableMask | badMask);
-    if (spareIndexes.isEmpty()) {
+    if (maxPartialCount == 0) {
       return new RepairGoal(ordinaryMask);
     }
     int health = Long.bitCount(liveMask & ~badMask & ~getOfflineMask());
-    return new RepairGoal(ordinaryMask, spareIndexes, Math.max(1, request.safeHealth() - health));
+    return new RepairGoal(
+        ordinaryMask,
+        listPartialIndexes(ordinaryMask & (badMask | ~liveMask)),
+        Math.max(1, request.safeHealth() - health));
+  }
+
+  /** Lists the spare pieces first, because hosts need not compute the contributions to them. */
+  private List<Integer> listPartialIndexes(long ordinaryMask) {
+    List<Integer> preferredIndexes = request.admission().getPreferredIndexesList();
+    return Stream.concat(
+            request.admission().getSpareIndexesList().stream(),
+            Ints.asList(PieceMasks.toIndexes(ordinaryMask)).stream()
+                .sorted(Comparator.comparingInt(preferredIndexes::indexOf)))
+        .distinct()
+        .limit(maxPartialCount)
+        .toList();
   }
 
   private TransferPolicy createPolicy(boolean awaitsOfflineHosts) {

@@ -3,7 +3,6 @@ package io.wimbrel.transfer;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
-import java.util.List;
 
 /**
  * A chunk to repair.
@@ -35,12 +34,6 @@ public record RepairRequest(
   /** Bit i is set when piece i must leave its host. */
   public long drainingMask() {
     return admission.getDrainingMask();
-  }
-
-  /** The spare pieces that the repair may build, in the order of the shard's preference. */
-  public List<Integer> spareIndexes() {
-    List<Integer> indexes = admission.getSpareIndexesList();
-    return indexes.subList(0, Math.min(maxPartialCount, indexes.size()));
   }
 
   /** An earlier attempt failed, so this one also waits for hosts that are marked offline. */

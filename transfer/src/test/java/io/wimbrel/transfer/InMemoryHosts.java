@@ -1,5 +1,6 @@
 package io.wimbrel.transfer;
 
+import io.wimbrel.codec.ContributionEncoder;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.PieceKey;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts in memory, with injectable faults. Timeouts are a twentieth of the requested ones. */
@@ -33,6 +35,12 @@ public final class InMemoryHosts implements HostClient {
     CORRUPT,
     MISSING,
     TRUNCATED,
+    /** Serves stored bytes correctly, and forges contributions. */
+    FORGES_CONTRIBUTIONS,
+    /** Speaks version 4 of the protocol, which the client already knows. */
+    VERSION_4,
+    /** The same, but the client learns that from its first request. */
+    UNCONNECTED_VERSION_4,
     /** Answers probes, but no read or write. */
     STALLED
   }
@@ -95,6 +103,42 @@ public final class InMemoryHosts implements HostClient {
   @Override
   public CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout) {
+    return serveRead(
+        host, key, length, timeout, piece -> Arrays.copyOfRange(piece, offset, offset + length));
+  }
+
+  @Override
+  public boolean computesContributions(HostRecord host) {
+    return getFault(host) != Fault.VERSION_4;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readContributions(
+      HostRecord host, PieceKey key, long targetMask, int length, Priority priority) {
+    if (getFault(host) == Fault.VERSION_4 || getFault(host) == Fault.UNCONNECTED_VERSION_4) {
+      return HostClient.super.readContributions(host, key, targetMask, length, priority);
+    }
+    return serveRead(
+        host,
+        key,
+        length,
+        NO_DEADLINE,
+        piece -> {
+          byte[] source = piece.clone();
+          if (getFault(host) == Fault.FORGES_CONTRIBUTIONS) {
+            // Equal changes keep the contributions of all such hosts consistent with each other.
+            source[source.length - 100] ^= 1;
+          }
+          return ContributionEncoder.computeResponse(source, targetMask);
+        });
+  }
+
+  private CompletableFuture<byte[]> serveRead(
+      HostRecord host,
+      PieceKey key,
+      int length,
+      Duration timeout,
+      UnaryOperator<byte[]> responder) {
     readCount.incrementAndGet();
     readPieceIndexes.add(key.pieceIndex());
     requestedBytes.addAndGet(length);
@@ -107,8 +151,8 @@ public final class InMemoryHosts implements HostClient {
             throw new HostException(HostException.Code.NOT_FOUND, key.toString());
           }
           byte[] bytes =
-              Arrays.copyOfRange(
-                  piece, offset, offset + length - (getFault(host) == Fault.TRUNCATED ? 1 : 0));
+              Arrays.copyOf(
+                  responder.apply(piece), length - (getFault(host) == Fault.TRUNCATED ? 1 : 0));
           if (getFault(host) == Fault.CORRUPT) {
             bytes[bytes.length / 2] ^= 1;
           }

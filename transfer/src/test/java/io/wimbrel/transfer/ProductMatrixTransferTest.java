@@ -1,6 +1,7 @@
 package io.wimbrel.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,6 +70,7 @@ class ProductMatrixTransferTest {
 
   @Test
   void secondEmergencyUsesSparePiecesAsSources() {
+    requireSurveys();
     fixture.takeOffline(record, 0, 12);
     repairChunk();
     fixture.takeOffline(record, 12, 14);
@@ -168,6 +171,94 @@ class ProductMatrixTransferTest {
     assertThat(listBuiltIndexes(repairChunk())).hasSize(10).allMatch(index -> index < 40);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void routineRepairMakesOneRequestForTheContributionsOfEachSource(int count) {
+    fixture.takeOffline(record, 4, 4 + count);
+
+    assertThat(listBuiltIndexes(repairChunk())).hasSize(count).allMatch(index -> index < 40);
+
+    assertThat(fixture.hosts.readCount).hasValue(19 - count);
+    assertThat(getDownloadedPieces()).isCloseTo(count * (19 - count) / 9.0, within(0.06));
+    fixture.takeOffline(record, 10, 30);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORGES_CONTRIBUTIONS", "CORRUPT", "MISSING", "TRUNCATED"})
+  void routineRepairReportsBadSourcesAndReusesTheOtherContributions(Fault fault) {
+    fixture.takeOffline(record, 0, 3);
+    fixture.injectFault(record, 3, 5, fault);
+    preferSources(3, 5);
+
+    RepairResult result = repairChunk();
+
+    assertThat(result.commit().getReportsList())
+        .extracting(PieceReport::getPieceIndex, PieceReport::getCorrupt)
+        .containsExactlyInAnyOrder(
+            tuple(3, fault != Fault.MISSING), tuple(4, fault != Fault.MISSING));
+    assertThat(listBuiltIndexes(result)).containsExactly(0, 1, 2, 3, 4);
+    assertThat(getDownloadedPieces()).isLessThan(5 * 14 / 9.0 + 1);
+    fixture.takeOffline(record, 10, 30);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 16, 27})
+  void repairCompletesAlthoughManyHostsForgeContributions(int forgerCount) {
+    fixture.takeOffline(record, 0, 3);
+    fixture.injectFault(record, 3, 3 + forgerCount, Fault.FORGES_CONTRIBUTIONS);
+    preferSources(3, 3 + forgerCount);
+
+    RepairResult result = repairChunk();
+
+    assertThat(result.commit().getReportsList())
+        .isNotEmpty()
+        .allMatch(report -> report.getCorrupt() && report.getPieceIndex() < 3 + forgerCount);
+    fixture.takeOffline(record, 10, 30);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VERSION_4, 11, 5.38",
+    "VERSION_4, 12, 10.04",
+    "UNCONNECTED_VERSION_4, 11, 5.38",
+    "UNCONNECTED_VERSION_4, 27, 10.04"
+  })
+  void hostsOfVersion4ServeOnlyStoredBytes(Fault fault, int hostCount, double expectedPieces) {
+    fixture.takeOffline(record, 0, 3);
+    fixture.injectFault(record, 3, 3 + hostCount, fault);
+
+    RepairResult result = repairChunk();
+
+    assertDownloadedPieces(expectedPieces);
+    assertThat(result.commit().getReportsList()).isEmpty();
+    assertThat(result.transportErrorMask()).isZero();
+    assertThat(result.failedRequestCount()).isZero();
+  }
+
+  @Test
+  void chunkAtRiskBuildsOrdinaryPiecesOnceItsSpareIndexesAreLive() {
+    requireSurveys();
+    fixture.takeOffline(record, 0, 14);
+    repairChunk();
+    fixture.takeOffline(record, 14, 18);
+    repairChunk();
+    fixture.takeOffline(record, 18, 20);
+
+    assertThat(listBuiltIndexes(repairChunk(20))).containsExactly(0, 48);
+    assertDownloadedPieces(2 * 17 / 9.0 + 0.04);
+
+    fixture.takeOffline(record, 20, 21);
+
+    assertThat(listBuiltIndexes(repairChunk(20))).containsExactly(1);
+    assertDownloadedPieces(2.04);
+    fixture.takeOffline(record, 21, 30);
+    fixture.takeOffline(record, 40, 41);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
   @Test
   void chunkAtRiskOverwritesItsUnreadablePieceIfNoOtherHostRemains() {
     fixture.changeStatus(fixture.listSpareHosts(record), status -> status.setOnline(false));
@@ -203,6 +294,11 @@ class ProductMatrixTransferTest {
     }
   }
 
+  /** After fast transfers, a repair would choose by their measured durations, which vary. */
+  private void requireSurveys() {
+    fixture.hostRecords.keySet().forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 50));
+  }
+
   private void preferSources(int firstIndex, int endIndex) {
     for (int index = firstIndex; index < endIndex; index++) {
       fixture.hosts.loadsByHostId.put(record.getHostIds(index), new LinkLoad(0, 2_000_000));
@@ -210,8 +306,12 @@ class ProductMatrixTransferTest {
   }
 
   private RepairResult repairChunk() {
+    return repairChunk(30);
+  }
+
+  private RepairResult repairChunk(int targetHealth) {
     fixture.hosts.requestedBytes.set(0);
-    RepairResult result = fixture.startRepair(record).join();
+    RepairResult result = fixture.startRepair(record, targetHealth, false).join();
     assertThat(result.outcome()).isEqualTo(Outcome.COMPLETE);
     record = TransferFixture.applyCommit(record, result);
     return result;

@@ -4,6 +4,7 @@ import io.wimbrel.codec.ChecksumMismatchException;
 import io.wimbrel.codec.ChunkCodec;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.CodecWarmup;
+import io.wimbrel.codec.ContributionEncoder;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.codec.MemoryDownload;
 import io.wimbrel.codec.PieceBuffers;
@@ -82,6 +83,7 @@ public final class CodecBenchmark {
         () -> factory.createCodec(1, new byte[ChunkCodecFactory.SALT_BYTES], chunkLength));
     WrappedKey key = factory.generateKey();
     benchmark.measureCodec("product-matrix", () -> factory.createCodec(1, key, chunkLength));
+    benchmark.measureRoutineRepair(() -> factory.createCodec(1, key, chunkLength));
     return new Result(
         ByteVector.SPECIES_PREFERRED.vectorBitSize(),
         pieceBytes,
@@ -149,6 +151,29 @@ public final class CodecBenchmark {
           _ ->
               PieceBuffers.releasePieces(
                   new MemoryDownload(codecs.get(), pieces, allMask & ~missingMask)
+                      .rebuildPieces(goal),
+                  -1L));
+    }
+  }
+
+  /** Measures the work of one source and of the worker in a repair from 27 to 30 pieces. */
+  private void measureRoutineRepair(Supplier<ChunkCodec> codecs) throws ChecksumMismatchException {
+    byte[] plaintext = new byte[SCHEME.dataPieces() * pieceBytes];
+    random.nextBytes(plaintext);
+    byte[][] pieces = codecs.get().encodePieces(plaintext, SCHEME.getAllPiecesMask());
+    var goal = new RepairGoal(0b111);
+    measureCalls(
+        "product-matrix: 3 contributions of one piece",
+        pieceBytes,
+        call -> ContributionEncoder.computeResponse(pieces[3 + call % 27], goal.targetMask()));
+    for (int sourceCount : new int[] {10, 16}) {
+      measureCalls(
+          "product-matrix: 3 ordinary pieces from %d sources, with their work"
+              .formatted(sourceCount),
+          plaintext.length,
+          _ ->
+              PieceBuffers.releasePieces(
+                  new MemoryDownload(codecs.get(), pieces, ((1L << sourceCount) - 1) << 5)
                       .rebuildPieces(goal),
                   -1L));
     }

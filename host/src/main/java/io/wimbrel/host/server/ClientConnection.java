@@ -257,7 +257,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     var exchange = new Exchange(this, request, payload, reservation);
     exchanges.put(request.sequence(), exchange);
     host.traffic().recordReceivedFrame(request);
-    if (request.type() == Frame.Type.READ && Frame.isSliced(request.secondArgument())) {
+    if (request.type().isRead() && Frame.isSliced(request.secondArgument())) {
       session.getSender().expectCredit(request.sequence());
     }
     try {
@@ -374,7 +374,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     receivedBytes = false;
   }
 
-  private void closeAfterError(Throwable cause) {
+  void closeAfterError(Throwable cause) {
     if (cause instanceof IOException || cause instanceof CorruptedFrameException) {
       LOG.debug("Closing the connection from {}: {}", channel.remoteAddress(), cause.toString());
     } else {

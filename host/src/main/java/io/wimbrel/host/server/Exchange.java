@@ -1,10 +1,10 @@
 package io.wimbrel.host.server;
 
+import io.wimbrel.codec.ContributionEncoder;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.PayloadSource;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request that awaits its response. */
@@ -53,25 +53,51 @@ public final class Exchange {
     connection.finishExchange(this, () -> connection.writeResponse(response, content), () -> {});
   }
 
-  /**
-   * Sends range, which must be in the page cache, as a DATA response. The caller keeps its
-   * reference.
-   */
+  /** Answers a read from range, which must be in the page cache. The caller keeps its reference. */
   void sendRange(PieceRange range) throws IOException {
-    int length = (int) range.count();
+    if (request.type() == Frame.Type.READ_CONTRIBUTIONS) {
+      sendContributions(range);
+    } else if (!Frame.isSliced(range.count())) {
+      sendData(range.readAllBytes());
+    } else {
+      sendSlices(
+          range,
+          (int) range.count(),
+          (writer, slice) -> {
+            writer.writeFrame(slice, Frame.NO_PAYLOAD);
+            writer.writeRegion(range.openSlice(slice.firstArgument(), slice.payloadLength()));
+            return true;
+          });
+    }
+  }
+
+  /** Computes each slice when the link takes it. */
+  private void sendContributions(PieceRange piece) throws IOException {
+    var encoder =
+        new ContributionEncoder(piece::readBytes, (int) piece.count(), request.firstArgument());
+    int length = (int) Math.min(encoder.getLength(), request.secondArgument());
     if (!Frame.isSliced(length)) {
-      byte[] content = new byte[length];
-      range.readBytes(ByteBuffer.wrap(content));
-      sendData(content);
+      sendData(encoder.computeRange(0, length));
       return;
     }
-    Frame response = createResponse(Frame.Type.DATA, 0, 0, length);
-    PayloadSource source =
+    sendSlices(
+        piece,
+        length,
         (writer, slice) -> {
-          writer.writeFrame(slice, Frame.NO_PAYLOAD);
-          writer.writeRegion(range.openSlice(slice.firstArgument(), slice.payloadLength()));
-          return true;
-        };
+          try {
+            writer.writeFrame(
+                slice, encoder.computeRange((int) slice.firstArgument(), slice.payloadLength()));
+            return true;
+          } catch (IOException e) {
+            // As after a failed sendfile, the response can no longer carry an error.
+            connection.closeAfterError(e);
+            return false;
+          }
+        });
+  }
+
+  private void sendSlices(PieceRange range, int length, PayloadSource source) {
+    Frame response = createResponse(Frame.Type.DATA, 0, 0, length);
     range.retain();
     connection.finishExchange(
         this,

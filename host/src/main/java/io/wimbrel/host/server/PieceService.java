@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +54,7 @@ public final class PieceService implements RequestHandler {
     switch (request.type()) {
       case PROBE -> answerProbe(exchange);
       case QUERY_LOAD -> answerLoadQuery(exchange);
-      case READ -> readPiece(exchange);
+      case READ, READ_CONTRIBUTIONS -> readPiece(exchange);
       case WRITE -> writePiece(exchange, () -> {});
       case LIST -> {
         List<InventoryEntry> entries = new ArrayList<>();
@@ -101,9 +102,14 @@ public final class PieceService implements RequestHandler {
             }));
   }
 
-  /** A download may outlast its file's deletion. Audits and repairs must not rely on the trash. */
-  public static boolean readsTrash(Frame request) {
-    return request.priority().isClient();
+  /** Opens the stored bytes that a read needs, or returns null if the piece is missing. */
+  public @Nullable PieceRange openRange(Frame request) throws IOException {
+    // A download may outlast its file's deletion. Audits and repairs must not rely on the trash.
+    boolean readsTrash = request.priority().isClient();
+    return request.type() == Frame.Type.READ
+        ? store.openRange(
+            host, request.key(), request.firstArgument(), request.secondArgument(), readsTrash)
+        : store.openRange(host, request.key(), 0, Frame.MAX_PIECE_BYTES, readsTrash);
   }
 
   private static int getDiskRank(Frame request) {
@@ -143,18 +149,12 @@ public final class PieceService implements RequestHandler {
   private void readPiece(Exchange exchange) {
     Frame request = exchange.getRequest();
     try {
-      PieceRange range =
-          store.openRange(
-              host,
-              request.key(),
-              request.firstArgument(),
-              request.secondArgument(),
-              readsTrash(request));
+      PieceRange range = openRange(request);
       if (range == null) {
         exchange.sendStatus(Frame.Type.NOT_FOUND);
         return;
       }
-      byte[] content = range.tryReadCachedBytes();
+      byte[] content = request.type() == Frame.Type.READ ? range.tryReadCachedBytes() : null;
       if (content != null) {
         range.release();
         exchange.sendData(content);

@@ -37,9 +37,15 @@ public final class PieceRange extends DefaultFileRegion {
     };
   }
 
-  /** Fills target, which has at most count() bytes remaining, from the start of the range. */
-  public void readBytes(ByteBuffer target) throws IOException {
-    segment.readFully(target, position());
+  /** Fills target with the bytes from offset, which must lie within the range. */
+  public void readBytes(ByteBuffer target, int offset) throws IOException {
+    segment.readFully(target, position() + offset);
+  }
+
+  public byte[] readAllBytes() throws IOException {
+    byte[] content = new byte[(int) count()];
+    readBytes(ByteBuffer.wrap(content), 0);
+    return content;
   }
 
   /** Returns the bytes of a small range, or null unless one system call finds them cached. */

@@ -79,9 +79,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   static byte[] readRange(PieceRange range) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate((int) range.count());
-    range.readBytes(bytes);
-    return bytes.array();
+    return range.readAllBytes();
   }
 
   int changePieces(StateChange change, long... chunkIds) {

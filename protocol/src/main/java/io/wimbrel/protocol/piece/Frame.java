@@ -1,6 +1,7 @@
 package io.wimbrel.protocol.piece;
 
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.ContributionEncoder;
 import io.wimbrel.codec.ErasureScheme;
 import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
@@ -66,6 +67,7 @@ public record Frame(
     CANCEL(8, 0),
     RETAIN(9, MAX_LIST_BYTES),
     QUERY_LOAD(10, 0),
+    READ_CONTRIBUTIONS(11, 0),
     SLICE(64, 2 * LinkScheduler.MAX_SLICE_BYTES),
     DATA_SLICE(65, 2 * LinkScheduler.MAX_SLICE_BYTES),
     CREDIT(66, 0),
@@ -95,6 +97,11 @@ public record Frame(
       return this == PROBE || this == QUERY_LOAD;
     }
 
+    /** Returns whether DATA answers this request, with at most its second argument of bytes. */
+    public boolean isRead() {
+      return this == READ || this == READ_CONTRIBUTIONS;
+    }
+
     boolean isSlice() {
       return this == SLICE || this == DATA_SLICE;
     }
@@ -120,7 +127,10 @@ public record Frame(
         || key.pieceIndex() >= ErasureScheme.MAX_TOTAL_PIECES) {
       throw new IllegalArgumentException("shardId or pieceIndex is out of range in " + key);
     }
-    if (type == Type.READ && (firstArgument < 0 || secondArgument < 0)) {
+    if (type == Type.READ_CONTRIBUTIONS) {
+      ContributionEncoder.checkTargets(firstArgument);
+    }
+    if (type.isRead() && (firstArgument < 0 || secondArgument < 0)) {
       throw new IllegalArgumentException(
           "offset and length must not be negative, but were "
               + firstArgument

@@ -62,7 +62,7 @@ public final class FrameCodec {
   private final ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
   private int prefixLength;
   private @Nullable FrameAuthenticator authenticator;
-  private long peerCapabilities;
+  private volatile long peerCapabilities = ~0L;
   private long sendTimeNanos;
   private long peerSendTimeNanos;
   private final PathDelay path = new PathDelay();
@@ -99,7 +99,7 @@ public final class FrameCodec {
     return authenticator != null;
   }
 
-  /** Returns whether the peer's hello announced this type of request. */
+  /** Returns false once the peer's hello has omitted this type of request. Thread-safe. */
   public boolean isSupportedByPeer(Frame.Type type) {
     return (peerCapabilities & type.getCapability()) != 0;
   }

@@ -19,7 +19,8 @@ final class Hello {
       PREAMBLE_BYTES + HostIdentities.IDENTITY_BYTES + NONCE_BYTES;
   static final int BYTES = CAPABILITIES_OFFSET + Long.BYTES;
   private static final int MAGIC = 0x57425050;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
+  private static final int MIN_VERSION = 4;
 
   private Hello() {}
 
@@ -38,9 +39,9 @@ final class Hello {
     if (hello.getInt(0) != MAGIC) {
       throw new CorruptedFrameException("the peer does not speak the piece protocol");
     }
-    if (hello.getInt(4) < VERSION) {
+    if (hello.getInt(4) < MIN_VERSION) {
       throw new CorruptedFrameException(
-          "protocol version must be at least " + VERSION + ", but was " + hello.getInt(4));
+          "protocol version must be at least " + MIN_VERSION + ", but was " + hello.getInt(4));
     }
   }
 

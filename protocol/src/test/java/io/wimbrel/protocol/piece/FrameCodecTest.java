@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameCodecTest {
   private static final List<FrameSession.Received> REQUESTS =
@@ -68,12 +70,13 @@ class FrameCodecTest {
     assertThat(other.received).isEqualTo(REQUESTS);
   }
 
-  @Test
-  void acceptsALaterVersionAndRejectsTheShorterHelloOfAnEarlierOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void acceptsVersionsFrom4AndRejectsTheShorterHelloOfAnEarlierOne(int version) {
     HostRecord host = HostIdentities.createIdentity();
     byte[] hello = Hello.encodeHello(host, new byte[Hello.NONCE_BYTES], Frame.CAPABILITIES);
     var codec = new FrameCodec(FrameCodec.Side.CLIENT, host, session);
-    ByteBuffer.wrap(hello).putInt(4, 5);
+    ByteBuffer.wrap(hello).putInt(4, version);
     codec.decodeBytes(Unpooled.wrappedBuffer(hello));
     assertThat(codec.isHandshakeComplete()).isTrue();
 

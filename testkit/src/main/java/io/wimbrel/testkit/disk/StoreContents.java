@@ -10,7 +10,6 @@ import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,9 +32,7 @@ public final class StoreContents {
     try {
       range =
           requireNonNull(store.openRange(host, key, 0, maxLength, true), () -> key + " is absent");
-      byte[] bytes = new byte[(int) range.count()];
-      range.readBytes(ByteBuffer.wrap(bytes));
-      return bytes;
+      return range.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

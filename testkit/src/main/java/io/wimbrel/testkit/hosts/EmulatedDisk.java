@@ -43,6 +43,13 @@ final class EmulatedDisk {
         switch (request.type()) {
           case READ ->
               seekNanos + nanosPerByte * Math.min(request.secondArgument(), Frame.MAX_PIECE_BYTES);
+          case READ_CONTRIBUTIONS ->
+              // The host reads the whole piece, of which each contribution is a ninth.
+              seekNanos
+                  + nanosPerByte
+                      * 9
+                      * request.secondArgument()
+                      / Math.max(1, Long.bitCount(request.firstArgument()));
           case WRITE -> 2 * seekNanos + nanosPerByte * request.payloadLength();
           default -> 0;
         };

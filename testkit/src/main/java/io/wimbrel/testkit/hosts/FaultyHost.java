@@ -3,6 +3,7 @@ package io.wimbrel.testkit.hosts;
 import io.netty.channel.ChannelPipeline;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Ticker;
+import io.wimbrel.codec.ContributionEncoder;
 import io.wimbrel.host.server.Exchange;
 import io.wimbrel.host.server.PieceServer;
 import io.wimbrel.host.server.PieceService;
@@ -25,7 +26,6 @@ import io.wimbrel.testkit.link.HandlerInstaller;
 import io.wimbrel.testkit.link.LinkConditions;
 import io.wimbrel.testkit.link.LinkHandler;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -155,7 +155,7 @@ final class FaultyHost implements RequestHandler {
     } else if (current.full()
         && (request.type() == Frame.Type.PROBE || request.type() == Frame.Type.WRITE)) {
       exchange.sendResponse(Frame.Type.FULL, service.getBootId(), 0, Frame.NO_PAYLOAD);
-    } else if (request.type() == Frame.Type.READ && current.corruptsPiece(request.key())) {
+    } else if (request.type().isRead() && current.corruptsPiece(request.key())) {
       sendCorruptBytes(exchange);
     } else if (request.type() == Frame.Type.WRITE && current.corruptsPiece(request.key())) {
       service.writePiece(
@@ -172,18 +172,14 @@ final class FaultyHost implements RequestHandler {
     Frame request = exchange.getRequest();
     PieceRange range = null;
     try {
-      range =
-          store.openRange(
-              index,
-              request.key(),
-              request.firstArgument(),
-              request.secondArgument(),
-              PieceService.readsTrash(request));
+      range = service.openRange(request);
       if (range == null || range.count() == 0) {
         service.handleRequest(exchange);
       } else {
-        byte[] bytes = new byte[(int) range.count()];
-        range.readBytes(ByteBuffer.wrap(bytes));
+        byte[] bytes = range.readAllBytes();
+        if (request.type() == Frame.Type.READ_CONTRIBUTIONS) {
+          bytes = ContributionEncoder.computeResponse(bytes, request.firstArgument());
+        }
         bytes[bytes.length / 2] ^= 1;
         exchange.sendResponse(Frame.Type.DATA, 0, 0, bytes);
       }

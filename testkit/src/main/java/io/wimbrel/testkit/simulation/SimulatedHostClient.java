@@ -119,6 +119,17 @@ final class SimulatedHostClient implements HostClient {
   }
 
   @Override
+  public boolean computesContributions(HostRecord host) {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readContributions(
+      HostRecord host, PieceKey key, long targetMask, int length, Priority priority) {
+    return readPiece(host, key, 0, length, priority, NO_DEADLINE);
+  }
+
+  @Override
   public CompletableFuture<Long> writePiece(
       HostRecord host,
       PieceKey key,

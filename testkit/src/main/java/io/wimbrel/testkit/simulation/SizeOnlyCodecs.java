@@ -61,6 +61,11 @@ final class SizeOnlyCodecs implements ChunkCodecs, ChunkCodec {
   }
 
   @Override
+  public boolean verifyContributions(int pieceIndex, long targetMask, byte[] response) {
+    return true;
+  }
+
+  @Override
   public void decodeRange(
       ReceivedFrames frames, DownloadPlan plan, int start, int end, byte[] output) {}
 

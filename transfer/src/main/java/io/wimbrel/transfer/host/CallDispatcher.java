@@ -6,11 +6,11 @@ import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.v1.HostRecord;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ final class CallDispatcher {
   private final ClientNetwork network;
   private final Queue<HostCall<?>> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean dispatchScheduled = new AtomicBoolean();
-  private final Map<ByteString, HostConnection> connections = new HashMap<>();
+  private final Map<ByteString, HostConnection> connections = new ConcurrentHashMap<>();
   private final FlushPacer<HostConnection> readPacer =
       new FlushPacer<>(READ_FLUSHES_PER_SECOND, System.nanoTime());
 
@@ -86,6 +86,12 @@ final class CallDispatcher {
   /** Thread-safe. */
   boolean isFlushLimited() {
     return flushLimited;
+  }
+
+  /** Returns whether an open connection has shown that host lacks a request. Thread-safe. */
+  boolean lacksRequest(HostRecord host, Frame.Type type) {
+    HostConnection connection = connections.get(host.getIdentity());
+    return connection != null && connection.lacksRequest(type);
   }
 
   /** Fails all calls and closes all connections. Thread-safe. */
@@ -164,8 +170,7 @@ final class CallDispatcher {
 
   private void requestFlush(HostConnection connection, HostCall<?> call) {
     if (isPaced(call)) {
-      FlushPacer<HostConnection> pacer =
-          call.request.type() == Frame.Type.READ ? readPacer : writePacer;
+      FlushPacer<HostConnection> pacer = call.request.type().isRead() ? readPacer : writePacer;
       pacer.addConnection(
           connection, call.request.priority().trafficClass() == TrafficClass.URGENT_REPAIR);
     } else {

@@ -75,12 +75,12 @@ final class HostCall<T> extends CompletableFuture<T> {
   }
 
   boolean isTransfer() {
-    return request.type() == Frame.Type.READ || request.type() == Frame.Type.WRITE;
+    return request.type().isRead() || request.type() == Frame.Type.WRITE;
   }
 
   /** Returns the most bytes that a transfer moves. */
   int getTransferBytes() {
-    return request.type() == Frame.Type.READ
+    return request.type().isRead()
         ? (int) Math.min(request.secondArgument(), Frame.MAX_PIECE_BYTES)
         : request.payloadLength();
   }
@@ -96,7 +96,7 @@ final class HostCall<T> extends CompletableFuture<T> {
   /** Returns whether a response of this type and size can answer the request. */
   boolean acceptsResponse(Frame response) {
     return switch (request.type()) {
-      case READ ->
+      case READ, READ_CONTRIBUTIONS ->
           response.type() == Frame.Type.DATA
               ? response.payloadLength() <= request.secondArgument()
               : response.type() != Frame.Type.OK;

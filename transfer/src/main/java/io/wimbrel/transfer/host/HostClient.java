@@ -98,6 +98,18 @@ public interface HostClient extends AutoCloseable {
     return readPiece(host, key, 0, opener.getSealedBytes(), priority, timeout);
   }
 
+  /** Returns false if host is known to lack {@link #readContributions}. */
+  default boolean computesContributions(HostRecord host) {
+    return false;
+  }
+
+  /** Reads up to length bytes of a piece's header and its contributions to targetMask. */
+  default CompletableFuture<byte[]> readContributions(
+      HostRecord host, PieceKey key, long targetMask, int length, Priority priority) {
+    return CompletableFuture.failedFuture(
+        new HostException(HostException.Code.UNSUPPORTED, "this client reads no contributions"));
+  }
+
   /**
    * Stores a sealed piece, and returns the host's boot id once the piece is synced. The caller may
    * reuse sealedPiece once the future is complete or cancelled.

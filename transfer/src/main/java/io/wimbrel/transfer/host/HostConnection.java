@@ -57,7 +57,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
                   : left.rank - right.rank);
   private final Long2ObjectMap<HostCall<?>> sentCalls = new Long2ObjectOpenHashMap<>();
   private @Nullable Channel channel;
-  private @Nullable Session session;
+  private volatile @Nullable Session session;
   private long lastSequence;
 
   /** Before this time no call can expire, and the queues hold no withdrawn call. */
@@ -78,6 +78,12 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
 
   HostRecord getHost() {
     return host;
+  }
+
+  /** Returns whether the host's hello has arrived, and omits this type of request. Thread-safe. */
+  boolean lacksRequest(Frame.Type type) {
+    Session current = session;
+    return current != null && !current.getCodec().isSupportedByPeer(type);
   }
 
   void openChannel(EventLoop eventLoop, ClientNetwork network) {
@@ -251,7 +257,7 @@ final class HostConnection extends ChannelInboundHandlerAdapter implements Sessi
   }
 
   private void writeCall(Session target, HostCall<?> call) {
-    if (!target.getCodec().isSupportedByPeer(call.request.type())) {
+    if (lacksRequest(call.request.type())) {
       releaseCall(call);
       call.failCall(HostException.Code.UNSUPPORTED, "the host's release lacks this request");
     }

@@ -156,6 +156,18 @@ public final class NettyHostClient implements InventoryClient {
   }
 
   @Override
+  public boolean computesContributions(HostRecord host) {
+    return !getDispatcher(host).lacksRequest(host, Frame.Type.READ_CONTRIBUTIONS);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readContributions(
+      HostRecord host, PieceKey key, long targetMask, int length, Priority priority) {
+    var request = new Frame(Frame.Type.READ_CONTRIBUTIONS, priority, 0, key, targetMask, length, 0);
+    return startCall(host, request, Frame.NO_PAYLOAD, NO_DEADLINE, (_, payload) -> payload);
+  }
+
+  @Override
   public CompletableFuture<Long> writePiece(
       HostRecord host,
       PieceKey key,

@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.piece;
 
+import io.wimbrel.codec.FrameSets;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.SourceCosts;
@@ -34,10 +35,16 @@ final class DownloadCosts implements SourceCosts {
    * Sets of pieces.
    *
    * @param reliableMask those that may be requested
+   * @param computingMask those of them whose hosts compute contributions
    * @param unansweredMask those whose hosts have not answered the survey
    * @param directMask those that hold the range of a read; 0 for a repair
    */
-  record Sources(long reliableMask, boolean surveyed, long unansweredMask, long directMask) {}
+  record Sources(
+      long reliableMask,
+      long computingMask,
+      boolean surveyed,
+      long unansweredMask,
+      long directMask) {}
 
   private final PieceLayout layout;
   private final FrameSets expectedFrames;
@@ -64,7 +71,9 @@ final class DownloadCosts implements SourceCosts {
     if (missingFrames.isEmpty()) {
       return 0;
     }
-    if (!PieceMasks.containsIndex(sources.reliableMask(), pieceIndex)) {
+    boolean computed = layout.getComputedMask(missingFrames) != 0;
+    if (!PieceMasks.containsIndex(
+        computed ? sources.computingMask() : sources.reliableMask(), pieceIndex)) {
       return Double.POSITIVE_INFINITY;
     }
     int byteCount = layout.countBytes(missingFrames);
@@ -72,6 +81,10 @@ final class DownloadCosts implements SourceCosts {
     double nanos = 1 + random.nextInt(JITTER_NANOS);
     if (PieceMasks.containsIndex(sources.unansweredMask(), pieceIndex)) {
       nanos += UNANSWERED_NANOS;
+    }
+    if (sources.directMask() == 0 && !sources.surveyed()) {
+      // Measured durations mix the link's time with round trips, queues and noise.
+      return byteCount * (nanos + prediction.nanos());
     }
     if (sources.directMask() == 0) {
       return RepairCosts.computeSourceCost(

@@ -1,16 +1,17 @@
 package io.wimbrel.transfer.piece;
 
 import static io.wimbrel.codec.PieceMasks.containsIndex;
-import static java.util.Objects.requireNonNull;
 
 import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.codec.FrameRun;
+import io.wimbrel.codec.FrameSets;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.codec.ReceivedFrames;
 import io.wimbrel.codec.SourceCosts;
 import io.wimbrel.protocol.chunk.ChunkLocations;
+import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -20,6 +21,7 @@ import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +74,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   private long wholeMask;
   private long badMask;
   private long transportErrorMask;
+  private long unsupportedMask;
   private long retriedMask;
   private long repeatedMask;
   private long repeatTimeNanos;
@@ -121,8 +124,19 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
           Arrays.stream(PieceMasks.toIndexes(getReliableMask()))
               .mapToObj(index -> hosts[index])
               .toList();
-      startSurvey(candidates, dataPieces, layout.getSealedBytes(), nowNanos);
+      startSurvey(candidates, countAwaitedAnswers(), layout.getSealedBytes(), nowNanos);
     }
+  }
+
+  /** A routine repair waits for enough answers to allow its plan with the fewest bytes. */
+  private int countAwaitedAnswers() {
+    return goal instanceof DownloadGoal.Repair repair
+            && priority.trafficClass() == TrafficClass.REPAIR
+        ? chunk
+            .codec()
+            .getCode()
+            .countRepairSources(Long.bitCount(repair.targets().apply(0).targetMask()))
+        : context.scheme().dataPieces();
   }
 
   @Override
@@ -206,6 +220,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
         expectedFrames,
         new DownloadCosts.Sources(
             reliableMask,
+            reliableMask & getComputingMask(),
             survey.hasAnswers(),
             unansweredMask,
             goal instanceof DownloadGoal.Read ? directMask : 0),
@@ -233,7 +248,7 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     var frames = new FrameSets(receivedFrames);
     for (PieceRequest request : pendingRequests) {
       if (filter.test(request)) {
-        frames.addRun(requireNonNull(request.run));
+        request.runs.forEach(frames::addRun);
       }
     }
     return frames;
@@ -248,6 +263,14 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
       reliableMask &= ~(request.overdue ? 1L << request.pieceIndex : 0);
     }
     return reliableMask;
+  }
+
+  /** Returns the pieces whose hosts may be asked for contributions. */
+  private long getComputingMask() {
+    return goal instanceof DownloadGoal.Read || chunk.codec().getCode().getSpareMask() == 0
+        ? 0
+        : selectPieces(host -> context.client().computesContributions(host.getRecord()))
+            & ~unsupportedMask;
   }
 
   private long selectPieces(Predicate<TrackedHost> filter) {
@@ -313,6 +336,10 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
     }
     plan = null;
     long pieceBit = 1L << request.pieceIndex;
+    if (code == HostException.Code.UNSUPPORTED && (unsupportedMask & pieceBit) == 0) {
+      unsupportedMask |= pieceBit;
+      return;
+    }
     transportErrorMask |= pieceBit;
     // The first request after a host restarts can fail on the connection to its old process.
     if (code == HostException.Code.UNREACHABLE && (retriedMask & pieceBit) == 0) {
@@ -343,27 +370,59 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
 
   /** Requests the frames of runs that have neither arrived nor been requested. */
   private void requestRuns(List<FrameRun> runs, long reliableMask, long nowNanos) {
-    FrameSets requestedFrames = addPendingFrames(_ -> true);
-    for (FrameRun run : runs) {
-      int index = run.pieceIndex();
-      for (FrameRun missingRun :
-          FrameRun.listRuns(index, requestedFrames.getMissingFrames(index, run.toFrames()))) {
-        requestRun(missingRun, containsIndex(reliableMask, index), nowNanos);
-        requestedFrames.addRun(missingRun);
-      }
-    }
+    var frames = new FrameSets(hosts.length);
+    runs.forEach(frames::addRun);
+    frames.removeFrames(addPendingFrames(_ -> true));
+    frames.splitIntoRequests(
+        layout,
+        run -> requestRun(run, containsIndex(reliableMask, run.pieceIndex()), nowNanos),
+        (index, targetMask) ->
+            requestContributions(index, targetMask, containsIndex(reliableMask, index), nowNanos));
   }
 
-  private void requestRun(FrameRun run, boolean reliable, long nowNanos) {
-    int index = run.pieceIndex();
-    int byteCount = layout.getRunBytes(run);
+  private PieceRequest beginRead(
+      List<FrameRun> runs, int byteCount, boolean reliable, long nowNanos) {
+    int index = runs.getFirst().pieceIndex();
     PieceRequest request = beginRequest(index, hosts[index], byteCount, reliable, nowNanos);
-    request.run = run;
+    request.runs = runs;
     if (request.hasReport()) {
       long pieceNanos =
           survey.predictRequest(request.host, layout.getSealedBytes(), nowNanos).idleNanos();
       request.host.getLink(Direction.READ).recordReportedNanos(pieceNanos);
     }
+    return request;
+  }
+
+  private void requestContributions(int index, long targetMask, boolean reliable, long nowNanos) {
+    BitSet frames = layout.getResponseFrames(targetMask);
+    PieceRequest request =
+        beginRead(FrameRun.listRuns(index, frames), layout.countBytes(frames), reliable, nowNanos);
+    trackResponse(
+        request,
+        context
+            .client()
+            .readContributions(
+                request.host.getRecord(),
+                chunk.createKey(index),
+                targetMask,
+                request.byteCount,
+                priority),
+        response ->
+            chunk.codec().verifyContributions(index, targetMask, response)
+                ? () -> acceptContributions(request, targetMask, response)
+                // The stored piece may be intact, so it remains a source of last resort.
+                : () -> reportBadPiece(index, true));
+  }
+
+  private void acceptContributions(PieceRequest request, long targetMask, byte[] response) {
+    buffers.addResponse(layout, request.pieceIndex, targetMask, response);
+    request.runs.forEach(receivedFrames::addRun);
+  }
+
+  private void requestRun(FrameRun run, boolean reliable, long nowNanos) {
+    int index = run.pieceIndex();
+    int byteCount = layout.getRunBytes(run);
+    PieceRequest request = beginRead(List.of(run), byteCount, reliable, nowNanos);
     HostRecord host = request.host.getRecord();
     PieceKey key = chunk.createKey(index);
     boolean whole = byteCount == layout.getSealedBytes();
@@ -403,12 +462,16 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   }
 
   private void rejectPiece(int index, boolean corrupt) {
+    reportBadPiece(index, corrupt);
+    candidateMask &= ~(1L << index);
+  }
+
+  private void reportBadPiece(int index, boolean corrupt) {
     if (!isMarkedUnreadable(index) && !containsIndex(badMask, index)) {
       reports.add(chunk.createReport(index, false).toBuilder().setCorrupt(corrupt).build());
     }
     plan = null;
     badMask |= 1L << index;
-    candidateMask &= ~badMask;
   }
 
   private boolean isMarkedUnreadable(int index) {

@@ -339,8 +339,8 @@ public abstract class PieceOperation<R> {
     request.recordAbort(nowNanos);
     recordUnusedBytes(getTransferredBytes(request));
     switch (code) {
-      case NOT_FOUND, FULL, STALE_EPOCH -> request.host.recordResponse(nowNanos);
-      case TIMEOUT, UNREACHABLE, UNAUTHENTICATED, STORAGE_ERROR, UNSUPPORTED -> {
+      case NOT_FOUND, FULL, STALE_EPOCH, UNSUPPORTED -> request.host.recordResponse(nowNanos);
+      case TIMEOUT, UNREACHABLE, UNAUTHENTICATED, STORAGE_ERROR -> {
         // A failure of an offline host is no evidence about this process's connectivity.
         if (request.host.isOnline()) {
           failedCount++;

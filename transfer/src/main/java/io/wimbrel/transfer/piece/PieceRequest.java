@@ -5,6 +5,7 @@ import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.transfer.fleet.LinkObservations;
 import io.wimbrel.transfer.fleet.TrackedHost;
 import io.wimbrel.transfer.host.Direction;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,8 @@ final class PieceRequest {
 
   @Nullable CompletableFuture<?> response;
 
-  /** What a read fetches; null for a write. */
-  @Nullable FrameRun run;
+  /** What a read fetches; empty for a write. */
+  List<FrameRun> runs = List.of();
 
   /** A later report of the host has shown a backlog that explains the request's age. */
   boolean queued;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.codec.DownloadPlan;
 import io.wimbrel.codec.ErasureCode;
 import io.wimbrel.codec.FrameRun;
+import io.wimbrel.codec.FrameSets;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.codec.RepairGoal;
@@ -30,7 +31,7 @@ class DownloadCostsTest {
   void readDecodesOnlyIfThatIsClearlyFaster(boolean surveyed, long slowMs, long expectedMask) {
     var costs =
         createCosts(
-            new DownloadCosts.Sources(ALL_MASK, surveyed, 0, DATA_MASK),
+            new DownloadCosts.Sources(ALL_MASK, 0, surveyed, 0, DATA_MASK),
             (index, _) -> {
               long nanos =
                   TimeUnit.MILLISECONDS.toNanos(index == 0 ? slowMs : index < 10 ? 60 : 90);
@@ -57,6 +58,22 @@ class DownloadCostsTest {
   }
 
   @Test
+  void repairWithoutSurveyTakesContributionsAlthoughRoundTripsDominate() {
+    var costs =
+        createCosts(
+            new DownloadCosts.Sources(SOURCE_MASK, SOURCE_MASK, false, 0, 0),
+            (_, byteCount) -> {
+              long nanos = TimeUnit.MILLISECONDS.toNanos(20) + 8L * byteCount;
+              return new HostSurvey.Prediction(nanos, 0, 0, nanos, 0);
+            });
+
+    DownloadPlan plan =
+        requireNonNull(CODE.planRepair(LAYOUT, new RepairGoal(7L << 27), SOURCE_MASK, costs));
+
+    assertThat(Long.bitCount(plan.sourceMask())).isEqualTo(16);
+  }
+
+  @Test
   void repairAvoidsSourcesThatHaveNotAnswered() {
     DownloadPlan plan =
         planRepair(0b111, (_, bytes) -> new HostSurvey.Prediction(bytes, bytes, bytes, bytes, 0));
@@ -66,7 +83,7 @@ class DownloadCostsTest {
   }
 
   private static DownloadPlan planRepair(long unansweredMask, DownloadCosts.Predictor predictor) {
-    var sources = new DownloadCosts.Sources(SOURCE_MASK, true, unansweredMask, 0);
+    var sources = new DownloadCosts.Sources(SOURCE_MASK, SOURCE_MASK, true, unansweredMask, 0);
     return requireNonNull(
         CODE.planRepair(LAYOUT, GOAL, SOURCE_MASK, createCosts(sources, predictor)));
   }
