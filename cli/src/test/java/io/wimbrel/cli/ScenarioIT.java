@@ -48,7 +48,7 @@ class ScenarioIT {
   Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"host-faults", "process-faults", "both-codes"})
+  @ValueSource(strings = {"host-faults", "process-faults", "site-faults", "both-codes"})
   void holdsGuaranteesInShortScenario(String name) {
     Scenario scenario = Scenario.readScenario(Path.of("../scenarios/short", name + ".json"));
 

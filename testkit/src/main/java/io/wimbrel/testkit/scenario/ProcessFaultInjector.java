@@ -14,6 +14,7 @@ import io.wimbrel.protocol.v1.ScenarioProcessFault;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.testkit.cluster.ClusterProcesses;
+import io.wimbrel.testkit.cluster.LocalCluster;
 import io.wimbrel.testkit.cluster.NodeProcess;
 import io.wimbrel.testkit.cluster.NodeSpec;
 import io.wimbrel.testkit.cluster.ProcessControl;
@@ -57,7 +58,11 @@ final class ProcessFaultInjector extends FaultInjector {
                   selectAll && killing ? processes.isRunning(node) : processes.isResponsive(node))
               .limit(selectAll ? candidates.size() : event.count())
               .toList();
-      injectFault(eventIndex, nodes);
+      injectFault(
+          eventIndex,
+          event.affectsSites()
+              ? scenario.cluster().sites().listNodesInSites(processes.listNodes(), nodes)
+              : nodes);
     }
   }
 
@@ -105,8 +110,10 @@ final class ProcessFaultInjector extends FaultInjector {
   /** Returns the action that ends the fault. */
   private Runnable applyFault(ScenarioEvent event, List<NodeSpec> nodes, double endTime) {
     if (event.action() == FaultAction.PROCESS_PARTITION) {
-      return cluster.partitionNodes(
-          nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from()));
+      return event.affectsSites()
+          ? ((LocalCluster) cluster).partitionSites(nodes)
+          : cluster.partitionNodes(
+              nodes, event.from().isEmpty() ? EnumSet.allOf(Role.class) : Set.copyOf(event.from()));
     }
     if (processes instanceof ClusterProcesses localProcesses) {
       return applyLocalFault(localProcesses, event, nodes);

@@ -11,6 +11,7 @@ import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.Json;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.testkit.cluster.ClusterOptions;
+import io.wimbrel.testkit.cluster.SiteLayout;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -82,8 +83,10 @@ public record Scenario(
       @Nullable Integer workerMemoryMib,
       @Nullable Double workerBandwidthMbit,
       @Nullable Double gatewayBandwidthMbit,
-      Integer maxLostProcesses) {
+      Integer maxLostProcesses,
+      SiteLayout sites) {
     public Cluster {
+      sites = requireNonNullElse(sites, SiteLayout.SINGLE_SITE);
       maxLostProcesses =
           requireRange(
               "max_lost_processes", requireNonNullElse(maxLostProcesses, 0), 0, MAX_PROCESS_COUNT);

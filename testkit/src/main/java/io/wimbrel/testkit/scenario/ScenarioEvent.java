@@ -20,6 +20,7 @@ public record ScenarioEvent(
     @Nullable Double periodS,
     @Nullable Double fraction,
     @Nullable Role role,
+    String scope,
     String disk,
     List<Role> from) {
   public ScenarioEvent {
@@ -36,6 +37,13 @@ public record ScenarioEvent(
     checkApplicable("role", role, action, action.isProcessAction() && role != Role.ADMIN);
     checkApplicable("disk", disk, action, action == FaultAction.PROCESS_KILL);
     checkApplicable("from", from, action, action == FaultAction.PROCESS_PARTITION);
+    checkApplicable("scope", scope, action, action.isProcessAction());
+    scope = Checks.requireChoice("scope", scope, List.of("process", "site"));
+    if (scope.equals("site") && (role == Role.HOST || from != null)) {
+      throw new IllegalArgumentException(
+          "scope 'site' allows neither role host nor from, but they were '%s' and %s"
+              .formatted(role, from));
+    }
     count = Checks.requireRange("count", requireNonNullElse(count, 1), 0, 100_000);
     select =
         Checks.requireChoice(
@@ -64,6 +72,11 @@ public record ScenarioEvent(
     }
   }
 
+  /** Returns whether the event affects every process in the sites of those that it selects. */
+  boolean affectsSites() {
+    return scope.equals("site");
+  }
+
   void checkLocal() {
     if (select.equals("silent")) {
       throw new IllegalArgumentException("select 'silent' needs a distributed scenario");
@@ -71,6 +84,9 @@ public record ScenarioEvent(
   }
 
   void checkDistributed() {
+    if (affectsSites()) {
+      throw new IllegalArgumentException("scope 'site' needs a local scenario");
+    }
     if (!disk.equals("same")) {
       throw new IllegalArgumentException(
           "disk must be 'same' in a distributed scenario, but was '" + disk + "'");

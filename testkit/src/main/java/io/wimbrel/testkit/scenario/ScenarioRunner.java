@@ -132,6 +132,8 @@ public final class ScenarioRunner {
       Path outputDirectory,
       Consumer<String> log) {
     Scenario scenario = requestedScenario.withDefaultThreshold(config.repairThreshold());
+    checkRange(
+        "cluster.sites.count of a distributed scenario", scenario.cluster().sites().count(), 1, 1);
     checkConfig(scenario, config);
     scenario.events().forEach(ScenarioEvent::checkDistributed);
     var output = new ScenarioOutput(outputDirectory);
@@ -178,6 +180,7 @@ public final class ScenarioRunner {
   static ClusterOptions createOptions(Scenario scenario) {
     var options =
         new ClusterOptions()
+            .withSites(scenario.cluster().sites())
             .withHosts(new HostPlanner(scenario.hosts()).planHosts(scenario.createRandom("hosts")));
     scenario.getConfigOverrides().forEach(options::withConfig);
     for (Role role : Role.values()) {
