@@ -60,21 +60,15 @@ final class Releases implements EventHandler {
   }
 
   private boolean exceedsCap(ChunkModel chunk, ShardHost holder) {
-    // The region's and the subnet's lowest caps are often unattainable, and would excuse any
-    // release.
-    DomainCaps caps =
-        model
-            .getShard(chunk.shardId)
-            .spread
-            .caps()
-            .withCap(DomainLevel.PROVIDER, model.parameters.getMaxPiecesPerProvider());
+    DomainCaps caps = model.getCapSteps().getLowestCaps();
     return DomainLevel.ALL.stream()
         .anyMatch(level -> {
           int domainId = level.getDomainId(holder.status);
-          int cap = caps.getCap(level);
-          return domainId != 0
-              && cap < model.parameters.getTotalPieces()
-              && chunk.countHolders(host -> level.getDomainId(host.status) == domainId) > cap;
+          long pieceCount = chunk.countHolders(host -> level.getDomainId(host.status) == domainId);
+          // Otherwise the only subnet of a cluster would excuse every release.
+          boolean spread =
+              level == DomainLevel.PROVIDER || pieceCount < chunk.countHolders(_ -> true);
+          return domainId != 0 && pieceCount > caps.getCap(level) && spread;
         });
   }
 }

@@ -56,7 +56,7 @@ class PlacementMovesTest {
   }
 
   @Test
-  void drainOfAWholeSpreadMovesEveryPiece() {
+  void drainOfAWholeProviderMovesEveryPiece() {
     updateHosts((hostId, status) -> status.setDraining(hostId <= OLD_HOST_COUNT));
 
     assertThat(chooseHosts(createPlacement(IntStream.rangeClosed(26, 55), 15), 15)).hasSize(15);
