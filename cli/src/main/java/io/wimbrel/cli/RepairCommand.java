@@ -12,7 +12,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "repair", description = "Pause, resume or limit repair.")
+@Command(
+    name = "repair",
+    description = "Pause, resume or limit repair, or recode stored chunks.",
+    subcommands = RecodeCommand.class)
 final class RepairCommand {
   private static final double MAX_MIB_PER_S = 1e9;
 

@@ -184,7 +184,10 @@ public final class MetadataNode implements Node {
                     context.events()));
     Shard shard =
         shards.addShard(stateMachine, raft.startGroup(groupName, groupIndex, stateMachine));
-    repairService.addShard(shard, maintenance.createSourceConfirmer(shard)::checkSources);
+    group
+        .services()
+        .addResource(
+            repairService.addShard(shard, maintenance.createSourceConfirmer(shard)::checkSources));
     maintenance.addShard(shard);
     group.services().addResource(Rebalancer.start(shard, context.config()));
     group

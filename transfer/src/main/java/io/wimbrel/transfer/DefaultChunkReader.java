@@ -81,7 +81,8 @@ final class DefaultChunkReader implements ChunkReader {
     return liveMask & ~record.getUnreadableMask();
   }
 
-  private byte[] decodeRange(
+  /** Reports the evidence of download, and fills plaintext or throws TransferException. */
+  byte[] decodeRange(
       StoredChunk chunk, DownloadGoal.Read range, PieceDownload.Result download, byte[] plaintext) {
     if (!download.reports().isEmpty()) {
       context.reporter().reportPieces(chunk.shardId(), download.reports());

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs each request as a {@link RepairAttempt}. */
+/** Runs each request as a {@link RepairAttempt}, or passes it to the {@link ChunkRecoder}. */
 final class DefaultChunkRepairer implements ChunkRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultChunkRepairer.class);
 
@@ -26,11 +26,13 @@ final class DefaultChunkRepairer implements ChunkRepairer {
   private static final double SAMPLE_WEIGHT = 0.2;
 
   private final TransferContext context;
+  private final ChunkRecoder recoder;
 
   /** The pieces that recent chunks would download if they were at risk. */
   private double meanDownloadPieces;
 
-  DefaultChunkRepairer(TransferContext context) {
+  DefaultChunkRepairer(TransferContext context, ChunkFactory chunks) {
+    recoder = new ChunkRecoder(context, chunks);
     this.context = context;
     meanDownloadPieces = context.scheme().dataPieces();
   }
@@ -52,6 +54,12 @@ final class DefaultChunkRepairer implements ChunkRepairer {
           new RepairResult(
               Outcome.CHECKSUM_MISMATCH, request.createCommit().build(), 0, 0, 0, 0, 0, 0));
     }
+    if (request.isRecoding()) {
+      return recoder.recodeChunk(request, codec);
+    }
+    if (Long.bitCount(request.liveMask()) < request.safeHealth()) {
+      recoder.abortAttempts();
+    }
     return Futures.runCancellable(
         owner -> new RepairAttempt(context, request, codec, stageListener, owner).startRepair());
   }
@@ -63,6 +71,9 @@ final class DefaultChunkRepairer implements ChunkRepairer {
 
   @Override
   public long estimateRepairMemoryBytes(RepairRequest request) {
+    if (request.isRecoding()) {
+      return estimateMemoryBytes(request.record().getLength(), context.scheme().totalPieces());
+    }
     long targetMask =
         RepairTargets.selectIndexes(
             request.admission(),

@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Encodes on the coding threads and stores through {@link PieceUpload}. */
 final class DefaultChunkWriter implements ChunkWriter {
+  /** An optional chunk uses no host that is low on space. */
   private record WriteOptions(
       TransferPolicy policy,
       int pieceCount,
       int requiredCount,
       long cachedMask,
-      boolean spreadRequired) {}
+      boolean spreadRequired,
+      boolean optional) {}
 
   private final TransferContext context;
   private final ChunkFactory chunks;
@@ -38,7 +40,8 @@ final class DefaultChunkWriter implements ChunkWriter {
             context.config().minUploadPieces(),
             // Reads use parity pieces only when a data piece is unavailable.
             context.scheme().getDataPiecesMask(),
-            /* spreadRequired= */ true);
+            /* spreadRequired= */ true,
+            /* optional= */ false);
     return startWrite(shardId, epoch, plaintext, length, options);
   }
 
@@ -56,7 +59,29 @@ final class DefaultChunkWriter implements ChunkWriter {
             pieceCount,
             pieceCount,
             context.scheme().getAllPiecesMask(),
-            /* spreadRequired= */ false));
+            /* spreadRequired= */ false,
+            /* optional= */ false));
+  }
+
+  /**
+   * Encodes the copy of a stored chunk on the calling thread, and stores all its pieces or fails.
+   */
+  CompletableFuture<NewChunk> storeCopy(
+      int shardId,
+      NewChunk.Builder copy,
+      byte[] plaintext,
+      TransferPolicy policy,
+      CompletableFuture<?> owner) {
+    int pieceCount = context.scheme().totalPieces();
+    var options =
+        new WriteOptions(
+            policy,
+            pieceCount,
+            pieceCount,
+            /* cachedMask= */ 0,
+            /* spreadRequired= */ true,
+            /* optional= */ true);
+    return storeChunk(shardId, copy, plaintext, options, owner);
   }
 
   @Override
@@ -95,6 +120,10 @@ final class DefaultChunkWriter implements ChunkWriter {
     if (options.spreadRequired()) {
       placement.requireSpread();
       placement.preferOversizedHosts();
+    }
+    if (options.optional()) {
+      placement.setUrgentPieces(0);
+      context.hosts().excludeLowHosts(placement);
     }
     // Each attempt that cannot succeed would leave garbage on the hosts that still have space.
     Optional<String> refusal =

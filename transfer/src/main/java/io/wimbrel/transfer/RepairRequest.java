@@ -2,6 +2,7 @@ package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.Recoding;
 import io.wimbrel.protocol.v1.RepairCommit;
 
 /**
@@ -41,11 +42,18 @@ public record RepairRequest(
     return admission.getFailureCount() > 0;
   }
 
+  /** The chunk needs no repair, and is to be replaced by a copy in another code. */
+  public boolean isRecoding() {
+    return admission.hasRecodingTarget();
+  }
+
   /** Returns a commit for this chunk, without replacements or reports. */
   public RepairCommit.Builder createCommit() {
-    return RepairCommit.newBuilder()
-        .setChunkIndex(chunkIndex)
-        .setChunkId(record().getChunkId())
-        .setEpoch(epoch);
+    RepairCommit.Builder commit =
+        RepairCommit.newBuilder()
+            .setChunkIndex(chunkIndex)
+            .setChunkId(record().getChunkId())
+            .setEpoch(epoch);
+    return isRecoding() ? commit.setRecoding(Recoding.newBuilder().setOldRecord(record())) : commit;
   }
 }

@@ -23,6 +23,11 @@ public record RepairResult(
     int failedRequestCount,
     long serviceNanos) {
 
+  /** Returns whether the commit records or releases any piece. */
+  public boolean changesPieces() {
+    return commit.getReplacementsCount() > 0 || commit.getRecoding().hasNewChunk();
+  }
+
   /** How the attempt ended. */
   public enum Outcome {
     /** Every piece that needed a replacement has one. */

@@ -142,7 +142,7 @@ public final class Transfers implements AutoCloseable {
   }
 
   public ChunkRepairer getRepairer() {
-    return new DefaultChunkRepairer(context);
+    return new DefaultChunkRepairer(context, chunks);
   }
 
   private synchronized void applySnapshot(ClusterSnapshot snapshot) {

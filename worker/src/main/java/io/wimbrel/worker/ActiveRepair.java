@@ -31,7 +31,7 @@ final class ActiveRepair {
 
   long backoffEndNanos;
 
-  /** False if the shard's build has no lease table, and reads the record for every commit. */
+  /** False for a recoding, and if the shard's build has no lease table. */
   boolean leased;
 
   /** Confirmed pieces that the running transfer has reported, and no commit has carried. */

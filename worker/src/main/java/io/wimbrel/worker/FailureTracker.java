@@ -32,10 +32,10 @@ final class FailureTracker {
   /** The result is null if the transfer ended with an exception. */
   void recordTransfer(@Nullable RepairResult result, long nowNanos) {
     if (result == null
-        || (result.commit().getReplacementsCount() == 0
+        || (!result.changesPieces()
             && result.failedRequestCount() > result.succeededRequestCount())) {
       recordFailure(nowNanos);
-    } else if (result.succeededRequestCount() > 0 || result.commit().getReplacementsCount() > 0) {
+    } else if (result.succeededRequestCount() > 0 || result.changesPieces()) {
       // One successful trial ends the failing state; a few more failures restore it.
       failureFraction = Math.min(0.4, failureFraction * (1 - FAILURE_WEIGHT));
     }

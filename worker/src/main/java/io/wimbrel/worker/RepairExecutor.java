@@ -160,7 +160,7 @@ final class RepairExecutor {
       ActiveRepair repair = batch.get(i);
       BegunRepair answer = response.getRepairs(i);
       if (answer.hasRecord()) {
-        repair.leased = response.getRecordsLeased();
+        repair.leased = response.getRecordsLeased() && !answer.hasRecodingTarget();
         startTransfer(repair, answer, response.getEpoch(), nowNanos);
       } else if (answer.getLeaseHeld()) {
         startBackoff(repair, HELD_LEASE_BACKOFF_NANOS);
@@ -295,7 +295,7 @@ final class RepairExecutor {
                   ? result.transportErrorMask()
                   : 0);
       repair.result.setTransferredBytes(result.downloadedBytes() + result.uploadedBytes());
-      if (result.commit().getReplacementsCount() > 0) {
+      if (result.changesPieces()) {
         limit.recordSuccess(
             repair.getRequest().record().getLength(),
             nowNanos - repair.begunNanos,

@@ -2,7 +2,6 @@ package io.wimbrel.admin.control;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
-import io.grpc.Status;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
@@ -42,12 +41,22 @@ public final class RepairControl {
         config.minUploadPieces() - 1,
         config.totalPieces());
     checkRange("--duration-s", durationS, 1, MAX_PAUSE_DURATION_S);
-    requireLevel4(access, "a timed pause");
+    access.requireFeatureLevel(FeatureLevels.LEVEL_4, "a timed pause");
     var pause = TimedPause.newBuilder().setAboveHealth(aboveHealth).setDurationS(durationS);
     updateSettings(
         access,
         () -> Settings.newBuilder().setRepairPaused(false).setTimedPause(pause),
         "pause --above-health %d --duration-s %d".formatted(aboveHealth, durationS));
+  }
+
+  /** Starts recoding to the erasure_code of the caller's configuration, or stops it. */
+  public static void setRecodingStarted(ClusterAccess access, boolean started) {
+    access.requireFeatureLevel(FeatureLevels.LEVEL_4, "recoding");
+    String target = started ? access.getConfig().erasureCode().toString() : "";
+    updateSettings(
+        access,
+        () -> Settings.newBuilder().setRecodingTarget(target),
+        started ? "recode start" : "recode stop");
   }
 
   /** Limits the repair traffic of all workers together; 0 removes the limit. */
@@ -78,17 +87,6 @@ public final class RepairControl {
               .setExcludedShards(ShardIds.newBuilder().addAllShardIds(shardIds));
         },
         (excluded ? "exclude-shard " : "include-shard ") + shardId);
-  }
-
-  private static void requireLevel4(ClusterAccess access, String feature) {
-    int featureLevel = access.fetchSnapshot().getFeatureLevel();
-    if (featureLevel < FeatureLevels.LEVEL_4) {
-      throw Status.FAILED_PRECONDITION
-          .withDescription(
-              "%s needs feature level %d, but the cluster has level %d; see 'wimbrel metadata status'"
-                  .formatted(feature, FeatureLevels.LEVEL_4, featureLevel))
-          .asRuntimeException();
-    }
   }
 
   private static Set<Integer> fetchExcludedShards(ClusterAccess access) {

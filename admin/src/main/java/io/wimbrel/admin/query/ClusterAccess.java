@@ -62,6 +62,18 @@ public final class ClusterAccess {
     return snapshot;
   }
 
+  /** Fetches a snapshot, and throws unless it has requiredLevel, which feature needs. */
+  public void requireFeatureLevel(int requiredLevel, String feature) {
+    int featureLevel = fetchSnapshot().getFeatureLevel();
+    if (featureLevel < requiredLevel) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "%s needs feature level %d, but the cluster has level %d; see 'wimbrel metadata status'"
+                  .formatted(feature, requiredLevel, featureLevel))
+          .asRuntimeException();
+    }
+  }
+
   public Subscriber fetchSubscriber(String name) {
     Subscriber subscriber = fetchSnapshot().findSubscriber(name);
     if (subscriber == null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.Status;
 import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.recode.Recoder;
 import io.wimbrel.metadata.repair.RepairLeases.Lease;
 import io.wimbrel.metadata.shard.ChunkRules;
 import io.wimbrel.metadata.shard.HostStatusTable;
@@ -82,6 +83,7 @@ public final class RepairCoordinator {
   private final AlertRegistry alerts;
   private final SourceChecker sourceChecker;
   private final AbsenceTimer absenceTimer;
+  private final Recoder recoder;
   private AcceptingHosts acceptingHosts = new AcceptingHosts(HostStatusTable.EMPTY);
   private volatile SpreadMoves.Limits spreadLimits;
   private boolean hostsChanged;
@@ -105,7 +107,12 @@ public final class RepairCoordinator {
     absenceTimer =
         new AbsenceTimer(
             Duration.ofSeconds(Math.min(config.hostReturnTimeoutS(), config.hostExpiryS())));
+    recoder = new Recoder(shard, config, clock);
     shard.addListener(new Listener());
+  }
+
+  public Recoder getRecoder() {
+    return recoder;
   }
 
   public PollShardResponse pollShard(PollShardRequest request) {
@@ -165,7 +172,13 @@ public final class RepairCoordinator {
     HostStatusTable hosts = shard.getHostTable();
     var response =
         BeginRepairsResponse.newBuilder().setEpoch(shard.getWriteEpoch()).setRecordsLeased(true);
-    repairs.forEach(repair -> response.addRepairs(addPieceMasks(repair, hosts)));
+    for (int i = 0; i < repairs.size(); i++) {
+      BegunRepair.Builder repair =
+          request.getGrantedHealths(i) == Healths.RECODING
+              ? recoder.beginRecoding(request.getChunkIndexes(i))
+              : repairs.get(i);
+      response.addRepairs(addPieceMasks(repair, hosts));
+    }
     return response.build();
   }
 
@@ -197,6 +210,7 @@ public final class RepairCoordinator {
       int chunkIndex = request.getChunkIndexes(i);
       int chunkHealth = RepairHealths.getWaitingHealth(health, chunkIndex);
       if (chunkHealth != Healths.NONE
+          && request.getGrantedHealths(i) != Healths.RECODING
           && chunkHealth <= request.getGrantedHealths(i)
           && !blocked.isSuspended(chunkIndex)) {
         indexes.add(chunkIndex);
@@ -342,7 +356,11 @@ public final class RepairCoordinator {
         current.removeFailures(health, chunkIndex);
         current.moves().recordCommit();
       }
-      updateLease(health, current, attempt, replacedCount > 0);
+      if (commit.hasRecoding()) {
+        recoder.recordOutcome(replacedCount > 0);
+      } else {
+        updateLease(health, current, attempt, replacedCount > 0);
+      }
       response
           .addReplacedPieceCounts(replacedCount)
           .addHealths(RepairHealths.getWaitingHealth(health, chunkIndex))
@@ -407,7 +425,9 @@ public final class RepairCoordinator {
   }
 
   private static boolean hasChanges(RepairCommit commit) {
-    return commit.getReplacementsCount() > 0 || commit.getReportsCount() > 0;
+    return commit.getReplacementsCount() > 0
+        || commit.getReportsCount() > 0
+        || commit.getRecoding().hasNewChunk();
   }
 
   /** Returns those of the chunks that are blocked. */
@@ -455,7 +475,8 @@ public final class RepairCoordinator {
           new Leadership(
               marks,
               blocked,
-              new SchedulerSession(term, marks, blocked, gate, config.minUploadPieces()),
+              new SchedulerSession(
+                  term, marks, blocked, gate, recoder.getQueue(), config.minUploadPieces()),
               leases,
               gate,
               new UndecodableChunks(shard.getShardId(), alerts),

@@ -4,6 +4,8 @@ import io.grpc.Status;
 import io.wimbrel.health.ChunkHealth;
 import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.health.ShardHealth;
+import io.wimbrel.metadata.recode.RecodingQueue;
+import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.MarkedChunks;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
@@ -21,6 +23,7 @@ final class SchedulerSession {
   private final ChunkMarks marks;
   private final BlockedChunks blocked;
   private final ReadGate gate;
+  private final RecodingQueue recodings;
   private final int safeHealth;
   private ShardSession session;
   private long schedulerTerm;
@@ -29,7 +32,13 @@ final class SchedulerSession {
   private PollShardResponse lastResponse = PollShardResponse.getDefaultInstance();
 
   SchedulerSession(
-      long shardTerm, ChunkMarks marks, BlockedChunks blocked, ReadGate gate, int safeHealth) {
+      long shardTerm,
+      ChunkMarks marks,
+      BlockedChunks blocked,
+      ReadGate gate,
+      RecodingQueue recodings,
+      int safeHealth) {
+    this.recodings = recodings;
     this.gate = gate;
     this.safeHealth = safeHealth;
     this.marks = marks;
@@ -53,6 +62,7 @@ final class SchedulerSession {
     // Marks affect nothing but the answer to a poll, so they expire here and need no timer.
     if (!sameTerm || nowNanos - polledNanos >= MARK_TIMEOUT_NANOS) {
       releaseMarks(health, LongArrayList.wrap(marks.listMarkIds()));
+      recodings.releaseAllMarks();
       session = session.toBuilder().setNumber(session.getNumber() + 1).build();
     } else if (request.getAcceptedSequence() != sequence || !request.getSession().equals(session)) {
       releaseMarks(health, lastResponse.getRefill().getMarkIdsList());
@@ -84,6 +94,7 @@ final class SchedulerSession {
 
   private void releaseMarks(RepairSchedule health, List<Long> markIds) {
     for (long markId : markIds) {
+      recodings.releaseMark(markId);
       int chunkIndex = marks.getChunkIndex(markId);
       if (chunkIndex != ChunkMarks.NO_CHUNK) {
         marks.removeChunk(chunkIndex);
@@ -96,7 +107,9 @@ final class SchedulerSession {
     var changed = MarkedChunks.newBuilder();
     for (int i = 0; i < queued.getMarkIdsCount(); i++) {
       int chunkHealth =
-          RepairHealths.getWaitingHealth(health, marks.getChunkIndex(queued.getMarkIds(i)));
+          recodings.containsMark(queued.getMarkIds(i))
+              ? Healths.RECODING
+              : RepairHealths.getWaitingHealth(health, marks.getChunkIndex(queued.getMarkIds(i)));
       if (chunkHealth != queued.getHealths(i)) {
         changed.addMarkIds(queued.getMarkIds(i)).addHealths(chunkHealth);
       }
@@ -106,6 +119,9 @@ final class SchedulerSession {
 
   private MarkedChunks markWorstChunks(
       RepairSchedule health, int maxCount, int maxHealth, long nowNanos) {
+    if (maxHealth >= Healths.RECODING && health.getSchedulableMinimum() == ShardHealth.NO_HEALTH) {
+      return recodings.markCandidates(maxCount);
+    }
     List<ChunkHealth> chunks =
         health.popWorstChunks(maxCount, Math.min(maxHealth, ShardHealth.NO_HEALTH - 1));
     int admittedCount = gate.countAdmittedChunks(health, chunks, nowNanos);
@@ -124,7 +140,10 @@ final class SchedulerSession {
 
   private ShardReport createReport(RepairSchedule health, long hostEventSequence) {
     return ShardReport.newBuilder()
-        .setSchedulableMinimum(RepairHealths.convertMinimum(health.getSchedulableMinimum()))
+        .setSchedulableMinimum(
+            Math.min(
+                RepairHealths.convertMinimum(health.getSchedulableMinimum()),
+                recodings.getMinimum()))
         .setOverallMinimum(RepairHealths.convertMinimum(health.getMinimumIncludingMarked()))
         .setBlockedMinimum(blocked.getMinimum())
         .setBlockedCount(blocked.getCount())

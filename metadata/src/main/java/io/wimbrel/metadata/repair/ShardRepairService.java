@@ -5,7 +5,9 @@ import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.node.AlertRegistry;
+import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.BeginRepairsRequest;
 import io.wimbrel.protocol.v1.BeginRepairsResponse;
@@ -15,6 +17,8 @@ import io.wimbrel.protocol.v1.CommitRepairsResponse;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
+import io.wimbrel.protocol.v1.RecodingStatus;
+import io.wimbrel.protocol.v1.RecodingStatusRequest;
 import io.wimbrel.protocol.v1.RenewLeasesRequest;
 import io.wimbrel.protocol.v1.RenewLeasesResponse;
 import io.wimbrel.protocol.v1.ShardRepairServiceGrpc;
@@ -56,10 +60,11 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
         : hostClient.probeHost(host, timeout);
   }
 
-  public void addShard(Shard shard, RepairCoordinator.SourceChecker sourceChecker) {
-    coordinators.put(
-        shard.getShardId(),
-        new RepairCoordinator(shard, config, System::nanoTime, alerts, sourceChecker));
+  /** Returns the task that selects the shard's chunks to recode, which the caller must close. */
+  public PeriodicTask addShard(Shard shard, RepairCoordinator.SourceChecker sourceChecker) {
+    var coordinator = new RepairCoordinator(shard, config, System::nanoTime, alerts, sourceChecker);
+    coordinators.put(shard.getShardId(), coordinator);
+    return coordinator.getRecoder().startSteps(view::getSnapshot);
   }
 
   public void removeShard(Shard shard) {
@@ -99,6 +104,17 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   @Override
   public void getBlockedChunks(ChunkIndexes request, StreamObserver<ChunkIndexes> observer) {
     sendResult(observer, () -> getCoordinator(request.getShardId()).getBlockedChunks(request));
+  }
+
+  @Override
+  public void getRecodingStatus(
+      RecodingStatusRequest request, StreamObserver<RecodingStatus> observer) {
+    sendResult(
+        observer,
+        () ->
+            getCoordinator(request.getShardId())
+                .getRecoder()
+                .computeStatus(ErasureCodeName.parseName(request.getTarget())));
   }
 
   private RepairCoordinator getCoordinator(int shardId) {

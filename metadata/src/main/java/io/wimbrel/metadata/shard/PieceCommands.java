@@ -81,7 +81,12 @@ final class PieceCommands {
   List<Shard.RepairResult> commitRepairs(
       CommitRepairs command, long logIndex, ReadPurpose purpose) {
     List<RepairCommit> commits = command.getCommitsList();
-    var records = readRecords(purpose, commits.stream().mapToInt(RepairCommit::getChunkIndex));
+    var records =
+        readRecords(
+            purpose,
+            commits.stream()
+                .filter(commit -> !commit.hasRecoding())
+                .mapToInt(RepairCommit::getChunkIndex));
     List<Shard.RepairResult> results = new ArrayList<>(commits.size());
     var parameters =
         new ChunkRules.Parameters(
@@ -90,6 +95,19 @@ final class PieceCommands {
             context.getFeatureLevel());
     for (RepairCommit commit : commits) {
       int chunkIndex = commit.getChunkIndex();
+      if (commit.hasRecoding()) {
+        traceReplacements();
+        ChunkRecord copy =
+            new RecodingCommands(context, chunks).tryReplaceChunk(chunkIndex, commit.getRecoding());
+        if (copy != null) {
+          records.put(chunkIndex, copy);
+        }
+        int pieceCount = copy == null ? 0 : copy.getHostIdsCount();
+        context.deferHealthUpdate(health ->
+            results.add(
+                new Shard.RepairResult(logIndex, health.getChunkHealth(chunkIndex), pieceCount)));
+        continue;
+      }
       ChunkRecord record = records.get(chunkIndex);
       if (record == null || record.getChunkId() != commit.getChunkId()) {
         context.deferHealthUpdate(

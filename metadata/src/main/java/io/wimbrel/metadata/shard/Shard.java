@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.health.HealthView;
 import io.wimbrel.health.RepairSchedule;
+import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
@@ -85,6 +86,9 @@ public interface Shard {
 
   /** Returns the recorded pieces that must not justify giving up another piece. Needs no lock. */
   long computeUncheckedMask(ChunkRecord record);
+
+  /** Returns the applied counters. Needs no lock. */
+  ShardCounters readCounters(ReadPurpose purpose);
 
   /** Returns one record per index, null where there is none, in one store call. Needs no lock. */
   List<@Nullable ChunkRecord> readChunks(ReadPurpose purpose, int[] chunkIndexes);

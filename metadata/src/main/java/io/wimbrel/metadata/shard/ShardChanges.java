@@ -2,6 +2,7 @@ package io.wimbrel.metadata.shard;
 
 import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.protocol.v1.AbsentKeyDeleted;
+import io.wimbrel.protocol.v1.ChunkRecoded;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ChunksAdded;
 import io.wimbrel.protocol.v1.ChunksRemoved;
@@ -17,6 +18,7 @@ import io.wimbrel.protocol.v1.ShardChange;
 import io.wimbrel.protocol.v1.WriteSuperseded;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Builds the trace of applied commands. */
 final class ShardChanges {
@@ -49,6 +51,24 @@ final class ShardChanges {
     Arrays.stream(chunkIndexes).forEach(removed::addChunkIndexes);
     Arrays.stream(chunkIds).forEach(removed::addChunkIds);
     return ShardChange.newBuilder().setChunksRemoved(removed);
+  }
+
+  static List<Supplier<ShardChange.Builder>> describeRecoding(
+      int chunkIndex, ChunkRecord before, ChunkRecord after) {
+    return List.of(
+        () -> describeRemovedChunks(new int[] {chunkIndex}, new long[] {before.getChunkId()}),
+        () ->
+            describeAddedChunks(
+                new ChunkTable.Owner(0, "", "", 0),
+                List.of(
+                    Extent.newBuilder().setFirstChunkIndex(chunkIndex).setChunkCount(1).build()),
+                List.of(after)),
+        () ->
+            ShardChange.newBuilder()
+                .setChunkRecoded(
+                    ChunkRecoded.newBuilder()
+                        .setOldChunkId(before.getChunkId())
+                        .setNewChunkId(after.getChunkId())));
   }
 
   static ShardChange.Builder describeSavedFile(int subscriberId, FileInfo info, long[] chunkIds) {

@@ -9,6 +9,7 @@ import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.metadata.shard.v1.CommitRepairs;
 import io.wimbrel.metadata.shard.v1.ExpireUpload;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
+import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UpdateEpochs;
 import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
 import io.wimbrel.metadata.shard.v1.UploadRow;
@@ -217,6 +218,11 @@ public final class ShardReplica implements Shard {
   }
 
   @Override
+  public ShardCounters readCounters(ReadPurpose purpose) {
+    return new ShardRows(stateMachine.getStore(), purpose).readCounters();
+  }
+
+  @Override
   public void scanChunks(ReadPurpose purpose, int firstChunkIndex, ChunkVisitor visitor) {
     new ShardRows(stateMachine.getStore(), purpose).scanChunks(firstChunkIndex, visitor);
   }
@@ -238,8 +244,10 @@ public final class ShardReplica implements Shard {
     var command = ShardCommand.newBuilder().setCommitRepairs(repairs);
     return synchronizeWithWriter(
             commits.stream()
-                .flatMap(commit -> commit.getReplacementsList().stream())
-                .map(PieceReplacement::getPiece),
+                .flatMap(commit ->
+                    Stream.concat(
+                        commit.getReplacementsList().stream().map(PieceReplacement::getPiece),
+                        commit.getRecoding().getNewChunk().getPiecesList().stream())),
             FeatureLevels.LEVEL_1)
         .thenCompose(_ -> batcher.proposeCommand(command))
         .thenApply(result -> ((CommandResult.Repairs) result).results());

@@ -15,6 +15,7 @@ public enum ReadPurpose {
   AUDIT,
   RECONCILIATION,
   GARBAGE_COLLECTION,
+  RECODING,
   FSCK,
   /** Loading in-memory state at start or after a snapshot. */
   RECOVERY,

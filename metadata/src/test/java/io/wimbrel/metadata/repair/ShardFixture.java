@@ -65,12 +65,18 @@ final class ShardFixture implements AutoCloseable {
   }
 
   void putFileWithIds(String key, long firstChunkId, int chunkCount, int... hostIds) {
-    var file = NewFile.newBuilder().setInfo(FileInfo.newBuilder().setKey(key).setSize(chunkCount));
+    putChunks(key, firstChunkId, chunkCount, 1, hostIds);
+  }
+
+  void putChunks(String key, long firstChunkId, int chunkCount, int chunkBytes, int... hostIds) {
+    var file =
+        NewFile.newBuilder()
+            .setInfo(FileInfo.newBuilder().setKey(key).setSize((long) chunkCount * chunkBytes));
     for (int i = 0; i < chunkCount; i++) {
       NewChunk.Builder chunk =
           file.addChunksBuilder()
               .setChunkId(firstChunkId + i)
-              .setLength(1)
+              .setLength(chunkBytes)
               .setEpoch(shard.getWriteEpoch());
       for (int pieceIndex = 0; pieceIndex < hostIds.length; pieceIndex++) {
         chunk

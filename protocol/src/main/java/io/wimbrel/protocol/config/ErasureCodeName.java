@@ -11,7 +11,7 @@ public enum ErasureCodeName {
   REED_SOLOMON;
 
   @JsonCreator
-  static ErasureCodeName parseName(String text) {
+  public static ErasureCodeName parseName(String text) {
     return Arrays.stream(values())
         .filter(name -> name.toString().equals(text))
         .findFirst()

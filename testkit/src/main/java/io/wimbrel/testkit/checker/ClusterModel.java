@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.spread.CapSteps;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.ScenarioStarted;
@@ -79,9 +80,11 @@ final class ClusterModel {
     return host;
   }
 
-  /** Returns the chunk of the grant at index, or null if that chunk was deleted. */
+  /** Returns the chunk of the grant at index, or null if it was deleted or is only recoded. */
   @Nullable ChunkModel findGrantedChunk(ChunksGrantedEvent granted, int index) {
-    return getShard(granted.getShardIds(index)).chunksByIndex.get(granted.getChunkIndexes(index));
+    return granted.getHealths(index) == Healths.RECODING
+        ? null
+        : getShard(granted.getShardIds(index)).chunksByIndex.get(granted.getChunkIndexes(index));
   }
 
   Collection<ShardModel> listShards() {

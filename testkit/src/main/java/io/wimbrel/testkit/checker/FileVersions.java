@@ -1,9 +1,11 @@
 package io.wimbrel.testkit.checker;
 
+import com.google.common.collect.Lists;
 import io.wimbrel.protocol.v1.FileDeleted;
 import io.wimbrel.protocol.v1.FileSaved;
 import io.wimbrel.protocol.v1.ShardChange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,8 @@ final class FileVersions implements EventHandler {
   public void handleChange(ShardModel shard, ShardChange change, long time) {
     if (change.hasFileSaved()) {
       FileSaved saved = change.getFileSaved();
-      List<ChunkModel> chunks = saved.getChunkIdsList().stream().map(shard::getChunk).toList();
+      List<ChunkModel> chunks =
+          new ArrayList<>(Lists.transform(saved.getChunkIdsList(), shard::getChunk));
       addVersion(
           new ObjectKey(saved.getSubscriberId(), saved.getKey()),
           new Version(time, saved.getEtag(), chunks));
@@ -45,6 +48,12 @@ final class FileVersions implements EventHandler {
       index--;
     }
     return versions.subList(index, versions.size());
+  }
+
+  /** Returns false unless the current version of key had oldChunk. */
+  boolean replaceChunk(ObjectKey key, ChunkModel oldChunk, ChunkModel newChunk) {
+    return Collections.replaceAll(
+        listVersionsSince(key, Times.NEVER).getLast().chunks(), oldChunk, newChunk);
   }
 
   boolean hadContentSince(ObjectKey key, String contentHash, long time) {

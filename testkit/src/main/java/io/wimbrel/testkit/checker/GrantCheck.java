@@ -122,6 +122,9 @@ final class GrantCheck implements EventHandler {
 
   @Override
   public void handleChange(ShardModel shard, ShardChange change, long time) {
+    if (change.hasChunkRecoded()) {
+      lastCommitTimes.put(shard.getChunk(change.getChunkRecoded().getOldChunkId()), time);
+    }
     for (Replacement replacement :
         Replacement.listReplacements(shard, change.getPiecesReplaced())) {
       ChunkModel chunk = replacement.chunk();

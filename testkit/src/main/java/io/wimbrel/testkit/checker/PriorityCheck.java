@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.ChunksGrantedEvent;
 import io.wimbrel.protocol.v1.DispatchSettingsEvent;
 import io.wimbrel.protocol.v1.GrantOutcome;
@@ -94,7 +95,11 @@ final class PriorityCheck implements EventHandler {
         List<KnownChunk> oldestChunks = findOldestChunks();
         findings.countChecks(Rule.PRIORITY_ORDER, granted.getGrantIdsCount());
         for (int index = 0; index < granted.getGrantIdsCount(); index++) {
-          ChunkModel chunk = model.findGrantedChunk(granted, index);
+          ChunkModel chunk =
+              model
+                  .getShard(granted.getShardIds(index))
+                  .chunksByIndex
+                  .get(granted.getChunkIndexes(index));
           if (chunk != null) {
             checkStart(
                 new GrantId(term, granted.getGrantIds(index)),
@@ -169,7 +174,7 @@ final class PriorityCheck implements EventHandler {
     long inversionNanos = 0;
     KnownChunk bypassed = NONE;
     for (KnownChunk waiting : oldestChunks) {
-      if (waiting.health() >= chunk.recordedHealth) {
+      if (waiting.health() >= chunk.recordedHealth && grantedHealth != Healths.RECODING) {
         break;
       }
       // If the started chunk became the healthier one after its refill, the order of the two has

@@ -1,5 +1,6 @@
 package io.wimbrel.testkit.checker;
 
+import io.wimbrel.protocol.v1.ChunkRecoded;
 import io.wimbrel.protocol.v1.FileSaved;
 import io.wimbrel.protocol.v1.ScenarioLoadingEnded;
 import io.wimbrel.protocol.v1.ShardChange;
@@ -32,6 +33,11 @@ final class UploadCheck implements EventHandler {
       FileSaved saved = change.getFileSaved();
       var key = new ObjectKey(saved.getSubscriberId(), saved.getKey());
       saved.getChunkIdsList().forEach(id -> checkSavedChunk(key, shard.getChunk(id)));
+    }
+    if (change.hasChunkRecoded()) {
+      ChunkRecoded recoded = change.getChunkRecoded();
+      checkRecoding(
+          shard.getChunk(recoded.getOldChunkId()), shard.getChunk(recoded.getNewChunkId()));
     }
     if (!loading) {
       change.getChunksAdded().getChunkIdsList().forEach(id -> checkLocations(shard.getChunk(id)));
@@ -93,6 +99,33 @@ final class UploadCheck implements EventHandler {
           hostIds.size(),
           model.parameters.getMinUploadPieces());
     }
+  }
+
+  /** Also gives newChunk the file of oldChunk. */
+  private void checkRecoding(ChunkModel oldChunk, ChunkModel newChunk) {
+    findings.countChecks(Rule.SAFE_REPLACEMENT, 1);
+    long hostCount =
+        newChunk
+            .listPieces()
+            .filter(piece -> newChunk.isConfirmed(piece) && newChunk.isRecordedLive(piece))
+            .map(newChunk::getHostId)
+            .distinct()
+            .count();
+    if (hostCount < model.parameters.getTotalPieces()) {
+      findings.addViolation(
+          Rule.SAFE_REPLACEMENT,
+          "%s was replaced by %s, which has confirmed live pieces on %d hosts",
+          oldChunk,
+          newChunk,
+          hostCount);
+    }
+    // The time before the new chunk existed must not excuse a failed read.
+    if (newChunk.unreadableUntil != Times.NEVER) {
+      newChunk.unreadableUntil = Math.min(newChunk.unreadableUntil, oldChunk.unreadableUntil);
+    }
+    keysWithRemovedChunks.stream()
+        .filter(key -> versions.replaceChunk(key, oldChunk, newChunk))
+        .forEach(key -> keysByChunk.put(newChunk, key));
   }
 
   private void checkChunksExist(ObjectKey key) {

@@ -138,14 +138,14 @@ final class TestHistory {
     addEvent("scheduler-0", message);
   }
 
-  void commitChange(ShardChange.Builder change) {
+  void commitChange(ShardChange.Builder... changes) {
     logIndex++;
     addEvent(
         "metadata-0",
         ShardEntryApplied.newBuilder()
             .setPreviousLogIndex(logIndex - 1)
             .setLogIndex(logIndex)
-            .addChanges(change));
+            .addAllChanges(Stream.of(changes).map(ShardChange.Builder::build).toList()));
   }
 
   /** Commits an entry that the first replicaCount metadata nodes apply. */

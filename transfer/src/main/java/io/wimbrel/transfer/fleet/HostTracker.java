@@ -2,6 +2,7 @@ package io.wimbrel.transfer.fleet;
 
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.link.TaskTimer;
+import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.transfer.host.Direction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -112,6 +113,13 @@ public final class HostTracker {
   public Placement createPlacement(int sealedBytes, int choiceCount) {
     return new Placement(
         placementPool, random, sealedBytes, choiceCount, writes.getTypicalNanos(sealedBytes));
+  }
+
+  /** Keeps placement from using the space that nearly full hosts keep for uploads and repair. */
+  public void excludeLowHosts(Placement placement) {
+    listHosts().stream()
+        .filter(host -> HostSpace.of(host.getRecord()).isLow())
+        .forEach(host -> placement.excludeHost(host.getHostId()));
   }
 
   /** Makes placement draw the same hosts as other recent placements that were passed here. */

@@ -1,0 +1,47 @@
+package io.wimbrel.metadata.recode;
+
+import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.piece.HostSpace;
+import io.wimbrel.protocol.spread.UploadTargets;
+import io.wimbrel.protocol.v1.HostRecord;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether the hosts can spare space: a recoded chunk uses it twice until trash expires. */
+final class RecodingSpace {
+  /** Above the alert space_low, and as much as hosts have when rebalancing begins to plan. */
+  private static final int MIN_FREE_PERCENT = 20;
+
+  private RecodingSpace() {}
+
+  /** Returns why recoding must pause, if it must. */
+  static Optional<String> findShortage(List<HostRecord> hosts, ClusterConfig config) {
+    double totalBytes = 0;
+    double freeBytes = 0;
+    int targetCount = 0;
+    for (HostRecord host : hosts) {
+      if (HostStatuses.isLive(host.getStatus())) {
+        totalBytes += (double) host.getStoredBytes() + host.getTrashBytes() + host.getFreeBytes();
+      }
+      if (HostStatuses.acceptsRoutineRepair(host.getStatus()) && !HostSpace.of(host).isLow()) {
+        freeBytes += host.getFreeBytes();
+        targetCount++;
+      }
+    }
+    if (100 * freeBytes < MIN_FREE_PERCENT * totalBytes) {
+      return Optional.of(
+          "less than %d%% of the hosts' space is free; add hosts, or wait for the trash to expire"
+              .formatted(MIN_FREE_PERCENT));
+    }
+    if (targetCount < config.totalPieces()) {
+      return Optional.of(
+          "a chunk needs %d live hosts with free space, but there are %d"
+              .formatted(config.totalPieces(), targetCount));
+    }
+    if (hosts.stream().map(HostRecord::getStatus).anyMatch(HostStatuses::isBalanceSource)) {
+      return Optional.of("rebalancing is freeing space on nearly full hosts");
+    }
+    return new UploadTargets(hosts, config).findRefusal();
+  }
+}
