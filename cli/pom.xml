@@ -29,7 +29,7 @@
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
-      <artifactId>s3</artifactId>
+      <artifactId>netty-nio-client</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -35,14 +35,17 @@ final class IncidentsCommand extends ClientCommand implements Runnable {
               .findFirst()
               .orElseThrow(() ->
                   new IllegalArgumentException("incident " + selectedId + " is not recorded")),
-          IncidentsCommand::formatIncident);
+          incident ->
+              TextFormat.formatMissingWrites(HistoryQuery.listMissingWrites(List.of(incident)))
+                  + formatIncident(incident));
     }
   }
 
   private String formatIncidents(List<HistoryQuery.IncidentRow> incidents) {
     return incidents.isEmpty()
         ? "No incident is recorded."
-        : TextFormat.formatTable(
+        : TextFormat.formatMissingWrites(HistoryQuery.listMissingWrites(incidents))
+            + TextFormat.formatTable(
                 List.of(
                     "ID",
                     "START",

@@ -63,7 +63,10 @@ final class LossCommand extends ClientCommand implements Runnable {
     } else {
       output.printResult(
           cluster.runQuery(LossQuery::fetchReport),
-          report -> TextFormat.formatWarning(report.certainty()) + formatReport(report));
+          report ->
+              TextFormat.formatWarning(report.certainty())
+                  + TextFormat.formatMissingWrites(report.missingWrites())
+                  + formatReport(report));
     }
   }
 

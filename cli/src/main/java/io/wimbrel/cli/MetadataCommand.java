@@ -5,30 +5,21 @@ import io.wimbrel.admin.control.ActionLog;
 import io.wimbrel.admin.query.ClusterAccess;
 import io.wimbrel.cli.option.ConfigOption;
 import io.wimbrel.cli.option.OutputOption;
-import io.wimbrel.metadata.backup.BackupDirectory;
 import io.wimbrel.metadata.backup.KeyBackup;
-import io.wimbrel.metadata.backup.MetadataBackup;
 import io.wimbrel.metadata.backup.MetadataRestore;
 import io.wimbrel.metadata.cluster.FeatureLevelSurvey;
 import io.wimbrel.metadata.placement.MembershipClient;
-import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.Sites;
 import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.rpc.MetadataGroups;
-import io.wimbrel.protocol.security.Credentials;
 import io.wimbrel.raft.GroupRecovery;
 import io.wimbrel.raft.GroupRecovery.Outcome;
 import io.wimbrel.raft.ReplicaListing;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -41,12 +32,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "metadata",
+    subcommands = {MetadataBackupCommand.class, MetadataRestoreCommand.class},
     description =
         "Add or retire metadata nodes; inspect, back up, restore or recover their groups.")
 final class MetadataCommand {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
-
-  record BackupResult(String file, long sizeBytes) {}
 
   record StatusResult(
       List<ReplicaListing.Row> replicas,
@@ -164,73 +154,6 @@ final class MetadataCommand {
                 .formatted(members));
   }
 
-  @Command(name = "backup", description = "Write an encrypted backup of all metadata now.")
-  void createBackup(
-      @Mixin ConfigOption cluster,
-      @Mixin OutputOption output,
-      @Option(
-              names = "--output-dir",
-              paramLabel = "DIR",
-              description = "Default: backup_directory.")
-          @Nullable Path outputDirectory)
-      throws IOException {
-    try (var context = cluster.openClient()) {
-      Path directory =
-          Objects.requireNonNullElse(outputDirectory, Path.of(context.config().backupDirectory()));
-      Path file = MetadataBackup.createBackup(context, new BackupDirectory(directory));
-      output.printResult(
-          new BackupResult(file.toString(), Files.size(file)),
-          result -> "Wrote %s (%s).".formatted(file, TextFormat.formatBytes(result.sizeBytes())));
-    }
-  }
-
-  @Command(
-      name = "restore",
-      description =
-          "Unpack a backup for one metadata node. All metadata nodes must be stopped and empty.")
-  void restoreBackup(
-      @Mixin ConfigOption cluster,
-      @Mixin OutputOption output,
-      @Option(
-              names = "--data-dir",
-              paramLabel = "DIR",
-              required = true,
-              description = "The data directory of one metadata node.")
-          Path dataDirectory,
-      @Option(
-              names = "--allow-revoked-keys",
-              description =
-                  "Restore although the directory 'keys' is lost. Keys that were revoked after the backup become valid again.")
-          boolean allowRevokedKeys,
-      @Parameters(
-              paramLabel = "BACKUP",
-              arity = "0..1",
-              description =
-                  "A backup file, or a directory whose newest backup is used. Default: backup_directory.")
-          @Nullable Path source)
-      throws IOException {
-    ClusterConfig config = cluster.readConfig();
-    Path file = Objects.requireNonNullElse(source, Path.of(config.backupDirectory()));
-    if (!Files.isRegularFile(file)) {
-      List<Path> backups = new BackupDirectory(file).listBackups();
-      if (backups.isEmpty()) {
-        throw new IllegalArgumentException("there is no backup at " + file);
-      }
-      file = backups.getLast();
-    }
-    byte[] masterKey =
-        Credentials.loadCredentials(Path.of(config.credentialsDirectory())).getMasterKey();
-    Instant startTime =
-        MetadataRestore.restoreBackup(file, dataDirectory, config, masterKey, allowRevokedKeys);
-    if (startTime.plusSeconds(config.trashRetentionS()).isBefore(Instant.now())) {
-      output.printProgress(
-          "Warning: the backup is older than trash_retention_s, so files deleted since then may be unreadable.");
-    }
-    output.printMessage(
-        "Restored the backup of %s to %s. Start all metadata nodes, then import the hosts that are newer than the backup."
-            .formatted(startTime, dataDirectory));
-  }
-
   @Command(
       name = "recover",
       description =
@@ -244,18 +167,24 @@ final class MetadataCommand {
               names = "--accept-data-loss",
               description =
                   "Rebuild without unreachable nodes and failed replicas. Writes that only they hold are lost.")
-          boolean acceptDataLoss) {
+          boolean acceptDataLoss,
+      @Option(
+              names = "--allow-revoked-keys",
+              description =
+                  "Rebuild although the backup target is lost. Keys whose revocation the survivor missed become valid again.")
+          boolean allowRevokedKeys) {
     try (var context = cluster.openClient()) {
       var recovery =
           new GroupRecovery(
               context,
               ELECTION_TIMEOUT,
               acceptDataLoss,
-              MetadataRestore.readIssuedLogIndex(
-                  context.config(), context.credentials().getMasterKey()));
-      // The rebuild repeats this check, but only after the group has been fenced.
-      if (recovery.recoverGroup(MetadataGroups.CLUSTER_GROUP_INDEX, true).outcome()
-          == Outcome.NEEDS_REBUILD) {
+              MetadataRestore.readIssuedLogIndex(context));
+      Outcome plan = recovery.recoverGroup(MetadataGroups.CLUSTER_GROUP_INDEX, true).outcome();
+      if (allowRevokedKeys && !dryRun && plan != Outcome.HAS_LEADER) {
+        KeyBackup.waiveVerification(context);
+      } else if (!allowRevokedKeys && plan == Outcome.NEEDS_REBUILD) {
+        // The rebuild repeats this check, but only after the group has been fenced.
         KeyBackup.requireReadableRecords(context);
       }
       List<GroupRecovery.Result> results =

@@ -3,6 +3,7 @@ package io.wimbrel.cli;
 import io.wimbrel.admin.query.HealthCertainty;
 import io.wimbrel.admin.query.HealthHistogram;
 import io.wimbrel.admin.query.HealthQuery;
+import io.wimbrel.admin.query.HistoryQuery;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -120,5 +121,14 @@ final class TextFormat {
             "%.1f %ciB",
             byteCount / Math.pow(1024, exponent),
             "KMGTPE".charAt(exponent - 1));
+  }
+
+  /** Returns a line for each window. */
+  static String formatMissingWrites(List<HistoryQuery.MissingWrites> windows) {
+    return windows.stream()
+        .map(window ->
+            "The metadata was restored: writes from %s to %s may be missing.%n"
+                .formatted(window.from(), window.until()))
+        .collect(Collectors.joining());
   }
 }

@@ -43,11 +43,6 @@ class BackupVolumeIT {
     cluster.getClient().createSubscriber("acme");
     runCommand("metadata", "backup").assertSuccess();
     runCommand("metadata", "status", "--wait-s", TIMEOUT.toSeconds()).assertSuccess();
-    // A revocation makes every node list the volume.
-    runCommand("subscriber", "rotate-key", "acme").assertSuccess();
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> nodes.stream().map(this::getKnownBackupsFile).allMatch(Files::exists));
   }
 
   @Test
@@ -60,7 +55,7 @@ class BackupVolumeIT {
             .asString();
     restartWithoutVolume(nodes.subList(0, 2));
 
-    runCommand("metadata", "recover").assertFailure(1, "mount that volume");
+    runCommand("metadata", "recover").assertFailure(1, "mount it");
 
     Files.move(volume, mountPoint);
     runCommand("metadata", "recover").assertSuccess();
@@ -71,10 +66,10 @@ class BackupVolumeIT {
   void continuesAfterVolumeAndMajorityAreLost() throws IOException {
     restartWithoutVolume(nodes.subList(0, 2));
 
-    Files.delete(getKnownBackupsFile(nodes.getLast()));
-    runCommand("metadata", "recover").assertSuccess();
+    runCommand("metadata", "recover", "--allow-revoked-keys").assertSuccess();
 
-    runCommand("metadata", "backup").assertSuccess();
+    runCommand("metadata", "backup").assertFailure(1, "--new-target");
+    runCommand("metadata", "backup", "--new-target").assertSuccess();
     runCommand("subscriber", "rotate-key", "acme").assertSuccess();
   }
 
@@ -103,10 +98,6 @@ class BackupVolumeIT {
                 listing.unreachableNodes().isEmpty()
                     && listing.replicas().stream()
                         .noneMatch(row -> row.phase().equals("starting")));
-  }
-
-  private Path getKnownBackupsFile(NodeSpec node) {
-    return cluster.getLayout().getDataDirectory(node.name()).resolve("known-backups.json");
   }
 
   private CommandResult runCommand(Object... arguments) {

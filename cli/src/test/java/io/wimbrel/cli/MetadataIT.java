@@ -3,7 +3,7 @@ package io.wimbrel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.wimbrel.metadata.backup.BackupDirectory;
+import io.wimbrel.metadata.backup.BackupTarget;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
@@ -89,8 +89,7 @@ class MetadataIT {
             .filter(host -> !oldHostIds.contains(host.getStatus().getHostId()))
             .toList();
 
-    var scheduledBackups =
-        new BackupDirectory(Path.of(cluster.getClient().getConfig().backupDirectory()));
+    var scheduledBackups = BackupTarget.openTarget(cluster.getClient().getContext());
     await().atMost(Duration.ofMinutes(1)).until(() -> scheduledBackups.listBackups().size() >= 2);
     destroyNodes(metadataNodes);
     // A third file exists between a backup's completion and the deletion of the oldest.

@@ -5,10 +5,10 @@ import io.grpc.CallOptions;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.util.MutableHandlerRegistry;
-import io.wimbrel.metadata.backup.BackupDirectory;
-import io.wimbrel.metadata.backup.BackupSchedule;
+import io.wimbrel.metadata.backup.BackupJobs;
+import io.wimbrel.metadata.backup.BackupRpcService;
+import io.wimbrel.metadata.backup.BackupTarget;
 import io.wimbrel.metadata.backup.KeyBackup;
-import io.wimbrel.metadata.backup.KnownBackups;
 import io.wimbrel.metadata.balance.BalancePublisher;
 import io.wimbrel.metadata.balance.Rebalancer;
 import io.wimbrel.metadata.cluster.ClusterReplica;
@@ -86,6 +86,7 @@ public final class MetadataNode implements Node {
   private final ShardRepairService repairService;
   private final Maintenance maintenance;
   private final FailureDetector detector;
+  private final BackupTarget backupTarget;
   private final KeyBackup keyBackup;
   private final FeatureLevelGuard featureLevelGuard;
 
@@ -93,7 +94,8 @@ public final class MetadataNode implements Node {
     this.context = context;
     this.resources = resources;
     validateLayout(context);
-    keyBackup = new KeyBackup(context, alerts);
+    backupTarget = resources.addResource(BackupTarget.openTarget(context));
+    keyBackup = new KeyBackup(context, backupTarget);
     membership = new MembershipFile(context);
     view =
         resources.addResource(
@@ -137,7 +139,6 @@ public final class MetadataNode implements Node {
         new NodeRpcService(new SilenceConfirmer(view::getSnapshot, probeClient), detector, alerts));
     var server =
         context.transport().startServer(context.listenAddress(), services, NON_BLOCKING_METHODS);
-    resources.addResource(new KnownBackups(context).startRefreshes());
     resources.addResource(
         PeriodicTask.start(
             "local-groups",
@@ -202,12 +203,16 @@ public final class MetadataNode implements Node {
   private void startClusterServices(ClusterReplica replica, ResourceStack groupServices) {
     detector.setLeadership(replica::isLeader);
     var balancer = groupServices.addResource(new PlacementBalancer(context, replica));
-    groupServices.addResource(BackupSchedule.start(context, view, alerts));
-    groupServices.addResource(keyBackup.startUpdates(replica.stateMachine()::findIssuedRecords));
+    keyBackup.setPositionSource(replica.stateMachine()::getBackupPosition);
+    BackupRpcService backups =
+        groupServices
+            .addResource(BackupJobs.start(context, replica, backupTarget, alerts))
+            .createService();
+    var backupService = addService(backups);
+    groupServices.<AutoCloseable>addResource(() -> services.removeService(backupService));
     groupServices.addResource(HostExpiry.start(context, replica));
     groupServices.addResource(PauseExpiry.start(replica));
     groupServices.addResource(BalancePublisher.start(context, view, replica::isLeader));
-    var backups = new BackupDirectory(Path.of(context.config().backupDirectory()));
     // The channels of a new cluster may still be connecting at its first request.
     var featureLevels =
         new FeatureLevelUpdater(
@@ -229,8 +234,8 @@ public final class MetadataNode implements Node {
                 balancer,
                 detector::reportSuspects,
                 featureLevels,
-                backups::requireNoBackups,
-                keyBackup::recordRevocation));
+                backups::prepareTarget,
+                backups::recordRevocation));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(service));
     var historyService = addService(new HistoryRpcService(replica, detector::getUsage));
     groupServices.<AutoCloseable>addResource(() -> services.removeService(historyService));

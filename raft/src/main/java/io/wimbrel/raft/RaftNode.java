@@ -48,6 +48,7 @@ final class RaftNode<R> {
   private final RaftLogStorage logStorage;
   private final LogManager logManager;
   private final SnapshotVerifier verifier;
+  private final LogExporter logExporter;
   private volatile long lastLeaderMessageNanos;
 
   /** No intact voter can replace this corrupt leader, so its state is the best that remains. */
@@ -89,6 +90,17 @@ final class RaftNode<R> {
     }
     driver.setNodeInitialized(true);
     logManager = NodeInternals.getLogManager(node);
+    // The library's index also covers entries without a command, but rises after the response.
+    logExporter =
+        new LogExporter(
+            logStorage,
+            () ->
+                Math.max(node.getLastAppliedLogIndex(), driver.getStateMachine().getAppliedIndex()),
+            driver::getSnapshotIndex);
+  }
+
+  LogExporter getLogExporter() {
+    return logExporter;
   }
 
   boolean isLogDamaged() {
@@ -273,7 +285,12 @@ final class RaftNode<R> {
   /** Returns whether the log has outgrown its limit. */
   boolean needsSnapshot() {
     // Truncating while a peer catches up would make it need another snapshot, without end.
-    int multiplier = streams.isPeerCatchingUp(driver.getSnapshotIndex()) ? 16 : 1;
+    // The backup would need a full copy.
+    int multiplier =
+        streams.isPeerCatchingUp(driver.getSnapshotIndex())
+                || (isLeader() && logExporter.isReaderBehind())
+            ? 16
+            : 1;
     return driver.getBytesSinceSnapshot() >= multiplier * group.settings().snapshotLogBytes();
   }
 

@@ -8,6 +8,9 @@ import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.GroupRebuild;
+import io.wimbrel.protocol.v1.LogBlock;
+import io.wimbrel.protocol.v1.LogPosition;
+import io.wimbrel.protocol.v1.LogRange;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PlacementRequest;
 import io.wimbrel.protocol.v1.RaftMessage;
@@ -122,6 +125,36 @@ final class RaftService extends RaftServiceGrpc.RaftServiceImplBase {
     } catch (IOException | RuntimeException e) {
       observer.onError(Rpcs.getStatus(e).asRuntimeException());
     }
+  }
+
+  @Override
+  public void confirmLogIndex(LogRange request, StreamObserver<LogPosition> observer) {
+    Rpcs.respond(
+        observer,
+        () -> {
+          RaftReplica<?> replica = runtime.getReplica(request.getGroupIndex());
+          LogExporter exporter = replica.getActiveNode().getLogExporter();
+          return replica
+              .awaitReadIndex()
+              .thenApply(_ -> {
+                exporter.recordProgress(request.getAfterIndex());
+                return LogPosition.newBuilder().setIndex(exporter.getAppliedIndex()).build();
+              });
+        });
+  }
+
+  @Override
+  public void readLog(LogRange request, StreamObserver<LogBlock> observer) {
+    Rpcs.respond(
+        observer,
+        () -> {
+          RaftReplica<?> replica = runtime.getReplica(request.getGroupIndex());
+          if (!replica.isLeader()) {
+            throw replica.getGroup().createUnavailableError("not the leader");
+          }
+          return CompletableFuture.completedFuture(
+              replica.getActiveNode().getLogExporter().readBlock(request));
+        });
   }
 
   @Override

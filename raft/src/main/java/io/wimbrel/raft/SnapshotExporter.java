@@ -28,6 +28,7 @@ final class SnapshotExporter {
       RaftReplica<?> replica, ServerCallStreamObserver<SnapshotBlock> observer) throws IOException {
     Rpcs.await(replica.awaitReadIndex());
     RaftNode<?> node = replica.getActiveNode();
+    node.getLogExporter().awaitReader();
     Rpcs.await(node.saveSnapshot());
     try (SnapshotReader reader = node.openSnapshot()) {
       CompletableFuture<Void> verification = node.getVerifier().startVerification();

@@ -31,6 +31,7 @@ public final class HistoryQuery {
    * @param healthWasUnknown the peaks may be too low
    * @param repairBytes from startedAt to endedAt, so overlapping incidents count the same bytes
    * @param unavailableFiles a sample
+   * @param missingWrites null unless the incident is a metadata restore
    */
   public record IncidentRow(
       int id,
@@ -46,7 +47,11 @@ public final class HistoryQuery {
       boolean healthWasUnknown,
       boolean allHostsWereUnreachable,
       long repairBytes,
-      List<String> unavailableFiles) {}
+      List<String> unavailableFiles,
+      @Nullable MissingWrites missingWrites) {}
+
+  /** The window in which a metadata restore may have lost acknowledged writes. */
+  public record MissingWrites(Instant from, Instant until) {}
 
   /** One operator action; user is the caller's operating system user. */
   public record ActionRow(Instant time, String user, String command) {}
@@ -70,6 +75,11 @@ public final class HistoryQuery {
         .stream()
         .limit(limit)
         .toList();
+  }
+
+  /** Returns the windows of the restores among incidents. */
+  public static List<MissingWrites> listMissingWrites(List<IncidentRow> incidents) {
+    return incidents.stream().flatMap(row -> Stream.ofNullable(row.missingWrites())).toList();
   }
 
   /** Converts entries, which are ordered newest first. */
@@ -176,6 +186,11 @@ public final class HistoryQuery {
             .filter(other -> other.getId() >= entry.getId())
             .mapToLong(other -> other.getIncident().getRepairBytes())
             .sum(),
-        incident.getUnavailableFilesList());
+        incident.getUnavailableFilesList(),
+        incident.getRestoredUntilMs() == 0
+            ? null
+            : new MissingWrites(
+                Instant.ofEpochMilli(incident.getRestoredUntilMs()),
+                Instant.ofEpochMilli(incident.getStartedAtMs())));
   }
 }

@@ -56,6 +56,7 @@ public final class LossQuery {
       long unavailableBytes,
       List<Usage> subscribers,
       Recovery recovery,
+      List<HistoryQuery.MissingWrites> missingWrites,
       @JsonUnwrapped HealthCertainty certainty) {}
 
   private LossQuery() {}
@@ -93,6 +94,7 @@ public final class LossQuery {
                 .map(rank -> describeHost(snapshot, rank))
                 .toList(),
             ranks.size() > MAX_RANKED_HOSTS),
+        HistoryQuery.listMissingWrites(HistoryQuery.listIncidents(access, Integer.MAX_VALUE)),
         certainty);
   }
 

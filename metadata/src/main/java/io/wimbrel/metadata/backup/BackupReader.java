@@ -8,7 +8,8 @@ import java.security.GeneralSecurityException;
 
 /** Reads what {@link BackupWriter} wrote. Invalid content throws IllegalArgumentException. */
 final class BackupReader {
-  private static final int MAX_RECORD_BYTES = 4 << 20;
+  /** Exceeds a block that ends with the largest log entry. */
+  private static final int MAX_RECORD_BYTES = 40 << 20;
 
   private final DataInputStream input;
   private final BackupCipher cipher;

@@ -20,8 +20,7 @@ import java.security.GeneralSecurityException;
  * backup.proto. BackupBlock records of up to 1 MiB follow, for the shards and then the cluster
  * group. A block with restart_group discards that group's earlier blocks.
  *
- * <p>A file of the {@link KeyDirectory}, ID-CREATED_AT_MS-VERSION.key, has the same header and one
- * Subscriber record.
+ * <p>The other objects of a {@link BackupTarget} have the same header and framing.
  */
 final class BackupWriter {
   private final DataOutputStream output;

@@ -1,20 +1,14 @@
 package io.wimbrel.metadata.backup;
 
-import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.wimbrel.metadata.backup.v1.KeyRecords;
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.cluster.IssuedRecords.Counters;
-import io.wimbrel.protocol.file.DurableFiles;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.protocol.v1.Subscriber;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,22 +19,26 @@ import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The newest record of each subscriber and the highest issued ids, stored outside the Raft groups
  * so that a restore can neither revert a revocation nor repeat an id. Each subscriber version is an
- * immutable file, and each node has its own counters, so nodes share the directory without a lock.
+ * immutable file, and each node has its own counters, so writers need no lock.
  */
 final class KeyDirectory {
-  static final String NAME = "keys";
-
+  private static final String DIRECTORY = "keys/";
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectory.class);
   private static final Pattern FILE_NAME =
-      Pattern.compile("((\\d{1,9})-(\\d{1,18}))-(\\d{1,18})\\.key");
+      Pattern.compile(DIRECTORY + "((\\d{1,9})-(\\d{1,18}))-(\\d{1,18})\\.key");
 
   private static final String COUNTERS_SUFFIX = ".counters";
+
+  /** Hides the latency of a bucket with 60,000 subscribers. */
+  private static final int MAX_CONCURRENT_WRITES = 32;
 
   /** Of two copies of one version, the intact one is the greater. */
   private static final Comparator<Subscriber> RECORD_ORDER =
@@ -48,82 +46,87 @@ final class KeyDirectory {
           .thenComparing(record -> !record.getDeleted());
 
   private record KeyFile(
-      Path path, String identity, int subscriberId, long createdAtMs, long version) {}
+      String name, String identity, int subscriberId, long createdAtMs, long version) {}
 
-  private final Path path;
-  private final byte[] masterKey;
+  private final BackupTarget target;
 
-  /** Refers to the subdirectory keys of parentDirectory, which need not exist. */
-  KeyDirectory(Path parentDirectory, byte[] masterKey) {
-    path = parentDirectory.resolve(NAME);
-    this.masterKey = masterKey;
+  KeyDirectory(BackupTarget target) {
+    this.target = target;
   }
 
-  Path getPath() {
-    return path;
-  }
-
-  /** Returns once subscriber is synced. */
+  /** Returns once subscriber is durable. */
   void writeSubscriber(Subscriber subscriber) throws IOException {
-    writeRecord(formatIdentity(subscriber) + "-" + subscriber.getVersion() + ".key", subscriber);
+    target.writeRecord(
+        DIRECTORY + formatIdentity(subscriber) + "-" + subscriber.getVersion() + ".key",
+        subscriber);
   }
 
-  /** Syncs the highest of counters and the stored ones, to a file that only writerName replaces. */
+  /** Replaces the counters that writerName wrote before. */
   void writeCounters(String writerName, Counters counters) throws IOException {
-    writeRecord(
-        writerName + COUNTERS_SUFFIX, toRecords(readCounters().mergeCounters(counters)).build());
+    target.writeRecord(DIRECTORY + writerName + COUNTERS_SUFFIX, toRecords(counters).build());
   }
 
   /** Writes the subscribers that are newer than their files, and deletes superseded files. */
   void updateFiles(List<Subscriber> subscribers) throws IOException {
-    DurableFiles.createDirectories(path);
     List<KeyFile> files = listFiles();
     Map<String, KeyFile> newestFiles = selectNewest(files);
-    for (Subscriber subscriber : subscribers) {
-      KeyFile file = newestFiles.get(formatIdentity(subscriber));
-      if (file == null || file.version() < subscriber.getVersion()) {
-        writeSubscriber(subscriber);
-      }
-    }
+    subscribers.stream()
+        .filter(subscriber -> {
+          KeyFile file = newestFiles.get(formatIdentity(subscriber));
+          return file == null || file.version() < subscriber.getVersion();
+        })
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_WRITES,
+                subscriber -> {
+                  try {
+                    writeSubscriber(subscriber);
+                    return subscriber;
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                }))
+        .forEach(_ -> {});
     for (KeyFile file : files) {
       if (!file.equals(newestFiles.get(file.identity()))) {
-        Files.deleteIfExists(file.path());
+        target.getStore().deleteObject(file.name());
       }
     }
-  }
-
-  /** Adds this directory's files to target, and syncs them. */
-  void copyFiles(KeyDirectory target) throws IOException {
-    DurableFiles.createDirectories(target.path);
-    for (KeyFile file : listFiles()) {
-      Files.copy(
-          file.path(),
-          target.path.resolve(file.path().getFileName()),
-          StandardCopyOption.REPLACE_EXISTING);
-    }
-    target.writeCounters("restore", readCounters());
-    DurableFiles.syncDirectoryContents(target.path);
   }
 
   /**
-   * Returns the counters, and each subscriber's newest record if its version exceeds knownVersion.
-   * A damaged record reads as a deletion.
+   * Returns the counters, each subscriber's newest record if its version exceeds knownVersion, and
+   * what the target shows of its identity and position. A damaged record reads as a deletion.
    */
-  KeyRecords readRecords(long knownVersion) {
-    try {
-      Counters counters = readCounters();
-      KeyRecords.Builder records = toRecords(counters);
-      for (KeyFile file : selectNewest(listFiles()).values()) {
-        records.setNextSubscriberId(
-            Math.max(records.getNextSubscriberId(), file.subscriberId() + 1));
-        if (file.version() > knownVersion) {
-          records.addSubscribers(readSubscriber(file));
-        }
+  KeyRecords readRecords(long knownVersion) throws IOException {
+    BackupPosition position = target.readPosition();
+    KeyRecords.Builder records = toRecords(readCounters()).setFoundPosition(position);
+    for (KeyFile file : selectNewest(listFiles()).values()) {
+      records.setNextSubscriberId(Math.max(records.getNextSubscriberId(), file.subscriberId() + 1));
+      if (file.version() > knownVersion) {
+        records.addSubscribers(readSubscriber(file));
       }
-      return records.build();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the subscriber keys in " + path + ": " + e, e);
     }
+    if (target.getStore().listObjects(DIRECTORY).isEmpty()) {
+      records.setProblem("has no key records");
+    } else if (!position.getTargetId().isEmpty() && !target.isOriginal()) {
+      records.setProblem("is a copy, which may lack later revocations");
+    } else if (!target.readId().equals(position.getTargetId())) {
+      records.setProblem("changed while it was read");
+    }
+    return records.build();
+  }
+
+  /** Returns the records of a target that could not be read. */
+  static KeyRecords createFailure(@Nullable Object cause) {
+    return KeyRecords.newBuilder().setProblem("cannot be read: " + cause).build();
+  }
+
+  /** Returns why source may lack revocations of the cluster that recorded expected, or else "". */
+  static String findProblem(KeyRecords source, BackupPosition expected) {
+    return !source.getProblem().isEmpty() || expected.getTargetId().isEmpty()
+        ? source.getProblem()
+        : BackupTarget.describeMismatch(source.getFoundPosition(), expected);
   }
 
   /**
@@ -142,7 +145,9 @@ final class KeyDirectory {
     List<Subscriber> subscribers = new ArrayList<>();
     for (Subscriber subscriber : issued.subscribers()) {
       Subscriber newest = newestRecords.get(formatIdentity(subscriber));
-      if (newest == null || subscriber.getDeleted()) {
+      if (newest == null
+          || newest.getVersion() <= subscriber.getVersion()
+          || subscriber.getDeleted()) {
         subscribers.add(subscriber);
         continue;
       }
@@ -154,11 +159,11 @@ final class KeyDirectory {
               .setSecretAccessKey(keySource.getSecretAccessKey())
               .build());
     }
-    return new IssuedRecords(subscribers, counters);
+    return new IssuedRecords(subscribers, counters, issued.backupPosition());
   }
 
   private Subscriber readSubscriber(KeyFile file) throws IOException {
-    return readRecord(file.path(), Subscriber.parser())
+    return readRecord(file.name(), Subscriber.parser())
         .orElseGet(() ->
             Subscriber.newBuilder()
                 .setSubscriberId(file.subscriberId())
@@ -170,8 +175,8 @@ final class KeyDirectory {
 
   Counters readCounters() throws IOException {
     Counters counters = Counters.ZERO;
-    for (Path file : DurableFiles.listOptionalDirectory(path)) {
-      if (file.toString().endsWith(COUNTERS_SUFFIX)) {
+    for (String file : target.getStore().listObjects(DIRECTORY)) {
+      if (file.endsWith(COUNTERS_SUFFIX)) {
         KeyRecords stored =
             readRecord(file, KeyRecords.parser()).orElse(KeyRecords.getDefaultInstance());
         counters = counters.mergeCounters(toCounters(stored));
@@ -192,17 +197,10 @@ final class KeyDirectory {
         .setLogIndex(counters.logIndex());
   }
 
-  private void writeRecord(String fileName, Message record) throws IOException {
-    var content = new ByteArrayOutputStream();
-    new BackupWriter(content, masterKey).writeRecord(record);
-    DurableFiles.createDirectories(path);
-    DurableFiles.writeFile(path.resolve(fileName), content.toByteArray());
-  }
-
   /** Returns nothing if file is damaged. */
-  private <T> Optional<T> readRecord(Path file, Parser<T> parser) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return Optional.of(parser.parseFrom(new BackupReader(input, masterKey).readRecord()));
+  private <T> Optional<T> readRecord(String file, Parser<T> parser) throws IOException {
+    try {
+      return Optional.of(target.readRecord(file, parser));
     } catch (IllegalArgumentException e) {
       LOGGER.warn("Cannot use {}: {}", file, e.getMessage());
       return Optional.empty();
@@ -211,8 +209,8 @@ final class KeyDirectory {
 
   private List<KeyFile> listFiles() throws IOException {
     List<KeyFile> files = new ArrayList<>();
-    for (Path file : DurableFiles.listOptionalDirectory(path)) {
-      Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+    for (String file : target.getStore().listObjects(DIRECTORY)) {
+      Matcher name = FILE_NAME.matcher(file);
       if (name.matches()) {
         files.add(
             new KeyFile(

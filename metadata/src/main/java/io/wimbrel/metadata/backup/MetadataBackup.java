@@ -5,16 +5,18 @@ import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.wimbrel.metadata.backup.v1.BackupBlock;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
+import io.wimbrel.metadata.backup.v1.BackupServiceGrpc;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.context.NodeContext;
-import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.node.Role;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.ExportSnapshotRequest;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.RaftServiceGrpc;
@@ -22,13 +24,10 @@ import io.wimbrel.protocol.v1.SnapshotBlock;
 import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.raft.RaftRuntime;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -38,23 +37,55 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a snapshot of every group from its leader into one file, while the cluster runs. */
 public final class MetadataBackup {
-  static final Duration LOCK_STALL_TIMEOUT = Duration.ofSeconds(30);
-
   private static final Duration BLOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /** A new target receives a file for each subscriber first. */
+  private static final Duration REPLACEMENT_TIMEOUT = Duration.ofMinutes(10);
+
   /** Bounds the file's size, because the blocks of an interrupted transfer stay in it. */
   private static final int MAX_GROUP_RESTARTS = 5;
 
+  /** A complete backup; file is a path or an S3 URL. */
+  public record Result(String file, long sizeBytes) {}
+
   private MetadataBackup() {}
 
-  /** Returns a new backup that includes every write acknowledged before the call. */
-  public static Path createBackup(NodeContext context, BackupDirectory directory)
+  /**
+   * Writes a backup that includes every write acknowledged before the call.
+   *
+   * @param outputDirectory null for the cluster's target, which must pass verification
+   */
+  public static Result createBackup(NodeContext context, @Nullable Path outputDirectory)
       throws IOException {
-    try (var _ = directory.acquireLock(LOCK_STALL_TIMEOUT)) {
-      return writeBackup(context, directory);
+    BackupPosition position =
+        pollSubscribers(context, Long.MAX_VALUE).getVersion().getFeatureLevel()
+                < FeatureLevels.LEVEL_4
+            ? BackupPosition.getDefaultInstance()
+            : Rpcs.await(
+                context
+                    .metadata()
+                    .callCluster(
+                        BackupServiceGrpc.getGetBackupPositionMethod(),
+                        Empty.getDefaultInstance()));
+    String location = Objects.toString(outputDirectory, context.config().backupDirectory());
+    try (var target =
+        BackupTarget.openTarget(location, context.config(), context.credentials().getMasterKey())) {
+      return writeBackup(
+          context, target, position, outputDirectory == null && !position.getTargetId().isEmpty());
     }
+  }
+
+  /** Makes the cluster accept whatever is at backup_directory as its target. */
+  public static void replaceTarget(NodeContext context) {
+    Rpcs.await(
+        context
+            .metadata()
+            .callCluster(
+                BackupServiceGrpc.getReplaceTargetMethod(),
+                Empty.getDefaultInstance(),
+                REPLACEMENT_TIMEOUT));
   }
 
   static BackupManifest createManifest(ClusterConfig config, Instant startTime, int featureLevel) {
@@ -67,31 +98,37 @@ public final class MetadataBackup {
         .build();
   }
 
-  /** The caller has called acquireLock on directory. */
-  static Path writeBackup(NodeContext context, BackupDirectory directory) throws IOException {
-    Optional<String> volumeId = directory.findVolumeId();
+  /** position was read before the call. If verified, it throws unless target has that position. */
+  static Result writeBackup(
+      NodeContext context, BackupTarget target, BackupPosition position, boolean verified)
+      throws IOException {
     context.metadata().getPlacementCache().refreshPlacement();
     Instant startTime = Instant.now();
     ClusterVersion version = pollSubscribers(context, Long.MAX_VALUE).getVersion();
-    // The wait for a leader can outlast the mount.
-    directory.requireVolume(volumeId);
-    Path partialFile = directory.allocatePartialFile(startTime);
-    try (var channel =
-        FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      var writer =
-          new BackupWriter(Channels.newOutputStream(channel), context.credentials().getMasterKey());
-      writer.writeRecord(createManifest(context.config(), startTime, version.getFeatureLevel()));
-      copyGroups(context, version, writer);
-      writer.writeEnd();
-      channel.force(true);
-      DurableFiles.renamePath(partialFile, directory.getBackupFile(startTime));
-      return directory.getBackupFile(startTime);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("the backup was interrupted", e);
-    } finally {
-      Files.deleteIfExists(partialFile);
+    if (verified) {
+      target.requirePosition(position);
     }
+    String name = BackupTarget.getBackupName(startTime);
+    long sizeBytes =
+        target.writeRecords(
+            name,
+            writer -> {
+              writer.writeRecord(
+                  createManifest(context.config(), startTime, version.getFeatureLevel()).toBuilder()
+                      .setPosition(position)
+                      .build());
+              try {
+                copyGroups(context, version, writer);
+              } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IOException("the backup was interrupted", e);
+              }
+              if (version.getFeatureLevel() >= FeatureLevels.LEVEL_4) {
+                writer.writeRecord(
+                    BackupBlock.newBuilder().setCompletedAtMs(System.currentTimeMillis()).build());
+              }
+            });
+    return new Result(target.getStore().getLocation() + name, sizeBytes);
   }
 
   /**

@@ -1,135 +1,266 @@
 package io.wimbrel.metadata.backup;
 
-import io.wimbrel.metadata.backup.v1.BackupBlock;
+import com.google.common.collect.Comparators;
 import io.wimbrel.metadata.backup.v1.BackupManifest;
+import io.wimbrel.metadata.backup.v1.KeyRecords;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
 import io.wimbrel.protocol.rpc.MetadataGroups;
 import io.wimbrel.raft.RaftRuntime;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Unpacks a backup into the empty data directory of a stopped metadata node. */
+/**
+ * Restores a full backup, and the segments that continue it, into the empty data directory of a
+ * stopped metadata node. It only reads the target.
+ */
 public final class MetadataRestore {
-  private MetadataRestore() {}
+  private static final String SEED_KEYS_FILE = "key-records";
+  private static final Duration COUNTERS_TIMEOUT = Duration.ofSeconds(20);
 
   /**
-   * Returns the backup's start time. The node sees the files only once the whole backup has been
-   * authenticated. Throws IllegalArgumentException for a backup or directory that cannot be used.
+   * What to restore.
    *
-   * @param allowRevokedKeys whether to proceed if the record of later revocations is missing
+   * @param source a backup file, or a directory or S3 location; null for backup_directory
+   * @param until null for the latest state
+   * @param allowRevokedKeys whether to proceed if the record of revocations cannot be verified
    */
-  public static Instant restoreBackup(
-      Path backupFile,
-      Path dataDirectory,
+  public record Request(
+      @Nullable String source, @Nullable Instant until, boolean allowRevokedKeys) {}
+
+  /**
+   * A finished restore.
+   *
+   * @param reachedTime every write that was acknowledged before it is restored
+   * @param trashExpired files that were deleted after reachedTime may have lost their pieces
+   */
+  public record Result(String backup, Instant reachedTime, boolean trashExpired) {}
+
+  private final ClusterConfig config;
+  private final Request request;
+  private final Instant until;
+  private final BackupTarget source;
+  private final BackupTarget configured;
+  private final Path staging;
+
+  /** The earliest restorable time of the targets whose keys were read. */
+  private Instant advancedTime = Instant.EPOCH;
+
+  private MetadataRestore(
       ClusterConfig config,
-      byte[] masterKey,
-      boolean allowRevokedKeys)
+      Request request,
+      BackupTarget source,
+      BackupTarget configured,
+      Path staging) {
+    this.config = config;
+    this.request = request;
+    until = Objects.requireNonNullElse(request.until(), Instant.MAX);
+    this.source = source;
+    this.configured = configured;
+    this.staging = staging;
+  }
+
+  /**
+   * The node sees the files only once all of them have been authenticated. Throws
+   * IllegalArgumentException for a request, backup or directory that cannot be used.
+   */
+  public static Result restoreBackup(
+      Request request, Path dataDirectory, ClusterConfig config, byte[] masterKey)
       throws IOException {
     Path raftDirectory = RaftRuntime.getRaftDirectory(dataDirectory);
     if (DurableFiles.exists(raftDirectory)) {
       throw new IllegalArgumentException(
           dataDirectory + " already holds metadata; restore needs an empty data directory");
     }
-    if (!Files.isRegularFile(backupFile)) {
-      throw new IllegalArgumentException("backup " + backupFile + " is not a file");
+    String location = Objects.requireNonNullElse(request.source(), config.backupDirectory());
+    Optional<Path> file =
+        Optional.of(Path.of(location).toAbsolutePath()).filter(Files::isRegularFile);
+    if (file.isPresent() && request.until() != null) {
+      throw new IllegalArgumentException(
+          "--until needs a directory or bucket, but BACKUP was the file " + location);
     }
     Path staging = dataDirectory.resolve("restore-staging");
     DurableFiles.deleteTree(staging);
-    try (InputStream input = Files.newInputStream(backupFile)) {
-      var reader = new BackupReader(input, masterKey);
-      var manifest = BackupManifest.parseFrom(reader.readRecord());
-      Instant startTime = Instant.ofEpochMilli(manifest.getCreatedAtMs());
-      FeatureLevels.requireSupportedLevel("it", manifest.getFeatureLevel());
-      MetadataBackup.createManifest(config, startTime, manifest.getFeatureLevel())
-          .getRequiredConfigMap()
-          .forEach((key, value) -> {
-            if (manifest.getRequiredConfigOrThrow(key) != value) {
-              throw new IllegalArgumentException(
-                  "it needs %s %d, but the configuration has %d"
-                      .formatted(key, manifest.getRequiredConfigOrThrow(key), value));
-            }
-          });
-      copyKeys(
-          List.of(
-              backupFile.toAbsolutePath().resolveSibling(""), Path.of(config.backupDirectory())),
-          staging,
-          masterKey,
-          !allowRevokedKeys && manifest.getFeatureLevel() >= FeatureLevels.LEVEL_2);
-      for (byte[] record = reader.readRecord(); record.length > 0; record = reader.readRecord()) {
-        appendBlock(staging, BackupBlock.parseFrom(record));
-      }
-      long issuedIndex = getSeedKeys(staging, masterKey).readCounters().logIndex();
-      for (int groupIndex = 0; groupIndex <= config.shardCount(); groupIndex++) {
-        RaftRuntime.writeSeedIndexFloor(staging, groupIndex, issuedIndex);
-        DurableFiles.syncDirectoryContents(RaftRuntime.getSeedDirectory(staging, groupIndex));
-      }
+    try (var source =
+            BackupTarget.openTarget(
+                file.map(path -> path.resolveSibling("").toString()).orElse(location),
+                config,
+                masterKey);
+        var configured = BackupTarget.openTarget(config.backupDirectory(), config, masterKey)) {
+      var restore = new MetadataRestore(config, request, source, configured, staging);
+      Result result =
+          file.isPresent()
+              ? restore.restoreFrom(file.get().getFileName().toString(), null).orElseThrow()
+              : restore.restoreLatest();
       DurableFiles.renamePath(RaftRuntime.getRaftDirectory(staging), raftDirectory);
-      return startTime;
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("cannot restore " + backupFile + ": " + e.getMessage(), e);
+      return result;
     } finally {
       DurableFiles.deleteTree(staging);
     }
   }
 
-  /** Returns the highest log index that backup_directory records, or 0 if it cannot be read. */
-  public static long readIssuedLogIndex(ClusterConfig config, byte[] masterKey) {
+  /** Uses the backup that reaches the latest time, among those that were complete by until. */
+  private Result restoreLatest() throws IOException {
+    List<Instant> backups = source.listBackups();
+    if (backups.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no backup at " + source.getStore().getLocation());
+    }
+    List<SegmentName> segments = source.listSegments();
+    List<RestorePlan> plans = new ArrayList<>();
+    for (Instant startTime : backups.reversed()) {
+      if (!startTime.isAfter(until)) {
+        plans.add(RestorePlan.createPlan(source, startTime, segments, until));
+      }
+    }
+    plans.sort(Comparator.comparing(RestorePlan::getReachedTime).reversed());
+    long lastActivityMs =
+        segments.stream()
+            .mapToLong(SegmentName::firstCutMs)
+            .reduce(backups.getLast().toEpochMilli(), Math::max);
+    Instant earliestTime =
+        Comparators.max(
+            source.readEarliestTime(),
+            Instant.ofEpochMilli(lastActivityMs).minusSeconds(config.trashRetentionS()));
+    for (RestorePlan plan : plans) {
+      if (request.until() != null && plan.getReachedTime().isBefore(earliestTime)) {
+        throw new IllegalArgumentException(
+            "--until %s reaches only %s, but the earliest restorable time is %s, because older trash has been deleted"
+                .formatted(until, plan.getReachedTime(), earliestTime));
+      }
+      Optional<Result> result = restoreFrom(BackupTarget.getBackupName(plan.startTime()), plan);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+    throw new IllegalArgumentException(
+        "--until %s is before the earliest restorable time, the end of the backup that started at %s"
+            .formatted(until, backups.getFirst()));
+  }
+
+  /** Returns nothing if the backup has writes from after until. Without a plan it uses no logs. */
+  private Optional<Result> restoreFrom(String name, @Nullable RestorePlan plan) throws IOException {
+    String backup = source.getStore().getLocation() + name;
     try {
-      return new KeyDirectory(Path.of(config.backupDirectory()), masterKey)
-          .readCounters()
+      BackupManifest manifest = source.readRecord(name, BackupManifest.parser());
+      List<KeyRecords> keys = readKeys(manifest);
+      DurableFiles.deleteTree(staging);
+      if (source
+          .readRecords(name, reader -> BackupUnpacker.unpackBackup(reader, staging, config))
+          .isAfter(until)) {
+        return Optional.empty();
+      }
+      Instant reachedTime =
+          plan == null ? Instant.ofEpochMilli(manifest.getCreatedAtMs()) : plan.getReachedTime();
+      try (var replay = new LogReplay(staging, config)) {
+        if (plan != null) {
+          replay.applySegments(
+              source, plan.segments(), manifest.getPosition().getLastCut(), plan.end());
+        }
+        replay.saveSeeds(reachedTime);
+      }
+      finishSeeds(keys);
+      return Optional.of(
+          new Result(
+              backup,
+              reachedTime,
+              reachedTime.isBefore(advancedTime)
+                  || reachedTime.plusSeconds(config.trashRetentionS()).isBefore(Instant.now())));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot restore " + backup + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the key records beside the backup and in backup_directory, if either is verified. */
+  private List<KeyRecords> readKeys(BackupManifest manifest) throws IOException {
+    BackupPosition expected = manifest.getPosition();
+    List<KeyRecords> keys = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    boolean sameLocation =
+        source.getStore().getLocation().equals(configured.getStore().getLocation());
+    for (BackupTarget target : sameLocation ? List.of(source) : List.of(source, configured)) {
+      // The backup has every subscriber record up to the cut that precedes it.
+      KeyRecords records;
+      try {
+        records = new KeyDirectory(target).readRecords(expected.getLastCut().getCompleteVersion());
+        advancedTime = Comparators.max(advancedTime, target.readEarliestTime());
+      } catch (IOException e) {
+        records = KeyDirectory.createFailure(e);
+      }
+      keys.add(records);
+      // A target keeps its backups when it gets a new identity.
+      boolean holdsBackup = target == source && !records.getFoundPosition().getTargetId().isEmpty();
+      String problem =
+          KeyDirectory.findProblem(
+              records, holdsBackup ? BackupPosition.getDefaultInstance() : expected);
+      if (!problem.isEmpty()) {
+        problems.add(target.getStore().getLocation() + " " + problem);
+      }
+    }
+    if (problems.size() == keys.size()
+        && !request.allowRevokedKeys()
+        && manifest.getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+      throw new IllegalArgumentException(
+          "revoked keys could become valid again, because %s; mount the cluster's backup target, or, if it is lost, pass --allow-revoked-keys"
+              .formatted(String.join(", and ", problems)));
+    }
+    return keys;
+  }
+
+  private void finishSeeds(List<KeyRecords> keys) throws IOException {
+    // Parsing concatenated messages would keep only the last counters.
+    var content = new ByteArrayOutputStream();
+    for (KeyRecords records : keys) {
+      records.writeDelimitedTo(content);
+    }
+    DurableFiles.writeFile(getSeedKeysFile(staging), content.toByteArray());
+    long issuedIndex = keys.stream().mapToLong(KeyRecords::getLogIndex).max().orElseThrow();
+    for (int groupIndex = 0; groupIndex <= config.shardCount(); groupIndex++) {
+      RaftRuntime.writeSeedIndexFloor(staging, groupIndex, issuedIndex);
+      DurableFiles.syncDirectoryContents(RaftRuntime.getSeedDirectory(staging, groupIndex));
+    }
+  }
+
+  /** Returns the key records that accompany the restored cluster group until it is created. */
+  static List<KeyRecords> readSeedKeys(Path dataDirectory) {
+    try (InputStream input = Files.newInputStream(getSeedKeysFile(dataDirectory))) {
+      List<KeyRecords> keys = new ArrayList<>();
+      for (KeyRecords records; (records = KeyRecords.parseDelimitedFrom(input)) != null; ) {
+        keys.add(records);
+      }
+      return keys;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the restored key records: " + e, e);
+    }
+  }
+
+  private static Path getSeedKeysFile(Path dataDirectory) {
+    return RaftRuntime.getSeedDirectory(dataDirectory, MetadataGroups.CLUSTER_GROUP_INDEX)
+        .resolve(SEED_KEYS_FILE);
+  }
+
+  /** Returns the highest log index that backup_directory records, or 0 if it cannot be read. */
+  public static long readIssuedLogIndex(NodeContext context) {
+    try (var target = BackupTarget.openTarget(context)) {
+      return TargetCalls.callWithTimeout(COUNTERS_TIMEOUT, new KeyDirectory(target)::readCounters)
           .logIndex();
     } catch (IOException _) {
       return 0;
     }
-  }
-
-  /** Returns the keys that accompany the restored cluster group until it is created. */
-  static KeyDirectory getSeedKeys(Path dataDirectory, byte[] masterKey) {
-    return new KeyDirectory(
-        RaftRuntime.getSeedDirectory(dataDirectory, MetadataGroups.CLUSTER_GROUP_INDEX), masterKey);
-  }
-
-  private static void copyKeys(
-      List<Path> backupDirectories, Path staging, byte[] masterKey, boolean required)
-      throws IOException {
-    List<KeyDirectory> sources =
-        backupDirectories.stream()
-            .distinct()
-            .map(directory -> new KeyDirectory(directory, masterKey))
-            .filter(keys -> !Files.notExists(keys.getPath()))
-            .toList();
-    if (required && sources.isEmpty()) {
-      throw new IllegalArgumentException(
-          "the directory 'keys' is in none of %s, so keys that were revoked after the backup would be valid again; copy it from the cluster's backup_directory, or pass --allow-revoked-keys"
-              .formatted(backupDirectories));
-    }
-    for (KeyDirectory source : sources) {
-      source.copyFiles(getSeedKeys(staging, masterKey));
-    }
-  }
-
-  private static void appendBlock(Path staging, BackupBlock block) throws IOException {
-    Path seed = RaftRuntime.getSeedDirectory(staging, block.getGroupIndex());
-    if (block.getRestartGroup()) {
-      DurableFiles.deleteTree(seed);
-      return;
-    }
-    if (!block.getFileName().matches("\\w[\\w.-]*")) {
-      throw new IllegalArgumentException(
-          "it has the invalid file name '" + block.getFileName() + "'");
-    }
-    DurableFiles.createDirectories(seed);
-    Files.write(
-        seed.resolve(block.getFileName()),
-        block.getData().toByteArray(),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.protocol.rpc.Rpcs;
@@ -36,6 +37,11 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
         ClusterCommand.newBuilder().setReplacePlacement(candidate), PlacementRecord.class);
   }
 
+  public CompletableFuture<BackupPosition> replaceBackupPosition(BackupPosition candidate) {
+    return proposeCommand(
+        ClusterCommand.newBuilder().setReplaceBackupPosition(candidate), BackupPosition.class);
+  }
+
   <T> CompletableFuture<T> proposeCommand(ClusterCommand.Builder command, Class<T> resultType) {
     return log.proposeCommand(command.build().toByteArray())
         .thenApply(result -> {
@@ -46,7 +52,8 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
         });
   }
 
-  <T> void respondAsLeader(StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
+  public <T> void respondAsLeader(
+      StreamObserver<T> observer, Supplier<CompletableFuture<T>> handler) {
     if (log.isLeader()) {
       Rpcs.respond(observer, handler);
     } else {

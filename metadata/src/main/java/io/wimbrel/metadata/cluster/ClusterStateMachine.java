@@ -5,22 +5,29 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusOr;
 import io.grpc.StatusRuntimeException;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.store.MetadataStore;
+import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HistoryEntries;
+import io.wimbrel.protocol.v1.HistoryEntry;
 import io.wimbrel.protocol.v1.HistoryRequest;
+import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.Incident;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
+import io.wimbrel.protocol.v1.Subscriber;
 import io.wimbrel.raft.ReplicatedStateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +51,7 @@ public final class ClusterStateMachine
   private final int shardCount;
   private final UnaryOperator<IssuedRecords> lostChangeSource;
   private final Set<CompletableFuture<Boolean>> pollers = ConcurrentHashMap.newKeySet();
-  private ClusterTables tables;
+  private volatile ClusterTables tables;
   private volatile Leadership leadership = new Leadership(0, 0);
 
   /** The latest Raft term in which this replica led, and when that began. */
@@ -123,6 +130,8 @@ public final class ClusterStateMachine
         command.getPutHistory().getEntriesList().forEach(tables.getHistory()::putEntry);
         yield Empty.getDefaultInstance();
       }
+      case REPLACE_BACKUP_POSITION ->
+          replaceBackupPosition(command.getReplaceBackupPosition(), logIndex);
       case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
     };
   }
@@ -164,11 +173,50 @@ public final class ClusterStateMachine
     return tables.getPlacement();
   }
 
+  private BackupPosition replaceBackupPosition(BackupPosition candidate, long logIndex) {
+    if (!candidate.getLastSegment().isEmpty()
+        && candidate.getVersion() != tables.getBackupPosition().getVersion()) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "the backup position has changed since version " + candidate.getVersion())
+          .asRuntimeException();
+    }
+    tables.putBackupPosition(candidate, logIndex);
+    return tables.getBackupPosition();
+  }
+
+  /** Does not wait for {@link #markRestored}. */
+  public BackupPosition getBackupPosition() {
+    return tables.getBackupPosition();
+  }
+
+  /** Returns whether a deleted subscriber or a removed host has changed after knownVersion. */
+  public synchronized boolean hasRemovalAfter(long knownVersion) {
+    ClusterUpdate update =
+        tables.createUpdate(PollClusterRequest.newBuilder().setKnownVersion(knownVersion).build());
+    return update.getSubscribersList().stream().anyMatch(Subscriber::getDeleted)
+        || update.getHostsList().stream()
+            .map(HostRecord::getStatus)
+            .anyMatch(status -> status.getRemoved() && status.getEventSequence() > knownVersion);
+  }
+
+  /** Adds the incident of a restore to state that no replica has loaded yet. */
+  public synchronized void recordRestore(Instant reachedTime, Instant now) {
+    if (getFeatureLevel() >= FeatureLevels.LEVEL_2) {
+      var incident =
+          Incident.newBuilder()
+              .setStartedAtMs(now.toEpochMilli())
+              .setRestoredUntilMs(reachedTime.toEpochMilli());
+      tables.getHistory().putEntry(HistoryEntry.newBuilder().setIncident(incident).build());
+      tables.commitChanges(getAppliedIndex());
+    }
+  }
+
   synchronized PlacementRecord getPlacement() {
     return tables.getPlacement();
   }
 
-  synchronized int getFeatureLevel() {
+  public synchronized int getFeatureLevel() {
     return store.getFeatureLevel();
   }
 
@@ -192,7 +240,7 @@ public final class ClusterStateMachine
     return tables.listExpirableHosts();
   }
 
-  synchronized boolean hasHosts() {
+  public synchronized boolean hasHosts() {
     return tables.hasHosts();
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.grpc.Status;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.metadata.cluster.v1.IdFloors;
 import io.wimbrel.metadata.store.MetadataStore;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  * p      0              PlacementRecord; a restore or recovery empties it
  * e      0              HostExpiryPass
  * i      0              IdFloors
+ * b      0              BackupPosition, from feature level 4
  * v      0              ClusterVersion
  * y      entry id       HistoryEntry; one byte with the value's field number precedes the id
  * </pre>
@@ -65,6 +67,7 @@ final class ClusterTables {
   private static final byte ID_FLOOR_TABLE = 'i';
   private static final byte PLACEMENT_TABLE = 'p';
   private static final byte HOST_EXPIRY_TABLE = 'e';
+  private static final byte BACKUP_TABLE = 'b';
 
   /** The ids that a restore skips: 28 days of new hosts at the worst churn. */
   private static final int RESTORE_ID_GAP = 100_000;
@@ -83,6 +86,7 @@ final class ClusterTables {
   private IdFloors idFloors = IdFloors.getDefaultInstance();
   private PlacementRecord placement = PlacementRecord.getDefaultInstance();
   private HostExpiryPass hostExpiryPass = HostExpiryPass.getDefaultInstance();
+  private volatile BackupPosition backupPosition = BackupPosition.getDefaultInstance();
   private long hostTableVersion;
   private long subscriberTableVersion;
 
@@ -104,6 +108,7 @@ final class ClusterTables {
         case ID_FLOOR_TABLE -> idFloors = IdFloors.parseFrom(value);
         case PLACEMENT_TABLE -> placement = PlacementRecord.parseFrom(value);
         case HOST_EXPIRY_TABLE -> hostExpiryPass = HostExpiryPass.parseFrom(value);
+        case BACKUP_TABLE -> backupPosition = BackupPosition.parseFrom(value);
         case HistoryTable.TABLE -> history.loadEntry(HistoryEntry.parseFrom(value));
         default -> throw new InvalidProtocolBufferException("unknown table");
       }
@@ -168,6 +173,16 @@ final class ClusterTables {
     version.setVersion(logIndex);
   }
 
+  BackupPosition getBackupPosition() {
+    return backupPosition;
+  }
+
+  /** It changes every few seconds, and no poller needs it, so the cluster version stays. */
+  void putBackupPosition(BackupPosition position, long logIndex) {
+    backupPosition = position.toBuilder().setVersion(logIndex).build();
+    writeRecord(BACKUP_TABLE, 0, backupPosition);
+  }
+
   boolean hasHosts() {
     return !hosts.isEmpty();
   }
@@ -196,8 +211,8 @@ final class ClusterTables {
   IssuedRecords getIssuedRecords() {
     return new IssuedRecords(
         List.copyOf(subscribers.values()),
-        new IssuedRecords.Counters(
-            getNextHostId(), getNextSubscriberId(), store.getAppliedIndex()));
+        new IssuedRecords.Counters(getNextHostId(), getNextSubscriberId(), store.getAppliedIndex()),
+        backupPosition);
   }
 
   HostExpiryPass getHostExpiryPass() {

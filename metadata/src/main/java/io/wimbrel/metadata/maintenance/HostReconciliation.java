@@ -95,7 +95,7 @@ final class HostReconciliation {
       PieceChecker.commitReports(shard, missing);
       restoreReferencedPieces();
     }
-    if (pass.earlyExpiry != null && EarlyExpiry.isLowOnSpace(host)) {
+    if (pass.earlyExpiry != null) {
       List<InventoryEntry> released =
           new SurplusRelease(pass, host, references, deadline)
               .releasePieces(MAX_CANDIDATE_COUNT, pass.earlyExpiry.fence::requestFenceForSurplus);

@@ -3,8 +3,10 @@ package io.wimbrel.metadata.maintenance;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +21,14 @@ interface HostRegistry {
   /** Asks the shard's leader for the suspect hosts whose check is clean. */
   CompletableFuture<Set<Integer>> listClearedHosts(int shardId);
 
-  /** Asks the shard's leader for its chunk count by health. */
-  CompletableFuture<List<Long>> fetchHealthHistogram(int shardId);
-
   /** Asks the shard's leader for its approximate piece count by host id. */
   CompletableFuture<Map<Integer, Long>> estimateHostPieces(int shardId);
 
-  /** Asks every metadata node for its backups. */
-  BackupAges fetchBackupAges();
+  /**
+   * Returns the time since the earliest restorable time, after advancing that time durably if it is
+   * more than maxLength ago. Returns nothing if the backup target cannot confirm it.
+   */
+  Optional<Duration> limitRestoreWindow(@Nullable Duration maxLength);
 
   static boolean isReachable(HostRecord host) {
     return host.getStatus().getOnline() && !host.getStatus().getRemoved();

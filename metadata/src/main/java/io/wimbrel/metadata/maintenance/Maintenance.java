@@ -4,7 +4,6 @@ import io.grpc.BindableService;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.metadata.backup.KnownBackups;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.context.NodeContext;
@@ -12,20 +11,15 @@ import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.node.PeriodicTask;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.Alert;
-import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostPieceEstimates;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
-import io.wimbrel.protocol.v1.OldestBackup;
 import io.wimbrel.protocol.v1.ShardHosts;
 import io.wimbrel.protocol.v1.ShardRequest;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.InventoryClient;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +42,10 @@ public final class Maintenance implements AutoCloseable {
   private final Auditor auditor;
   private final List<ShardInventory> inventories = new CopyOnWriteArrayList<>();
   private final Map<Integer, ShardJobs> jobsByShardId = new ConcurrentHashMap<>();
-  private final KnownBackups backups;
   private final List<PeriodicTask> tasks = new ArrayList<>();
 
-  private Maintenance(MaintenanceContext context, ExecutorService executor, KnownBackups backups) {
+  private Maintenance(MaintenanceContext context, ExecutorService executor) {
     this.context = context;
-    this.backups = backups;
     this.executor = executor;
     auditor = new Auditor(context, inventories, System.nanoTime());
   }
@@ -71,7 +63,7 @@ public final class Maintenance implements AutoCloseable {
     var context =
         new MaintenanceContext(
             node.config(),
-            new RemoteHostRegistry(view, node.metadata(), node.transport()),
+            new RemoteHostRegistry(view, node.metadata()),
             client,
             probeClient,
             new PieceChecker(client, codecs, executor),
@@ -82,7 +74,7 @@ public final class Maintenance implements AutoCloseable {
             new InventorySlots(System::nanoTime),
             new RecheckLimiter(RecheckLimiter.HOST_BYTES_PER_SECOND),
             new DuplicatePieces());
-    var maintenance = new Maintenance(context, executor, new KnownBackups(node));
+    var maintenance = new Maintenance(context, executor);
     if (node.config().maintenanceEnabled()) {
       maintenance.startTasks();
     }
@@ -137,11 +129,6 @@ public final class Maintenance implements AutoCloseable {
       }
 
       @Override
-      public void getOldestBackup(Empty request, StreamObserver<OldestBackup> response) {
-        Rpcs.respond(response, () -> CompletableFuture.completedFuture(findOldestBackup()));
-      }
-
-      @Override
       public void listUnverifiedHosts(ShardRequest request, StreamObserver<ShardHosts> response) {
         Rpcs.respond(
             response,
@@ -191,15 +178,6 @@ public final class Maintenance implements AutoCloseable {
   public void close() {
     tasks.forEach(PeriodicTask::close);
     executor.shutdownNow();
-  }
-
-  private OldestBackup findOldestBackup() {
-    try {
-      return BackupAges.createAnswer(backups.refreshStartTimes(Instant.now()), Instant.now());
-    } catch (IOException e) {
-      throw new UncheckedIOException(
-          "cannot list backup_directory " + context.config().backupDirectory(), e);
-    }
   }
 
   private void startTasks() {

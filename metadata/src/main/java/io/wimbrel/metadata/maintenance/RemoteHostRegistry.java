@@ -1,35 +1,35 @@
 package io.wimbrel.metadata.maintenance;
 
+import io.wimbrel.metadata.backup.v1.BackupServiceGrpc;
+import io.wimbrel.metadata.backup.v1.RestoreWindow;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
-import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.rpc.MetadataClient;
-import io.wimbrel.protocol.rpc.NodeResponses;
-import io.wimbrel.protocol.rpc.RpcTransport;
 import io.wimbrel.protocol.rpc.Rpcs;
 import io.wimbrel.protocol.v1.ClusterServiceGrpc;
-import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostPieceEstimates;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;
-import io.wimbrel.protocol.v1.OldestBackup;
-import io.wimbrel.protocol.v1.ShardHealthServiceGrpc;
 import io.wimbrel.protocol.v1.ShardRequest;
-import io.wimbrel.protocol.v1.ShardStatus;
 import io.wimbrel.protocol.v1.UpdateHostsRequest;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reaches the cluster group and other shards by RPC. */
-record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTransport transport)
-    implements HostRegistry {
+record RemoteHostRegistry(ClusterView view, MetadataClient metadata) implements HostRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(RemoteHostRegistry.class);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** An advance waits for the next shipped segment. */
+  private static final Duration WINDOW_TIMEOUT = Duration.ofMinutes(1);
 
   @Override
   public ClusterSnapshot getSnapshot() {
@@ -70,28 +70,22 @@ record RemoteHostRegistry(ClusterView view, MetadataClient metadata, RpcTranspor
   }
 
   @Override
-  public BackupAges fetchBackupAges() {
-    List<Endpoint> nodes = metadata.getPlacement().nodes();
-    Collection<OldestBackup> answers =
-        NodeResponses.callNodes(
-                transport,
-                nodes,
-                MaintenanceServiceGrpc.getGetOldestBackupMethod(),
-                Empty.getDefaultInstance(),
-                QUERY_TIMEOUT)
-            .responses()
-            .values();
-    return BackupAges.mergeAnswers(answers, nodes.size(), Instant.now());
-  }
-
-  @Override
-  public CompletableFuture<List<Long>> fetchHealthHistogram(int shardId) {
-    return metadata
-        .callShard(
-            shardId,
-            ShardHealthServiceGrpc.getGetShardStatusMethod(),
-            ShardRequest.newBuilder().setShardId(shardId).build(),
-            QUERY_TIMEOUT)
-        .thenApply(ShardStatus::getHealthHistogramList);
+  public Optional<Duration> limitRestoreWindow(@Nullable Duration maxLength) {
+    if (getSnapshot().getFeatureLevel() < FeatureLevels.LEVEL_4) {
+      return Optional.empty();
+    }
+    var request = RestoreWindow.newBuilder();
+    if (maxLength != null) {
+      request.setLengthMs(maxLength.toMillis());
+    }
+    return Rpcs.await(
+        metadata
+            .callCluster(
+                BackupServiceGrpc.getLimitRestoreWindowMethod(), request.build(), WINDOW_TIMEOUT)
+            .thenApply(window -> Optional.of(Duration.ofMillis(window.getLengthMs())))
+            .exceptionally(error -> {
+              LOG.warn("The trash of deleted files stays: {}", error.toString());
+              return Optional.empty();
+            }));
   }
 }

@@ -48,12 +48,7 @@ final class ShardInventory implements ShardListener {
     final PieceSearch search = new PieceSearch(context, shard, schedule, clockNanos);
     final SpaceReclamation reclamation =
         new SpaceReclamation(
-            context,
-            shard,
-            schedule,
-            ShardInventory.this::isHostChecked,
-            earlyExpiryAlert,
-            clockNanos);
+            context, shard, schedule, ShardInventory.this::isHostChecked, clockNanos);
     long scanTimeNanos = clockNanos.getAsLong();
     long collectTimeNanos =
         scanTimeNanos + Math.min(FIRST_COLLECTION_DELAY.toNanos(), getIntervalNanos());
@@ -66,7 +61,6 @@ final class ShardInventory implements ShardListener {
   private final Shard shard;
   private final Predicate<HostStatus> auditCheck;
   private final LongSupplier clockNanos;
-  private final EarlyExpiryAlert earlyExpiryAlert;
 
   /** Held from the start of a pass over all hosts until its last host has ended. */
   private final Semaphore passPermit = new Semaphore(1);
@@ -83,7 +77,6 @@ final class ShardInventory implements ShardListener {
     this.context = context;
     this.shard = shard;
     this.clockNanos = clockNanos;
-    earlyExpiryAlert = new EarlyExpiryAlert(context, getAlertSubject(), clockNanos);
     term = new TermState();
   }
 
@@ -210,7 +203,6 @@ final class ShardInventory implements ShardListener {
 
   /** Frees space on the hosts that are low on it, and waits for none. Call it from one thread. */
   void reclaimSpace() {
-    earlyExpiryAlert.clearIfDue();
     if (shard.isLeader()) {
       term.reclamation.runStep();
     }

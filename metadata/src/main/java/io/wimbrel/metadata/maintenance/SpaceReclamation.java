@@ -1,10 +1,9 @@
 package io.wimbrel.metadata.maintenance;
 
 import io.wimbrel.metadata.shard.Shard;
-import io.wimbrel.protocol.cluster.HostStatuses;
-import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.piece.HostSpace;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.spread.UploadTargets;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
@@ -14,27 +13,29 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Starts collection passes with an {@link EarlyExpiry} for the hosts that are low on space, during
- * one term of a shard leader. Not thread-safe.
+ * one term of a shard leader. While space stays exhausted and the restore window keeps trash, each
+ * escalation halves that window. Not thread-safe.
  */
 final class SpaceReclamation {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceReclamation.class);
 
-  /** The time that all shards get to delete a host's unneeded trash, before any deletes more. */
+  /** The time that all shards get to delete unneeded trash, before any shortens the window. */
   private static final Duration ESCALATION_DELAY = Duration.ofSeconds(10);
+
+  /** A shorter restore window is given up whole, because trash ages have a margin of minutes. */
+  private static final Duration MIN_HALVED_WINDOW = Duration.ofMinutes(20);
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -45,14 +46,12 @@ final class SpaceReclamation {
   private static final int IDLE_PAUSE_FACTOR = 100;
 
   private static final class LowHost {
-    final long sinceNanos;
     HostSpace attemptedSpace;
     long retryTimeNanos;
     long retryDelayNanos;
 
     LowHost(HostSpace space, long nowNanos) {
       attemptedSpace = space;
-      sinceNanos = nowNanos;
       retryTimeNanos = nowNanos;
     }
 
@@ -66,73 +65,74 @@ final class SpaceReclamation {
   private final Shard shard;
   private final ReconciliationSchedule schedule;
   private final Predicate<HostStatus> hostCheck;
-  private final EarlyExpiryAlert alert;
   private final LongSupplier clockNanos;
   private final Map<Integer, LowHost> lowHosts = new HashMap<>();
   private final SpaceFence fence;
   private long scanTimeNanos;
   private long scanDurationNanos;
-  private boolean repairStarved;
+  private long escalationTimeNanos;
+
+  /** The restore window that kept trash in a pass since the last escalation. */
+  private final AtomicReference<@Nullable Duration> retainingWindow = new AtomicReference<>();
+
+  private CompletableFuture<?> escalatedPass = CompletableFuture.completedFuture(null);
 
   SpaceReclamation(
       MaintenanceContext context,
       Shard shard,
       ReconciliationSchedule schedule,
       Predicate<HostStatus> hostCheck,
-      EarlyExpiryAlert alert,
       LongSupplier clockNanos) {
     this.hostCheck = hostCheck;
-    this.alert = alert;
     this.context = context;
     this.shard = shard;
     this.schedule = schedule;
     this.clockNanos = clockNanos;
     fence = new SpaceFence(shard, clockNanos);
     scanTimeNanos = clockNanos.getAsLong();
+    escalationTimeNanos = scanTimeNanos + ESCALATION_DELAY.toNanos();
   }
 
   /** Scans the chunk table if a host is due, and returns while the hosts are being collected. */
   void runStep() {
-    boolean fenced = fence.advanceFence();
-    boolean previouslyStarved = repairStarved;
-    OptionalInt starvedHealth = lowHosts.isEmpty() ? OptionalInt.empty() : findStarvedHealth();
-    repairStarved = starvedHealth.isPresent();
-    if (fenced || (repairStarved && !previouslyStarved)) {
+    if (fence.advanceFence()) {
       lowHosts.values().forEach(LowHost::resetBackoff);
     }
     long startNanos = clockNanos.getAsLong();
+    if (retainingWindow.get() != null && !isSpaceExhausted()) {
+      retainingWindow.set(null);
+    }
+    if (retainingWindow.get() == null || !escalatedPass.isDone()) {
+      escalationTimeNanos = startNanos + ESCALATION_DELAY.toNanos();
+    }
     if (startNanos - scanTimeNanos < 0) {
       return;
     }
-    List<HostRecord> hosts = selectDueHosts(startNanos);
+    Duration window =
+        startNanos - escalationTimeNanos >= 0 ? retainingWindow.getAndSet(null) : null;
+    if (window != null) {
+      escalationTimeNanos = startNanos + ESCALATION_DELAY.toNanos();
+    }
+    List<HostRecord> hosts = selectDueHosts(startNanos, window != null);
     if (hosts.isEmpty()) {
       return;
     }
-    Set<Integer> escalatedHostIds = selectEscalatedHosts(startNanos);
-    if (starvedHealth.isEmpty() || escalatedHostIds.isEmpty()) {
+    if (window == null) {
       var _ = startPass(hosts, null);
     } else {
-      // Any host's listing may show that a piece on an escalated host is excess.
-      List<HostRecord> reachableHosts = context.cluster().listReachableHosts();
-      var excessExpiry =
-          new ExcessTrashExpiry(
-              context, shard, hostCheck, alert, starvedHealth.getAsInt(), reachableHosts.size());
-      var _ =
+      escalatedPass =
           startPass(
-                  reachableHosts.stream().filter(host -> !schedule.isStarted(host)).toList(),
-                  excessExpiry)
-              .thenRun(() -> excessExpiry.startDeletions(escalatedHostIds));
+              hosts, window.compareTo(MIN_HALVED_WINDOW) < 0 ? Duration.ZERO : window.dividedBy(2));
     }
     scanDurationNanos = clockNanos.getAsLong() - startNanos;
     scanTimeNanos = startNanos + (ShardInventory.PAUSE_FACTOR + 1) * scanDurationNanos;
   }
 
-  private CompletableFuture<?> startPass(
-      List<HostRecord> hosts, @Nullable ExcessTrashExpiry excessExpiry) {
+  private CompletableFuture<?> startPass(List<HostRecord> hosts, @Nullable Duration maxWindow) {
     var options =
         InventoryPass.Options.createFullPass(
             shard, InventoryPassRequest.Mode.COLLECT, Rpcs.await(shard.fenceEpochs(0)), 0);
-    var expiry = new EarlyExpiry(context, shard, hostCheck, fence, excessExpiry);
+    var expiry = new EarlyExpiry(context, shard, hostCheck, fence, maxWindow, retainingWindow::set);
     return new InventoryPass(context, shard, schedule, options, hosts, expiry)
         .startScanningPass()
         .whenComplete((report, error) -> {
@@ -148,47 +148,40 @@ final class SpaceReclamation {
         });
   }
 
-  /** Returns the ids of the hosts that are still nearly full after ESCALATION_DELAY. */
-  private Set<Integer> selectEscalatedHosts(long nowNanos) {
-    return context.cluster().listReachableHosts().stream()
-        .filter(host -> host.getStatus().getFull() || HostSpace.of(host).isCritical())
-        .map(host -> host.getStatus().getHostId())
-        .filter(hostId -> {
-          LowHost state = lowHosts.get(hostId);
-          return state != null && nowNanos - state.sinceNanos >= ESCALATION_DELAY.toNanos();
-        })
-        .collect(Collectors.toSet());
+  /**
+   * Returns whether a lack of space refuses uploads, or soon will. A few hosts' claims about their
+   * space, or an outage alone, therefore cost no restorable time.
+   */
+  private boolean isSpaceExhausted() {
+    UploadTargets actual =
+        createTargets(host ->
+            host.getStatus().getFull()
+                || host.getStatus().getDefersRoutineRepair()
+                || !HostSpace.of(host).acceptsUploads());
+    UploadTargets ifEmpty = createTargets(_ -> false);
+    int pieceCount = context.config().minUploadPieces();
+    return (actual.findRefusal().isPresent() && ifEmpty.findRefusal().isEmpty())
+        || (actual.findHostShortage(pieceCount).isPresent()
+            && ifEmpty.findHostShortage(pieceCount).isEmpty());
   }
 
-  /**
-   * Returns the lowest health of any shard's chunks at risk, if too few hosts have space to make
-   * every chunk safe. A host's claim about its own space therefore costs no backup a piece.
-   */
-  private OptionalInt findStarvedHealth() {
-    ClusterConfig config = context.config();
-    long targetCount =
-        context.cluster().listReachableHosts().stream()
-            .filter(host ->
-                HostStatuses.acceptsPieces(host.getStatus()) && !HostSpace.of(host).isCritical())
-            .count();
-    if (targetCount >= config.minUploadPieces()) {
-      return OptionalInt.empty();
-    }
-    return IntStream.range(0, config.shardCount())
-        .mapToObj(shardId ->
-            context.cluster().fetchHealthHistogram(shardId).exceptionally(_ -> List.of()))
-        .toList()
-        .stream()
-        .map(Rpcs::await)
-        .flatMapToInt(histogram ->
-            IntStream.range(
-                    config.dataPieces(), Math.min(config.minUploadPieces(), histogram.size()))
-                .filter(health -> histogram.get(health) > 0))
-        .min();
+  /** Returns the upload targets if exactly the hosts of isFull had no space. */
+  private UploadTargets createTargets(Predicate<HostRecord> isFull) {
+    return new UploadTargets(
+        context.cluster().getSnapshot().getHosts().stream()
+            .map(host ->
+                host.toBuilder()
+                    .setStatus(host.getStatus().toBuilder().setFull(isFull.test(host)))
+                    .clearStoredBytes()
+                    .clearTrashBytes()
+                    .setFreeBytes(1)
+                    .build())
+            .toList(),
+        context.config());
   }
 
   /** The delay between a host's passes doubles for as long as its space stays the same. */
-  private List<HostRecord> selectDueHosts(long nowNanos) {
+  private List<HostRecord> selectDueHosts(long nowNanos, boolean ignoreBackoff) {
     long maxDelayNanos =
         Math.max(
             MIN_IDLE_RETRY_DELAY.toNanos(),
@@ -212,7 +205,7 @@ final class SpaceReclamation {
         state.attemptedSpace = space;
         state.resetBackoff();
       }
-      if (nowNanos - state.retryTimeNanos >= 0 && !schedule.isStarted(host)) {
+      if ((ignoreBackoff || nowNanos - state.retryTimeNanos >= 0) && !schedule.isStarted(host)) {
         state.retryDelayNanos =
             Math.clamp(2 * state.retryDelayNanos, MIN_RETRY_DELAY.toNanos(), maxDelayNanos);
         state.retryTimeNanos = nowNanos + state.retryDelayNanos;

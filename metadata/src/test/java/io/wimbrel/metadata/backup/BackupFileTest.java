@@ -10,6 +10,7 @@ import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.security.Secrets;
 import io.wimbrel.raft.RaftRuntime;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,9 +31,10 @@ class BackupFileTest {
   @TempDir Path directory;
 
   @Test
-  void restoresEveryGroupOnce() throws IOException {
+  void unpacksEveryGroupOnce() throws IOException {
     byte[] backup = createBackup("1.sst");
-    assertThat(restoreBackup(backup, CONFIG, MASTER_KEY)).isEqualTo(START_TIME);
+    var reader = new BackupReader(new ByteArrayInputStream(backup), MASTER_KEY);
+    assertThat(BackupUnpacker.unpackBackup(reader, directory, CONFIG)).isEqualTo(START_TIME);
     for (int groupIndex = 0; groupIndex < 2; groupIndex++) {
       assertThat(RaftRuntime.getSeedDirectory(directory, groupIndex).resolve("1.sst"))
           .hasContent("group " + groupIndex);
@@ -76,14 +78,9 @@ class BackupFileTest {
   }
 
   @Test
-  void schedulesOneBackupPerIntervalDespiteFileFromTheFuture() throws IOException {
-    var backups = new BackupDirectory(directory);
+  void schedulesOneBackupPerIntervalDespiteFileFromTheFuture() {
     Duration interval = Duration.ofHours(1);
-    assertThat(BackupSchedule.isBackupDue(backups, interval, Instant.now())).isFalse();
-    assertThat(BackupSchedule.isBackupDue(backups, interval, Instant.now().plus(interval)))
-        .isTrue();
-    Files.createFile(backups.getBackupFile(START_TIME));
-    Files.createFile(backups.getBackupFile(START_TIME.plus(Duration.ofDays(365))));
+    List<Instant> backups = List.of(START_TIME, START_TIME.plus(Duration.ofDays(365)));
     assertThat(BackupSchedule.isBackupDue(backups, interval, START_TIME.plusSeconds(3599)))
         .isFalse();
     assertThat(BackupSchedule.isBackupDue(backups, interval, START_TIME.plus(interval))).isTrue();
@@ -91,26 +88,29 @@ class BackupFileTest {
 
   @Test
   void retentionKeepsNewBackupAndUnrelatedFiles() throws IOException {
-    var backups = new BackupDirectory(directory);
-    for (int seconds = 0; seconds < 4; seconds++) {
-      Files.createFile(backups.getBackupFile(START_TIME.plusSeconds(seconds)));
-    }
+    BackupTarget target = createTarget(0, 1, 2, 3);
     Path unrelated = Files.createFile(directory.resolve("before-upgrade.backup"));
-    List<Path> files = backups.listBackups();
-    BackupSchedule.deleteOldBackups(backups, 2, Duration.ofSeconds(1), files.getFirst());
-    assertThat(backups.listBackups()).containsExactly(files.getFirst(), files.getLast());
+    List<Instant> times = target.listBackups();
+    BackupSchedule.deleteOldBackups(target, times.subList(1, 4), 2, Duration.ofMinutes(1));
+    assertThat(target.listBackups()).containsExactly(times.getFirst(), times.getLast());
     assertThat(unrelated).exists();
   }
 
   @Test
   void manualBackupsDisplaceNoScheduledOne() throws IOException {
-    var backups = new BackupDirectory(directory);
-    for (int minutes : List.of(0, 5, 65, 125, 130, 131, 132, 192)) {
-      Files.createFile(backups.getBackupFile(START_TIME.plus(Duration.ofMinutes(minutes))));
+    BackupTarget target = createTarget(0, 5, 65, 125, 130, 131, 132, 192);
+    List<Instant> times = target.listBackups();
+    BackupSchedule.deleteOldBackups(target, times.subList(0, 7), 3, Duration.ofHours(1));
+    assertThat(target.listBackups()).isEqualTo(times.subList(2, times.size()));
+  }
+
+  private BackupTarget createTarget(int... startMinutes) throws IOException {
+    for (int minutes : startMinutes) {
+      Files.createFile(
+          directory.resolve(
+              BackupTarget.getBackupName(START_TIME.plus(Duration.ofMinutes(minutes)))));
     }
-    List<Path> files = backups.listBackups();
-    BackupSchedule.deleteOldBackups(backups, 3, Duration.ofHours(1), files.getLast());
-    assertThat(backups.listBackups()).isEqualTo(files.subList(2, files.size()));
+    return new BackupTarget(new DirectoryStore(directory), MASTER_KEY);
   }
 
   private void assertRejected(
@@ -122,10 +122,11 @@ class BackupFileTest {
     assertThat(directory.toFile().list()).containsExactly("input");
   }
 
-  private Instant restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey)
+  private void restoreBackup(byte[] backup, ClusterConfig config, byte[] masterKey)
       throws IOException {
-    return MetadataRestore.restoreBackup(
-        Files.write(directory.resolve("input"), backup), directory, config, masterKey, true);
+    String file = Files.write(directory.resolve("input"), backup).toString();
+    MetadataRestore.restoreBackup(
+        new MetadataRestore.Request(file, null, true), directory, config, masterKey);
   }
 
   private static byte[] createBackup(String fileName) throws IOException {

@@ -1,9 +1,6 @@
 package io.wimbrel.metadata.backup;
 
-import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getCreateSubscriberMethod;
 import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getDeleteSubscriberMethod;
-import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getPollClusterMethod;
-import static io.wimbrel.protocol.v1.ClusterServiceGrpc.getRotateSubscriberKeyMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,10 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.wimbrel.metadata.cluster.IssuedRecords;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
-import io.wimbrel.protocol.context.NodeContext;
 import io.wimbrel.protocol.file.DurableFiles;
-import io.wimbrel.protocol.security.Secrets;
-import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,27 +22,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyRevocationTest {
   @TempDir Path directory;
-  @AutoClose private LocalNodes nodes;
-  private Path backupFile;
+  @AutoClose private BackupFixture fixture;
+  private LocalNodes nodes;
+  private String backupFile;
   private Subscriber first;
   private Subscriber second;
 
   @BeforeEach
   void createBackup() throws IOException {
-    nodes = new LocalNodes(directory, 1, Map.of());
-    nodes.startNode(0);
-    first = createSubscriber("first");
-    second = createSubscriber("second");
+    fixture = new BackupFixture(directory, Map.of());
+    nodes = fixture.nodes;
+    first = fixture.createSubscriber("first");
+    second = fixture.createSubscriber("second");
     backupFile =
-        MetadataBackup.createBackup(
-            nodes.getClient(), new BackupDirectory(directory.resolve("archive")));
+        MetadataBackup.createBackup(nodes.getClient(), directory.resolve("archive")).file();
   }
 
   @Test
   void keepsRotationAndDeletionAcrossRepeatedRestores() throws IOException {
     nodes.callCluster(getDeleteSubscriberMethod(), second);
     for (int round = 0; round < 2; round++) {
-      Subscriber rotated = rotateKey("first");
+      Subscriber rotated = fixture.rotateKey("first");
       ClusterSnapshot restored = restoreBackup(false);
       assertThat(restored.findSubscriberByAccessKey(first.getAccessKeyId())).isNull();
       assertThat(restored.findSubscriberByAccessKey(second.getAccessKeyId())).isNull();
@@ -61,7 +55,7 @@ class KeyRevocationTest {
 
   @Test
   void damagedKeyFilesRevokeOnlyKeysThatChanged() throws IOException {
-    rotateKey("first");
+    fixture.rotateKey("first");
     nodes.stopNode(0);
     for (Path file : DurableFiles.listDirectory(directory.resolve("backups/keys"))) {
       Files.writeString(file, "damaged");
@@ -78,7 +72,8 @@ class KeyRevocationTest {
     DurableFiles.deleteTree(keyDirectory);
     Files.createFile(keyDirectory);
     nodes.startNode(0);
-    assertThatThrownBy(() -> rotateKey("first")).hasMessageContaining("a restore would revert");
+    assertThatThrownBy(() -> fixture.rotateKey("first"))
+        .hasMessageContaining("a restore would revert");
 
     nodes.stopNode(0);
     Files.delete(keyDirectory);
@@ -89,50 +84,31 @@ class KeyRevocationTest {
   @Test
   void secondRestoreOfBackupIssuesOtherIds() throws IOException {
     restoreBackup(true);
-    int lostSubscriberId = createSubscriber("lost").getSubscriberId();
+    int lostSubscriberId = fixture.createSubscriber("lost").getSubscriberId();
     int lostHostId = nodes.registerHost();
     await()
         .until(() ->
-            DurableFiles.listDirectory(directory.resolve("backups/keys")).stream()
+            DurableFiles.listOptionalDirectory(directory.resolve("backups/keys")).stream()
                 .anyMatch(
                     file -> file.getFileName().toString().startsWith(lostSubscriberId + "-")));
 
     restoreBackup(false);
 
-    assertThat(createSubscriber("third").getSubscriberId()).isGreaterThan(lostSubscriberId);
+    assertThat(fixture.createSubscriber("third").getSubscriberId()).isGreaterThan(lostSubscriberId);
     assertThat(nodes.registerHost()).isGreaterThan(lostHostId);
   }
 
   @Test
   void restoreExceedsIndexesOfClockThatWasAhead() throws IOException {
     long issuedIndex = TimeUnit.MILLISECONDS.toMicros(2 * System.currentTimeMillis());
-    new KeyDirectory(directory.resolve("backups"), nodes.getClient().credentials().getMasterKey())
+    new KeyDirectory(fixture.target)
         .writeCounters("other", new IssuedRecords.Counters(1, 1, issuedIndex));
 
     assertThat(restoreBackup(false).getVersion()).isGreaterThan(issuedIndex);
   }
 
-  private Subscriber createSubscriber(String name) {
-    return nodes.callCluster(getCreateSubscriberMethod(), Secrets.generateSubscriber(name));
-  }
-
-  private Subscriber rotateKey(String name) {
-    return nodes.callCluster(getRotateSubscriberKeyMethod(), Secrets.generateSubscriber(name));
-  }
-
   private ClusterSnapshot restoreBackup(boolean allowRevokedKeys) throws IOException {
-    nodes.stopNode(0);
-    DurableFiles.deleteTree(nodes.getDataDirectory(0));
-    NodeContext client = nodes.getClient();
-    MetadataRestore.restoreBackup(
-        backupFile,
-        nodes.getDataDirectory(0),
-        client.config(),
-        client.credentials().getMasterKey(),
-        allowRevokedKeys);
-    nodes.startNode(0);
-    return ClusterSnapshot.EMPTY.applyUpdate(
-        nodes.callCluster(getPollClusterMethod(), PollClusterRequest.getDefaultInstance()));
+    return fixture.restoreNode(new MetadataRestore.Request(backupFile, null, allowRevokedKeys));
   }
 
   private static void assertKeyValid(ClusterSnapshot snapshot, Subscriber expected) {

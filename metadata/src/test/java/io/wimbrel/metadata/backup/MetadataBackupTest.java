@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.fixtures.LocalNodes;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.config.FeatureLevels;
@@ -107,12 +108,12 @@ class MetadataBackupTest {
 
   @Test
   void writesNothingIfVolumeIsUnmountedDuringWaitForLeader(@TempDir Path directory) {
-    Path mountPoint = directory.resolve("mount");
-    pollListener = () -> mountPoint.resolve("backup.lock").toFile().delete();
+    Path identity = directory.resolve("backups/identity");
+    pollListener = () -> identity.toFile().delete();
 
-    assertThatThrownBy(() -> restoreNewBackup(directory)).hasMessageContaining("volume");
+    assertThatThrownBy(() -> restoreNewBackup(directory)).hasMessageContaining("has no identity");
 
-    assertThat(mountPoint).isEmptyDirectory();
+    assertThat(identity.getParent()).isDirectoryNotContaining("glob:**.backup");
   }
 
   private static String[] listSeedFiles(Path directory, int groupIndex) {
@@ -127,10 +128,13 @@ class MetadataBackupTest {
           .transport()
           .startServer(address, List.of(new FailingLeader(address), new ClusterService()));
 
-      Path backupFile =
-          MetadataBackup.createBackup(client, new BackupDirectory(directory.resolve("mount")));
-      MetadataRestore.restoreBackup(
-          backupFile, directory, client.config(), client.credentials().getMasterKey(), true);
+      BackupTarget target = BackupTarget.openTarget(client);
+      var position = BackupPosition.newBuilder().setTargetId(target.createIdentity()).build();
+
+      MetadataBackup.writeBackup(client, target, position, true);
+      target.readRecords(
+          BackupTarget.getBackupName(target.listBackups().getFirst()),
+          reader -> BackupUnpacker.unpackBackup(reader, directory, client.config()));
     }
   }
 }

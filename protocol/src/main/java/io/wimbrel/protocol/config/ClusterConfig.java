@@ -37,8 +37,14 @@ public record ClusterConfig(
     int gcIntervalS,
     int trashRetentionS,
     String backupDirectory,
+    String backupS3Endpoint,
+    String backupS3Region,
+    int backupLagS,
     int backupIntervalS,
     int backupRetentionCount) {
+
+  /** Starts a backup_directory that names a bucket. */
+  public static final String S3_SCHEME = "s3://";
 
   public ClusterConfig {
     metadataNodes = List.copyOf(metadataNodes);
@@ -76,6 +82,10 @@ public record ClusterConfig(
     checkRange("host_return_timeout_s", hostReturnTimeoutS, 0, Integer.MAX_VALUE);
     checkRange("host_expiry_s", hostExpiryS, 10, Integer.MAX_VALUE);
     checkRange("gc_interval_s", gcIntervalS, 1, Integer.MAX_VALUE);
+    if (backupDirectory.startsWith(S3_SCHEME)) {
+      checkS3Location(backupDirectory, backupS3Endpoint);
+    }
+    checkRange("backup_lag_s", backupLagS, 1, 3600);
     checkRange("backup_interval_s", backupIntervalS, 1, Integer.MAX_VALUE);
     checkRange("backup_retention_count", backupRetentionCount, 1, 10_000);
     // Trash must outlast the oldest backup, whose records may refer to collected pieces.
@@ -84,6 +94,19 @@ public record ClusterConfig(
         trashRetentionS,
         (backupRetentionCount + 1L) * backupIntervalS,
         Integer.MAX_VALUE);
+  }
+
+  /** No endpoint is a default, so that backups go only where the operator sends them. */
+  public static void checkS3Location(String location, String endpoint) {
+    if (!location.matches(S3_SCHEME + "[\\w.-]+(/.*)?")) {
+      throw new IllegalArgumentException(
+          "an S3 location must be s3://BUCKET or s3://BUCKET/PREFIX, but was '" + location + "'");
+    }
+    if (!endpoint.matches("https?://[\\w.:\\[\\]-]+/?")) {
+      throw new IllegalArgumentException(
+          "%s needs a backup_s3_endpoint such as https://HOST:PORT, but it was '%s'"
+              .formatted(location, endpoint));
+    }
   }
 
   public ErasureScheme toErasureScheme() {

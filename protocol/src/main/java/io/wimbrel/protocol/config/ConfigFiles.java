@@ -39,6 +39,9 @@ public final class ConfigFiles {
         "gc_interval_s": 3600,
         "trash_retention_s": 604800,
         "backup_directory": "backups",
+        "backup_s3_endpoint": "",
+        "backup_s3_region": "us-east-1",
+        "backup_lag_s": 10,
         "backup_interval_s": 21600,
         "backup_retention_count": 8
       }
@@ -64,7 +67,9 @@ public final class ConfigFiles {
               "%s: %s must not start or end with white space, but was '%s'"
                   .formatted(file, key, path));
         }
-        values.put(key, file.toAbsolutePath().resolveSibling(path).toString());
+        if (!path.startsWith(ClusterConfig.S3_SCHEME)) {
+          values.put(key, file.toAbsolutePath().resolveSibling(path).toString());
+        }
       }
     }
     return convertValues(values, file + ": ");

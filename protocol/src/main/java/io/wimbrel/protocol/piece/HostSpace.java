@@ -40,11 +40,6 @@ public record HostSpace(long storedBytes, long trashBytes, long freeBytes) {
     return freeBytes < 2 * getReserveBytes();
   }
 
-  /** Returns whether repair has used half of its reserve. */
-  public boolean isCritical() {
-    return freeBytes < getReserveBytes() / 2;
-  }
-
   /**
    * Bounds each value by the host's capacity, so that an untrusted host gains nothing by reporting
    * more. The stored bytes that exceed a lowered capacity remain visible, but can only fall.

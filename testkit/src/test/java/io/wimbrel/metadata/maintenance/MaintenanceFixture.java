@@ -3,7 +3,7 @@ package io.wimbrel.metadata.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.google.common.primitives.Longs;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -64,6 +64,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -104,10 +105,10 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
 
   volatile RequestInterceptor interceptor = (_, _, _) -> null;
 
-  List<Duration> backupAges = List.of();
-  boolean backupAgesComplete = true;
+  /** The time since the earliest restorable time; empty while the backup target is unusable. */
+  volatile Optional<Duration> restoreWindow = Optional.of(Duration.ZERO);
+
   Duration oldestDownloadAge = Duration.ZERO;
-  List<Long> otherShardHistogram = List.of(0L, 0L, 0L, 0L, 0L);
   Map<Integer, Long> otherShardPieceCounts = Map.of();
 
   /** While set, the shard applies no host event until {@link #applyHostEvents}. */
@@ -215,8 +216,11 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
   }
 
   @Override
-  public BackupAges fetchBackupAges() {
-    return new BackupAges(backupAges, backupAgesComplete);
+  public Optional<Duration> limitRestoreWindow(Duration maxLength) {
+    if (maxLength != null) {
+      restoreWindow = restoreWindow.map(length -> Comparators.min(length, maxLength));
+    }
+    return restoreWindow;
   }
 
   int createBackup() {
@@ -524,12 +528,6 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
             change.hasFailedAuditCount()
                 ? change.getFailedAuditCount()
                 : host.getFailedAuditCount()));
-  }
-
-  @Override
-  public CompletableFuture<List<Long>> fetchHealthHistogram(int shardId) {
-    return CompletableFuture.completedFuture(
-        shardId == 0 ? Longs.asList(getHistogram()) : otherShardHistogram);
   }
 
   private CompletableFuture<ShardResult> commitCommand(

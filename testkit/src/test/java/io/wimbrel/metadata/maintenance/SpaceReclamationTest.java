@@ -13,6 +13,7 @@ import io.wimbrel.testkit.hosts.v1.HostSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +27,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The small host has room for 20 pieces, so its repair reserve is one piece. */
 class SpaceReclamationTest {
   private static final int SMALL_HOST_ID = 9;
-  private static final String ALERT = "trash_expired_early";
 
   @AutoClose private MaintenanceFixture fixture;
 
@@ -37,7 +37,8 @@ class SpaceReclamationTest {
     saveFile(100, 1);
     long pieceBytes = fixture.control.listHosts().getFirst().getPieceBytes();
     fixture.addHosts(1, HostSpec.newBuilder().setCapacityBytes(20 * pieceBytes).build());
-    fixture.backupAges = List.of(Duration.ofHours(1));
+    IntStream.range(1, SMALL_HOST_ID).forEach(fixture::publishSpace);
+    fixture.restoreWindow = Optional.of(Duration.ofHours(1));
     checkHosts();
   }
 
@@ -57,21 +58,19 @@ class SpaceReclamationTest {
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
     assertThat(listChunkIds(true)).containsExactly(3L, 4L);
     assertThat(listChunkIds(false)).hasSize(16);
-    assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
   }
 
   @Test
-  void deletesAllTrashWithoutAnAlertIfNoBackupExists() {
+  void deletesAllTrashThatNoRestoreNeeds() {
     saveFiles(19);
     deleteFiles(3, 4);
-    fixture.backupAges = List.of();
+    fixture.restoreWindow = Optional.of(Duration.ZERO);
     fixture.reclaimSpace(SMALL_HOST_ID, 1);
     assertThat(listChunkIds(true)).isEmpty();
-    assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
   }
 
   @Test
-  void keepsNeededTrashIfOnlyUploadsAreRefused() {
+  void keepsNeededTrashIfOnlyOneHostRefusesUploads() {
     saveFiles(19);
     deleteFiles(3, 4);
     fixture.reclaimSpace(SMALL_HOST_ID, 30);
@@ -82,7 +81,7 @@ class SpaceReclamationTest {
   void keepsTheTrashOfARunningDownload() {
     saveFiles(19);
     deleteFiles(3, 4);
-    fixture.backupAges = List.of();
+    fixture.restoreWindow = Optional.of(Duration.ZERO);
     fixture.oldestDownloadAge = Duration.ofHours(1);
 
     fixture.reclaimSpace(SMALL_HOST_ID, 300);
@@ -112,7 +111,7 @@ class SpaceReclamationTest {
     saveFiles(18);
     fixture.storeChunk(19, 100, SMALL_HOST_ID);
     NewChunk pending = fixture.storeChunk(20, 100, SMALL_HOST_ID, 2, 3, 4);
-    fixture.backupAges = List.of();
+    fixture.restoreWindow = Optional.of(Duration.ZERO);
     fixture.reclaimSpace(SMALL_HOST_ID, 50);
     assertThat(fixture.commitFile("file-20", pending)).isEmpty();
     fixture.reclaimSpace(SMALL_HOST_ID, 50);
@@ -123,7 +122,7 @@ class SpaceReclamationTest {
   @Test
   void collectsGarbageOfAPendingEpochAfterOneGrace() {
     saveFiles(19);
-    fixture.backupAges = List.of();
+    fixture.restoreWindow = Optional.of(Duration.ZERO);
     fixture.reclaimSpace(SMALL_HOST_ID, 5);
     fixture.storeChunk(20, 100, SMALL_HOST_ID);
 
@@ -149,7 +148,6 @@ class SpaceReclamationTest {
     assertThat(countSurplusPieces()).isZero();
     assertThat(listChunkIds(false)).hasSize(19).doesNotContain(1L);
     assertThat(listChunkIds(true)).isEmpty();
-    assertThat(fixture.listAlertNames()).doesNotContain(ALERT);
   }
 
   @ParameterizedTest

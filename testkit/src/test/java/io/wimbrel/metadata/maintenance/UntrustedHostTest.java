@@ -158,7 +158,6 @@ class UntrustedHostTest {
 
   @Test
   void auditsAHostWhosePiecesAreAllInASmallShard() {
-    fixture.otherShardHistogram = List.of(0L, 0L, 0L, 0L, 1_000_000L);
     fixture.otherShardPieceCounts = Map.of(5, 1_000_000L);
     fixture.injectFault(1, Action.CORRUPT, 1);
 
