@@ -26,7 +26,9 @@ final class WorkerPool {
   /** Bounds the scheduler's memory: a started chunk takes about 100 bytes. */
   private static final int MAX_STARTED_CHUNKS = 250_000;
 
-  private static final long WORKER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  /** Four heartbeats. A worker that was only delayed still commits, so a false expiry is cheap. */
+  private static final long WORKER_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final long EXPIRY_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MAX_WAIT_MS = 1000;
 

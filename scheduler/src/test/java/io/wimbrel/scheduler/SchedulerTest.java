@@ -123,7 +123,7 @@ class SchedulerTest {
   @Test
   void grantsOfASilentWorkerExpire() {
     startWorstChunk();
-    fixture.advanceTime(5100);
+    fixture.advanceTime(2100);
 
     assertThat(fixture.scheduler.getStatus().getStartedChunks()).isZero();
     assertThat(fixture.getAlertNames()).containsExactly("no_workers");
@@ -423,7 +423,10 @@ class SchedulerTest {
     var request = PollGrantsRequest.newBuilder().setWorkerId(8);
     var responses = new ArrayList<PollGrantsResponse>();
     fixture.scheduler.pollGrants(request.setSequence(1).build(), responses::add);
-    fixture.advanceTime(4000);
+    for (int elapsedS = 0; elapsedS < 4; elapsedS++) {
+      fixture.advanceTime(1000);
+      fixture.pollGrants(0);
+    }
     fixture.scheduler.pollGrants(request.setSequence(2).build(), responses::add);
 
     assertThat(responses)

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each grant through the transitions of {@link RepairState}, and produces its result. */
 final class RepairExecutor {
-  /** The scheduler expires the grants of a worker that has not polled for this long. */
+  /** Exceeds BEGIN_TIMEOUT, so only a pause of this process makes a grant older. */
   private static final long MAX_GRANT_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**

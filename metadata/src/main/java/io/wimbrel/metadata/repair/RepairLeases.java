@@ -16,8 +16,8 @@ final class RepairLeases {
   /** An entry takes about 500 bytes. Evicting the least recently used one costs one read. */
   static final int MAX_LEASE_COUNT = 100_000;
 
-  /** Less than the time after which the scheduler expires a worker's grants. */
-  private static final long RENEWAL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+  /** One renewal less than the scheduler waits for a worker, so the next grant begins at once. */
+  private static final long RENEWAL_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
 
   /** One renewal of a worker's leases. It ends at its timeout, or with that worker's next one. */
   record Renewal(long workerId, long timeNanos) {}

@@ -140,7 +140,9 @@ class FailedRepairsTest extends CoordinatorTestBase {
     assertThat(isHeld()).isFalse();
 
     renewLeases(0);
-    advanceTime(4);
+    advanceTime(1);
+    assertThat(isHeld()).isTrue();
+    advanceTime(1);
     assertThat(isHeld()).isFalse();
     assertThat(fixture.getRepairReadCount()).isOne();
   }
