@@ -3,6 +3,7 @@ package io.wimbrel.codec;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,19 @@ public final class CodecWarmup {
 
   private static @Nullable CompletableFuture<Void> completion;
 
+  private static final AtomicBoolean HOST_WARMUP_STARTED = new AtomicBoolean();
+
   private CodecWarmup() {}
+
+  /**
+   * Starts to compile only what a host computes, once per process. Its first contributions would
+   * otherwise block an event loop for about a second.
+   */
+  public static void startHostWarmup() {
+    if (HOST_WARMUP_STARTED.compareAndSet(false, true)) {
+      Thread.ofPlatform().name("codec-warmup").daemon().start(CodecWarmup::computeContributions);
+    }
+  }
 
   /** Starts the warm-up in the background, once per process. */
   public static synchronized void startWarmup() {
@@ -42,6 +55,15 @@ public final class CodecWarmup {
   public static void awaitWarmup() {
     startWarmup();
     Objects.requireNonNull(completion).join();
+  }
+
+  private static void computeContributions() {
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      int subBlockBytes = 1 + iteration % PIECE_LENGTHS[1];
+      ContributionEncoder.computeResponse(
+          new byte[SubBlockLayout.HEADER_BYTES + ProductMatrix.SUB_BLOCK_COUNT * subBlockBytes],
+          1L << iteration % ProductMatrix.FIRST_SPARE_INDEX);
+    }
   }
 
   private static void callCodec() {
