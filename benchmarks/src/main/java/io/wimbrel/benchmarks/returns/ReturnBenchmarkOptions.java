@@ -2,6 +2,7 @@ package io.wimbrel.benchmarks.returns;
 
 import static io.wimbrel.protocol.config.Ranges.checkRange;
 
+import io.wimbrel.protocol.config.ErasureCodeName;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ public record ReturnBenchmarkOptions(
     List<ReturnPolicy> policies,
     List<PlacementModel> placements,
     List<Integer> thresholds,
+    ErasureCodeName code,
     int chunks,
     double bandwidth,
     int warmupDays,

@@ -7,6 +7,8 @@ import static io.wimbrel.benchmarks.returns.HostPopulation.DAY_MINUTES;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.wimbrel.benchmarks.policy.BucketQueue;
+import io.wimbrel.codec.ProductMatrixCode;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,7 +31,7 @@ final class ReturnSimulation {
   private final ListMultimap<Integer, Integer> chunksByDueMinute = ArrayListMultimap.create();
   private int minute;
   private double transferBudget;
-  private long transferCount;
+  private double transferCount;
 
   ReturnSimulation(ReturnBenchmarkOptions options, ReturnBenchmark.Variant variant) {
     this.options = options;
@@ -56,7 +58,7 @@ final class ReturnSimulation {
     }
     return new ReturnBenchmark.Run(
         variant,
-        (double) transferCount / options.chunks() / options.days(),
+        transferCount / options.chunks() / options.days(),
         samples.summarizeSamples(options.bandwidth()),
         IntStream.range(0, options.chunks())
             .filter(index ->
@@ -77,13 +79,20 @@ final class ReturnSimulation {
     transferBudget = Math.min(transferBudget, 0) + options.bandwidth() * options.chunks() / 60;
     while (transferBudget > 0 && queue.getSize() > 0) {
       int chunkIndex = queue.pollFirst();
-      int count =
-          SCHEME.dataPieces()
-              + chunks.storePieces(chunkIndex, computeCountedMask(chunkIndex), minute);
+      int builtCount = chunks.storePieces(chunkIndex, computeCountedMask(chunkIndex), minute);
+      double count = countDownloadedPieces(builtCount) + builtCount;
       transferBudget -= count;
       transferCount += count;
       updateQueue(chunkIndex);
     }
+  }
+
+  /** Each contribution is one of a piece's data_pieces - 1 sub-blocks. */
+  private double countDownloadedPieces(int builtCount) {
+    int sourceCount = ProductMatrixCode.INSTANCE.countRepairSources(builtCount);
+    return options.code() == ErasureCodeName.PRODUCT_MATRIX && sourceCount > SCHEME.dataPieces()
+        ? sourceCount * builtCount / (SCHEME.dataPieces() - 1.0)
+        : SCHEME.dataPieces();
   }
 
   /** Returns the locations that the policy counts toward the threshold. */

@@ -3,6 +3,7 @@ package io.wimbrel.benchmarks.returns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.wimbrel.protocol.config.ErasureCodeName;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +12,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReturnBenchmarkTest {
   private static ReturnBenchmark.Run runVariant(
       ReturnTrace trace, ReturnPolicy policy, double bandwidth) {
+    return runVariant(trace, policy, bandwidth, ErasureCodeName.REED_SOLOMON);
+  }
+
+  private static ReturnBenchmark.Run runVariant(
+      ReturnTrace trace, ReturnPolicy policy, double bandwidth, ErasureCodeName code) {
     ReturnBenchmark.Result result =
         ReturnBenchmark.runBenchmark(
             new ReturnBenchmarkOptions(
@@ -18,6 +24,7 @@ class ReturnBenchmarkTest {
                 List.of(policy),
                 List.of(PlacementModel.UNIFORM),
                 List.of(25),
+                code,
                 200,
                 bandwidth,
                 4,
@@ -44,6 +51,17 @@ class ReturnBenchmarkTest {
     assertThat(keep.transfersPerChunkDay()).isLessThan(discard.transfersPerChunkDay());
     assertThat(keep.steadyState().storedPieces()).isLessThan(discard.steadyState().storedPieces());
     assertThat(keep.steadyState().chunksAtRisk()).isLessThan(discard.steadyState().chunksAtRisk());
+  }
+
+  @Test
+  void contributionsSaveUpToAFifthOfTheDownloadsOfFivePieces() {
+    ReturnBenchmark.Run whole = runVariant(ReturnTrace.NONE_RETURN, ReturnPolicy.NEW_INDEXES, 10);
+    ReturnBenchmark.Run partial =
+        runVariant(
+            ReturnTrace.NONE_RETURN, ReturnPolicy.NEW_INDEXES, 10, ErasureCodeName.PRODUCT_MATRIX);
+
+    assertThat(partial.transfersPerChunkDay() / whole.transfersPerChunkDay())
+        .isBetween((5 * 14 / 9.0 + 5) / 15, 0.9);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.wimbrel.benchmarks.returns.ReturnBenchmarkOptions;
 import io.wimbrel.benchmarks.returns.ReturnPolicy;
 import io.wimbrel.benchmarks.returns.ReturnTrace;
 import io.wimbrel.cli.option.OutputOption;
+import io.wimbrel.protocol.config.ErasureCodeName;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -30,6 +31,9 @@ final class ReturnBenchCommand implements Callable<Integer> {
 
   @Option(names = "--thresholds", split = ",", description = "Repair thresholds.")
   List<Integer> thresholds = List.of(23, 24, 25, 26, 27, 28);
+
+  @Option(names = "--code", description = "The erasure code: ${COMPLETION-CANDIDATES}.")
+  ErasureCodeName code = ErasureCodeName.PRODUCT_MATRIX;
 
   @Option(names = "--chunks", description = "Chunk count.")
   int chunks = 2000;
@@ -59,6 +63,7 @@ final class ReturnBenchCommand implements Callable<Integer> {
                 policies,
                 placements,
                 thresholds,
+                code,
                 chunks,
                 bandwidth,
                 warmupDays,
