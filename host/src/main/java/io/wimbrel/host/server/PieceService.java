@@ -1,7 +1,9 @@
 package io.wimbrel.host.server;
 
 import io.netty.handler.codec.CorruptedFrameException;
+import io.wimbrel.codec.CodecWarmup;
 import io.wimbrel.codec.PieceBuffers;
+import io.wimbrel.host.store.DiskLoadMeter;
 import io.wimbrel.host.store.HostIndex;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
@@ -42,6 +44,7 @@ public final class PieceService implements RequestHandler {
     this.store = store;
     this.host = host;
     trashFence = new TrashFence(store, host);
+    CodecWarmup.startHostWarmup();
   }
 
   public long getBootId() {
@@ -53,7 +56,7 @@ public final class PieceService implements RequestHandler {
     Frame request = exchange.getRequest();
     switch (request.type()) {
       case PROBE -> answerProbe(exchange);
-      case QUERY_LOAD -> answerLoadQuery(exchange);
+      case QUERY_LOAD -> answerLoadQuery(exchange, store.getDiskMeter());
       case READ, READ_CONTRIBUTIONS -> readPiece(exchange);
       case WRITE -> writePiece(exchange, () -> {});
       case LIST -> {
@@ -118,15 +121,20 @@ public final class PieceService implements RequestHandler {
         : request.priority().getRank();
   }
 
-  private static void answerLoadQuery(Exchange exchange) {
+  /** Answers a QUERY_LOAD request. */
+  public static void answerLoadQuery(Exchange exchange, DiskLoadMeter disk) {
     Frame request = exchange.getRequest();
+    boolean read = request.secondArgument() == 0;
     Link link = exchange.getHost().link();
     LinkLoad load =
-        (request.secondArgument() == 0 ? link.outbound() : link.inbound())
+        (read ? link.outbound() : link.inbound())
             .computeLoad(
                 request.priority(), Math.clamp(request.firstArgument(), 0, Frame.MAX_PIECE_BYTES));
     exchange.sendResponse(
-        Frame.Type.OK, load.backlogBytes(), load.bytesPerSecond(), Frame.NO_PAYLOAD);
+        Frame.Type.OK,
+        load.backlogBytes(),
+        load.bytesPerSecond(),
+        read ? disk.computeLoad(getDiskRank(request)).encodePayload() : Frame.NO_PAYLOAD);
   }
 
   private void answerProbe(Exchange exchange) {
@@ -161,7 +169,16 @@ public final class PieceService implements RequestHandler {
       } else if (range.isCached()) {
         sendRange(exchange, range, false);
       } else {
-        server.executeRead(getDiskRank(request), () -> sendRange(exchange, range, true));
+        Runnable completion = store.getDiskMeter().beginRead(getDiskRank(request), range.count());
+        server.executeRead(
+            getDiskRank(request),
+            () -> {
+              try {
+                sendRange(exchange, range, true);
+              } finally {
+                completion.run();
+              }
+            });
       }
     } catch (IOException e) {
       failRead(exchange, e);

@@ -45,6 +45,7 @@ public final class PieceStore implements AutoCloseable {
   private final Path directory;
   private final int segmentBytes;
   private final PieceLog log;
+  private final DiskLoadMeter diskMeter = new DiskLoadMeter(System::nanoTime);
   private final LogIndex index;
   private final LogWriter writer;
   private final IndexJournal journal;
@@ -157,6 +158,10 @@ public final class PieceStore implements AutoCloseable {
         LockSupport.unpark(writerThread);
       }
     }
+  }
+
+  public DiskLoadMeter getDiskMeter() {
+    return diskMeter;
   }
 
   /**

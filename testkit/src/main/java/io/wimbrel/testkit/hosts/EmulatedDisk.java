@@ -1,6 +1,8 @@
 package io.wimbrel.testkit.hosts;
 
 import io.wimbrel.host.server.Exchange;
+import io.wimbrel.host.server.PieceService;
+import io.wimbrel.host.store.DiskLoadMeter;
 import io.wimbrel.host.store.RankedQueue;
 import io.wimbrel.protocol.piece.Frame;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +15,12 @@ import java.util.function.Consumer;
  * Thread-safe.
  */
 final class EmulatedDisk {
-  private record Operation(Exchange exchange, Consumer<Exchange> handler) {}
+  private record Operation(Exchange exchange, double durationNanos, Consumer<Exchange> handler) {}
 
   private final double seekNanos;
   private final double nanosPerByte;
   private final RankedQueue<Operation> operations = new RankedQueue<>();
+  private final DiskLoadMeter meter = new DiskLoadMeter(System::nanoTime);
   private boolean busy;
 
   /** The end of the last operation. The next one follows it even if its timer was late. */
@@ -31,28 +34,33 @@ final class EmulatedDisk {
 
   /** Passes exchange to handler: at once if it needs no disk time, and else on another thread. */
   void executeRequest(Exchange exchange, Consumer<Exchange> handler) {
-    if (computeDurationNanos(exchange.getRequest()) == 0) {
+    Frame request = exchange.getRequest();
+    if (seekNanos == 0 && nanosPerByte == 0) {
       handler.accept(exchange);
+    } else if (request.type().isRead()) {
+      long byteCount = countReadBytes(request);
+      Runnable completion = meter.beginRead(request.priority().getRank(), byteCount);
+      addOperation(
+          new Operation(
+              exchange,
+              seekNanos + nanosPerByte * byteCount,
+              handler.andThen(_ -> completion.run())));
+    } else if (request.type() == Frame.Type.WRITE) {
+      addOperation(
+          new Operation(exchange, 2 * seekNanos + nanosPerByte * request.payloadLength(), handler));
+    } else if (request.type() == Frame.Type.QUERY_LOAD) {
+      PieceService.answerLoadQuery(exchange, meter);
     } else {
-      addOperation(new Operation(exchange, handler));
+      handler.accept(exchange);
     }
   }
 
-  private long computeDurationNanos(Frame request) {
-    return (long)
-        switch (request.type()) {
-          case READ ->
-              seekNanos + nanosPerByte * Math.min(request.secondArgument(), Frame.MAX_PIECE_BYTES);
-          case READ_CONTRIBUTIONS ->
-              // The host reads the whole piece, of which each contribution is a ninth.
-              seekNanos
-                  + nanosPerByte
-                      * 9
-                      * request.secondArgument()
-                      / Math.max(1, Long.bitCount(request.firstArgument()));
-          case WRITE -> 2 * seekNanos + nanosPerByte * request.payloadLength();
-          default -> 0;
-        };
+  /** Contributions need the whole piece, of which each is a ninth. */
+  private static long countReadBytes(Frame request) {
+    long length = Math.min(request.secondArgument(), Frame.MAX_PIECE_BYTES);
+    return request.type() == Frame.Type.READ
+        ? length
+        : 9 * length / Math.max(1, Long.bitCount(request.firstArgument()));
   }
 
   private synchronized void addOperation(Operation operation) {
@@ -67,8 +75,7 @@ final class EmulatedDisk {
     Operation next = operations.pollRequest(RankedQueue.MAINTENANCE_RANK);
     busy = next != null;
     if (next != null) {
-      endNanos +=
-          next.exchange.isCancelled() ? 0 : computeDurationNanos(next.exchange.getRequest());
+      endNanos += next.exchange.isCancelled() ? 0 : (long) next.durationNanos;
       CompletableFuture.delayedExecutor(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
           .execute(() -> {
             startNextOperation();

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.wimbrel.protocol.link.LinkLoad;
+import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.v1.HostPiecesChanged;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostTrafficSampled;
 import io.wimbrel.testkit.hosts.v1.HostFault;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
 import io.wimbrel.testkit.hosts.v1.HostSpec;
+import io.wimbrel.transfer.host.Direction;
 import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException.Code;
 import java.nio.file.Path;
@@ -91,6 +94,9 @@ class HostFaultTest {
     for (int id = 0; id < reads.size(); id++) {
       assertThat(reads.get(id).join()).isEqualTo(createPiece(id, 50_000));
     }
+    LinkLoad load =
+        fixture.client.queryLoad(diskHost, Direction.READ, 1, Priority.CLIENT, TIMEOUT).join();
+    assertThat(load.disk().seekNanos()).isPositive();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.context.NodeContext;
+import io.wimbrel.protocol.link.DiskLoad;
 import io.wimbrel.protocol.link.Link;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.Priority;
@@ -104,9 +105,11 @@ public final class NettyHostClient implements InventoryClient {
         request,
         Frame.NO_PAYLOAD,
         timeout,
-        (response, _) ->
+        (response, payload) ->
             new LinkLoad(
-                Math.max(0, response.firstArgument()), Math.max(0, response.secondArgument())));
+                Math.max(0, response.firstArgument()),
+                Math.max(0, response.secondArgument()),
+                DiskLoad.decodePayload(payload)));
   }
 
   @Override
