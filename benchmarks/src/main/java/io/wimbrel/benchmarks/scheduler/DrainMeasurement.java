@@ -165,7 +165,7 @@ public final class DrainMeasurement {
     double startSeconds = getElapsedSeconds();
     cluster.startNodes(nodes);
     long repairedChunks =
-        client.listShardStatuses().stream().mapToLong(ShardStatus::getRepairedChunks).sum();
+        client.listShardStatuses().stream().mapToLong(ShardStatus::getRepairCommits).sum();
     checkAtMost("repairs lost in the restart", beforeKill.repairedChunks() - repairedChunks, 0);
     return getElapsedSeconds() - startSeconds;
   }
@@ -215,7 +215,7 @@ public final class DrainMeasurement {
     for (int shardId = 0; shardId < statuses.size(); shardId++) {
       ShardStatus status = statuses.get(shardId);
       Arrays.setAll(histogram, health -> histogram[health] + status.getHealthHistogram(health));
-      repairedChunks += status.getRepairedChunks();
+      repairedChunks += status.getRepairCommits();
       long replicaReadCount = status.getStoreReadsByPurposeOrDefault("repair", 0);
       Long previousCount =
           repairReadsByReplica.put(shardId + "/" + status.getLeaderName(), replicaReadCount);
@@ -230,7 +230,7 @@ public final class DrainMeasurement {
               shardId,
               status.getLeaderName(),
               status.getHostEventSequence(),
-              status.getRepairedChunks(),
+              status.getRepairCommits(),
               status.getHealthHistogramList()));
     }
     samples.add(new Sample(timeSeconds, histogram, repairedChunks));

@@ -35,7 +35,6 @@ public final class SchedulerBenchmark {
             .withProcessCount(Role.WORKER, options.workerProcesses())
             .withMainClass(Role.WORKER, ControlPlaneWorkers.class)
             .withConfig("maintenance_enabled", false)
-            .withConfig("repair_threshold", 25)
             .withConfig("metadata_replicas", options.metadataReplicas())
             .withConfig("shard_count", options.shards())
             .withConfig("worker_memory_mib", options.workerSlots());

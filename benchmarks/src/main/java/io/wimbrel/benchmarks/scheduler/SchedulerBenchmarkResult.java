@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of the control-plane benchmark.
  *
+ * @param repairedChunks commits, so a repair that stops at safety counts, as does its completion
  * @param chunksPerS repairedChunks divided by durationS, JIT warm-up and detection included
  * @param secondHalfChunksPerS the rate over the second half of the repairs
  * @param detectionS the time until every shard has applied the outage

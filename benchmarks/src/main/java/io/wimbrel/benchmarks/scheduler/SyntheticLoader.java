@@ -81,6 +81,7 @@ public final class SyntheticLoader {
     var groups = new ArrayList<>(Lists.partition(planner.getFiles(), GROUP_FILE_COUNT));
     Collections.shuffle(groups, new Random(part.seed()));
     var loader = new NamespaceLoader(client, 1, BATCH_CHUNK_COUNT, EventSink.DISABLED, log);
+    loader.awaitFeatureLevel();
     loader.loadFiles(
         loader.createSubscribers(
             "synthetic-" + part.seed() + "-" + part.partIndex(), planner.getSubscriberCount()),

@@ -1,12 +1,16 @@
 package io.wimbrel.benchmarks.scheduler;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.ProductMatrixCode;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.config.ErasureCodeName;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.NewChunk;
@@ -25,27 +29,31 @@ import java.util.function.Consumer;
 
 /**
  * Acknowledges pieces on random hosts without moving bytes. It repairs only chunks that it wrote,
- * which it recognizes by their salt, so it cannot replace a real piece with one that does not
- * exist.
+ * which it recognizes by their salt or key, so it cannot replace a real piece with one that does
+ * not exist.
  */
 final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   /** With this estimate, worker_memory_mib is the number of slots of a worker. */
   private static final long REPAIR_MEMORY_BYTES = 1 << 20;
 
-  private static final ByteString SALT_PREFIX = ByteString.copyFromUtf8("NOPIECES");
-  private static final int RANDOM_SALT_BYTES = 8;
+  private static final ByteString KEY_PREFIX = ByteString.copyFromUtf8("NOPIECES");
+  private static final int WRAPPED_KEY_BYTES = 40;
 
   private record Candidates(long eventSequence, RandomPlacement placement) {}
 
   private final ClusterView view;
   private final int totalPieces;
   private final int providerCap;
+  private final boolean productMatrix;
   private volatile Candidates candidates = new Candidates(-1, new RandomPlacement(List.of(), 0));
 
   SyntheticTransfers(ClusterView view, ClusterConfig config) {
     this.view = view;
     totalPieces = config.totalPieces();
     providerCap = config.maxPiecesPerProvider();
+    productMatrix =
+        config.erasureCode() == ErasureCodeName.PRODUCT_MATRIX
+            && new ErasureScheme(config.dataPieces(), totalPieces).equals(ProductMatrixCode.SCHEME);
   }
 
   @Override
@@ -57,37 +65,42 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   @Override
   public CompletableFuture<NewChunk> loadChunk(
       int shardId, long epoch, byte[] plaintext, int length, int pieceCount) {
-    var random = ThreadLocalRandom.current();
-    byte[] saltSuffix = new byte[RANDOM_SALT_BYTES];
-    random.nextBytes(saltSuffix);
+    NewChunk.Builder chunk =
+        productMatrix
+            ? NewChunk.newBuilder()
+                .setCode(ChunkCode.CHUNK_CODE_PRODUCT_MATRIX)
+                .setWrappedKey(createKey(WRAPPED_KEY_BYTES))
+                .setKeyVersion(1)
+            : NewChunk.newBuilder().setSalt(createKey(ChunkCodecFactory.SALT_BYTES));
     return CompletableFuture.completedFuture(
-        NewChunk.newBuilder()
-            .setChunkId(random.nextLong())
-            .setSalt(SALT_PREFIX.concat(ByteString.copyFrom(saltSuffix)))
+        chunk
+            .setChunkId(ThreadLocalRandom.current().nextLong())
             .setLength(length)
             .setEpoch(epoch)
             .addAllPieces(getPlacement().placePieces(new int[totalPieces], (1L << pieceCount) - 1))
             .build());
   }
 
+  private static ByteString createKey(int byteCount) {
+    byte[] suffix = new byte[byteCount - KEY_PREFIX.size()];
+    ThreadLocalRandom.current().nextBytes(suffix);
+    return KEY_PREFIX.concat(ByteString.copyFrom(suffix));
+  }
+
   @Override
   public CompletableFuture<RepairResult> repairChunk(
       RepairRequest request, Consumer<RepairCommit> stageListener) {
     ChunkRecord record = request.record();
-    if (!record.getSalt().startsWith(SALT_PREFIX)) {
+    if (!record.getSalt().concat(record.getWrappedKey()).startsWith(KEY_PREFIX)) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
               "chunk %016x holds real data, which a control-plane worker cannot repair"
                   .formatted(record.getChunkId())));
     }
     var locations = new ChunkLocations(record);
-    int[] hostIds =
-        Arrays.copyOf(locations.toHostIds(), ErasureScheme.computeMaxPieces(totalPieces));
-    long pieceMask =
-        RepairTargets.selectIndexes(
-            request.admission(), totalPieces, request.liveMask(), record.getUnreadableMask());
+    int[] hostIds = Arrays.copyOf(locations.toHostIds(), Long.SIZE);
     RepairCommit.Builder commit = request.createCommit();
-    for (StoredPiece piece : getPlacement().placePieces(hostIds, pieceMask)) {
+    for (StoredPiece piece : getPlacement().placePieces(hostIds, selectTargets(request))) {
       commit.addReplacements(
           PieceReplacement.newBuilder()
               .setPiece(piece)
@@ -95,6 +108,20 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
     }
     return CompletableFuture.completedFuture(
         new RepairResult(RepairResult.Outcome.COMPLETE, commit.build(), 0, 0, 0, 0, 0, 0));
+  }
+
+  /** A repair that may stop at safety builds the fewest spare pieces, which needs most commits. */
+  private long selectTargets(RepairRequest request) {
+    List<Integer> spareIndexes = request.admission().getSpareIndexesList();
+    int missingCount = request.targetHealth() - Long.bitCount(request.liveMask());
+    if (request.targetHealth() < totalPieces && missingCount <= spareIndexes.size()) {
+      return spareIndexes.stream()
+          .limit(Math.max(1, missingCount))
+          .mapToLong(index -> 1L << index)
+          .sum();
+    }
+    return RepairTargets.selectIndexes(
+        request.admission(), totalPieces, request.liveMask(), request.record().getUnreadableMask());
   }
 
   @Override
