@@ -17,6 +17,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} chunks need repair and none is being repaired", runbook: repair_stalled}
+      - alert: WimbrelRepairFallingBehind
+        expr: max(wimbrel_cluster_alerts{name="repair_falling_behind"}) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Churn destroys pieces faster than repair rebuilds them", runbook: repair_falling_behind}
       - alert: WimbrelStatusUnavailable
         expr: absent(up{job="wimbrel-cluster"} == 1)
         for: 2m
@@ -33,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some subscribers can neither upload nor read", runbook: shard_unreachable}
       - alert: WimbrelAlert
-        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe|health_unknown|shard_unreachable"}) > 0
+        expr: max by (name) (wimbrel_cluster_alerts{name!~"chunks_unavailable|chunks_unsafe|health_unknown|repair_falling_behind|shard_unreachable"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The cluster reports {{ $labels.name }}", runbook: "{{ $labels.name }}"}

@@ -3,7 +3,7 @@
 import { fetchResult } from "./api.js";
 import { drawHistogram } from "./charts.js";
 import { createBadge, createElement, createFigures, getElement, refreshPanel } from "./elements.js";
-import { formatBytes, formatChunks, formatCount, formatDuration, formatTime } from "./format.js";
+import { formatBytes, formatChunks, formatCount, formatDuration, formatIdentifier, formatTime } from "./format.js";
 import { renderHostFilters } from "./hosts.js";
 
 const STALE_STATUS_MS = 12_000;
@@ -59,12 +59,14 @@ export function reportStatusError(error) {
 }
 
 function formatTimeToSafety(status) {
+  if (status.safety_unreachable) return "never, at this churn";
   if (status.estimated_time_to_safety_s !== null) return formatDuration(status.estimated_time_to_safety_s) + (status.unavailable_chunks > 0 ? ", except unavailable data" : "");
   return status.safety === "unavailable" && status.unsafe_chunks === 0 ? "data unavailable" : "unknown";
 }
 
 function formatRepairRate(status) {
   const limit = status.repair_limit_bytes_per_s;
+  if (!status.repair_paused && status.repair_paused_above_health !== null) return `${formatCount(status.repairs_per_s)}, paused above health ${status.repair_paused_above_health}`;
   return status.repair_paused ? "paused" : formatCount(status.repairs_per_s) + (limit > 0 ? `, limited to ${formatBytes(limit)}/s` : "");
 }
 
@@ -87,6 +89,9 @@ export async function refreshStatus() {
     "Time to safety": formatTimeToSafety(status),
     "Chunks to repair": formatCount(status.degraded_chunks),
     "Repairs per second": formatRepairRate(status),
+    "Pieces lost / rebuilt per second": `${formatCount(status.pieces_lost_per_s)} / ${formatCount(status.pieces_rebuilt_per_s)}`,
+    "Repair load": status.repair_load?.toFixed(2) ?? "unknown",
+    Bottleneck: formatIdentifier(status.repair_bottleneck),
     "Queued / started": `${formatCount(status.queued_chunks)} / ${formatCount(status.started_chunks)}`,
     "Hosts online / offline": `${formatCount(status.hosts_online)} / ${formatCount(status.hosts_offline)}`,
     ...(status.hosts_by_condition.unreachable > 0 && { "Hosts unreachable": formatCount(status.hosts_by_condition.unreachable) }),

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "capacity",
+    subcommands = ChurnCommand.class,
     description =
         "Show stored, surplus, trash and free bytes, and traffic by purpose, in total and by provider.")
 final class CapacityCommand extends ClientCommand implements Runnable {

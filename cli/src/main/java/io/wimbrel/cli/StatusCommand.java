@@ -5,6 +5,7 @@ import static io.wimbrel.admin.query.Quantities.formatCount;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import io.wimbrel.admin.query.ClusterStatus;
+import io.wimbrel.admin.query.RepairLoad;
 import io.wimbrel.admin.query.SpreadStatus;
 import io.wimbrel.admin.query.StatusQuery;
 import java.time.Instant;
@@ -77,12 +78,20 @@ final class StatusCommand extends ClientCommand implements Runnable {
                 status.unavailableChunks()));
     text.append("Spread:  ").append(formatSpread(status.spread())).append('\n');
     text.append(
-        "Repair:  %s, %,.0f chunks/s, %,d repaired, %s%n%n"
+        "Repair:  %s, %,.0f chunks/s, %,d repaired, %s%n"
             .formatted(
                 formatRepairMode(status),
                 status.repairsPerS(),
                 status.repairedChunks(),
                 formatCount(status.workers(), "worker")));
+    RepairLoad load = status.load();
+    text.append(
+        "Pieces:  %,.0f lost/s, %,.0f rebuilt/s; repair load %s; bottleneck: %s%n%n"
+            .formatted(
+                load.piecesLostPerS(),
+                load.piecesRebuiltPerS(),
+                load.repairLoad() == null ? "unknown" : "%.2f".formatted(load.repairLoad()),
+                load.repairBottleneck()));
     text.append(TextFormat.formatHistogram(status.healthHistogram())).append('\n');
     text.append(
         TextFormat.formatTable(
@@ -135,6 +144,8 @@ final class StatusCommand extends ClientCommand implements Runnable {
   private static String formatRepairMode(ClusterStatus status) {
     if (status.repairPaused()) {
       return "paused";
+    } else if (status.repairPausedAboveHealth() != null) {
+      return "paused above health " + status.repairPausedAboveHealth();
     }
     return status.repairLimitBytesPerS() > 0
         ? "limited to " + TextFormat.formatBytes(status.repairLimitBytesPerS()) + "/s"
@@ -149,7 +160,11 @@ final class StatusCommand extends ClientCommand implements Runnable {
     if (status.unavailableChunks() > 0) {
       findings.add(formatCount(status.unavailableChunks(), "chunk") + " unavailable");
     }
-    if (status.unsafeChunks() > 0) {
+    if (status.safetyUnreachable()) {
+      findings.add(
+          formatCount(status.unsafeChunks(), "chunk")
+              + " at risk, and safety will not be reached at the current churn");
+    } else if (status.unsafeChunks() > 0) {
       Double estimate = status.estimatedTimeToSafetyS();
       findings.add(
           "%s at risk, %s %s"

@@ -24,7 +24,15 @@ public interface HealthView {
   int getSchedulableMinimum();
 
   /** Returns the lowest health of a chunk that needs repair, or {@link ShardHealth#NO_HEALTH}. */
-  int getMinimumIncludingMarked();
+  default int getMinimumIncludingMarked() {
+    long[] histogram = getRepairHistogram();
+    for (int health = 0; health < histogram.length; health++) {
+      if (histogram[health] > 0) {
+        return health;
+      }
+    }
+    return ShardHealth.NO_HEALTH;
+  }
 
   /** Returns the chunk count by health, totalPieces + 1 entries. */
   long[] getHistogram();

@@ -58,4 +58,6 @@ public interface RepairSchedule extends HealthView {
 
   /** Returns the pieceMask of the chunk's request, or 0. */
   long getRequestedMoves(int chunkIndex);
+
+  PieceTurnover.Counts getTurnover();
 }

@@ -46,12 +46,14 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   private final MisplacedChunks misplaced;
   private final StaleChunks staleChunks;
   private final MoveRequests moveRequests;
+  private final PieceTurnover turnover;
   private long checkpointLogIndex;
 
   private ShardHealth(Path workingDirectory, HealthOptions options) {
     this.options = options;
     index = new HostPieceIndex(workingDirectory, options.deltaCapacity());
     chunks = new ChunkStates(options);
+    turnover = new PieceTurnover(chunks, options.totalPieces());
     var nodes = new NodeTable();
     heap = new DirectoryHeap(nodes, options.heapCapacity());
     tree = new HealthTree(nodes, chunks, heap::updateEntry);
@@ -195,6 +197,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
         appendIndexEntry(after.getListKey(i), chunkIndex, false);
       }
     }
+    turnover.countRecordChange(chunkIndex, state);
     tree.setChunkState(chunkIndex, state | (chunks.getState(chunkIndex) & ChunkStates.EXCLUDED));
     return ChunkStates.getHealth(state);
   }
@@ -211,7 +214,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
    * nothing.
    */
   public synchronized void updateHosts(Collection<HostState> states) {
-    applyHostStates(states, false);
+    turnover.countHostEvents(() -> applyHostStates(states, false));
   }
 
   private void applyHostStates(Collection<HostState> states, boolean flagsCleared) {
@@ -433,14 +436,8 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   }
 
   @Override
-  public synchronized int getMinimumIncludingMarked() {
-    long[] histogram = getRepairHistogram();
-    for (int health = 0; health < histogram.length; health++) {
-      if (histogram[health] > 0) {
-        return health;
-      }
-    }
-    return NO_HEALTH;
+  public synchronized PieceTurnover.Counts getTurnover() {
+    return turnover.getCounts();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.wimbrel.protocol.v1.ChunkState;
 import io.wimbrel.protocol.v1.ChunkStates;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
+import io.wimbrel.protocol.v1.RepairBottleneck;
 import io.wimbrel.protocol.v1.ScheduledShardStatus;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.SchedulerStatus;
@@ -49,6 +50,7 @@ final class Dispatcher {
   private final DelayedSequence requiredHostEvent;
   private final DelayedSequence overdueHostEvent;
   private final ArrayDeque<RateSample> rateSamples = new ArrayDeque<>();
+  private final RepairMeter meter;
   private Settings settings;
   private long latestHostEventSequence;
   private boolean leaseValid = true;
@@ -78,6 +80,7 @@ final class Dispatcher {
     requiredHostEvent = new DelayedSequence(hostEventSequence, TrackedShard.MAX_STALENESS_NANOS);
     overdueHostEvent = new DelayedSequence(hostEventSequence, LAG_ALERT_NANOS);
     rateSamples.add(new RateSample(nowNanos, 0));
+    meter = new RepairMeter(shards, environment.config().repairThreshold(), nowNanos);
     emergencyEndNanos = nowNanos;
     applySettings();
   }
@@ -159,7 +162,9 @@ final class Dispatcher {
     if (leaseValid) {
       poller.sendHeartbeats(nowNanos, latestHostEventSequence);
     }
+    meter.recordState(findDispatchState(nowNanos), nowNanos);
     if (nowNanos - rateSamples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
+      meter.takeSample(nowNanos);
       rateSamples.addLast(new RateSample(nowNanos, workers.getRepairedCount()));
       if (rateSamples.size() > RATE_SAMPLE_COUNT) {
         rateSamples.removeFirst();
@@ -186,16 +191,44 @@ final class Dispatcher {
     if (emergencyEndNanos - nowNanos > 0) {
       dispatchLimit = Math.min(dispatchLimit, maxUrgentHealth);
     }
-    if (settings.hasTimedPause()) {
-      dispatchLimit =
-          Math.min(
-              dispatchLimit, Math.max(maxUrgentHealth, settings.getTimedPause().getAboveHealth()));
-    }
+    dispatchLimit = Math.min(dispatchLimit, getPauseLimit());
     BooleanSupplier holdsLease = () -> leaseDeadlineNanos - environment.getTimeNanos() > 0;
     boolean granted = true;
     while (granted && holdsLease.getAsBoolean()) {
       granted = workers.grantBatch(heap, dispatchLimit, nowNanos, holdsLease);
     }
+  }
+
+  /** Returns what keeps the worst waiting chunk from starting. */
+  private RepairBottleneck findDispatchState(long nowNanos) {
+    int health = heap.getQueuedCount() > 0 ? heap.getMinimumHealth() : Healths.NONE;
+    int blockedHealth = Healths.NONE;
+    for (TrackedShard shard : shards) {
+      health = Math.min(health, shard.getWaitingMinimum());
+      blockedHealth = Math.min(blockedHealth, shard.getReport().getBlockedMinimum());
+    }
+    if (settings.getRepairPaused()) {
+      return RepairBottleneck.REPAIR_BOTTLENECK_PAUSED;
+    } else if (health > environment.config().totalPieces()) {
+      return RepairBottleneck.REPAIR_BOTTLENECK_NONE;
+    } else if (health > getPauseLimit()) {
+      return RepairBottleneck.REPAIR_BOTTLENECK_PAUSED;
+    } else if (health == blockedHealth) {
+      return RepairBottleneck.REPAIR_BOTTLENECK_HOST_SPACE;
+    } else if (budget.getAllowedGrantCount(nowNanos) == 0) {
+      return RepairBottleneck.REPAIR_BOTTLENECK_LIMIT;
+    }
+    return workers.hasFreeSlot(health) && !heap.hasChunkAtOrBelow(computeDispatchLimit(nowNanos))
+        ? RepairBottleneck.REPAIR_BOTTLENECK_METADATA
+        : RepairBottleneck.REPAIR_BOTTLENECK_WORKERS;
+  }
+
+  /** Returns the greatest health that a timed pause lets start. */
+  private int getPauseLimit() {
+    return settings.hasTimedPause()
+        ? Math.max(
+            environment.config().minUploadPieces() - 1, settings.getTimedPause().getAboveHealth())
+        : Healths.NONE;
   }
 
   private int computeDispatchLimit(long nowNanos) {
@@ -229,6 +262,7 @@ final class Dispatcher {
         SchedulerStatus.newBuilder()
             .setTerm(getTerm())
             .setQueuedChunks(heap.getQueuedCount())
+            .setFlow(meter.getFlow(workers.listLoads()))
             .setPaused(settings.getRepairPaused())
             .setRepairsPerS(
                 (workers.getRepairedCount() - oldest.repairedCount()) * 1e9 / sampledNanos);

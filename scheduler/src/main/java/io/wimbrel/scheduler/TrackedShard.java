@@ -1,6 +1,7 @@
 package io.wimbrel.scheduler;
 
 import io.wimbrel.protocol.repair.Healths;
+import io.wimbrel.protocol.v1.PieceCounts;
 import io.wimbrel.protocol.v1.PollShardRequest;
 import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.ShardReport;
@@ -60,6 +61,9 @@ final class TrackedShard {
   private int refillSize = MIN_REFILL_SIZE;
   private long worstChunkCount;
   private long urgentChunkCount;
+  private PieceCounts reportedPieceCounts = PieceCounts.getDefaultInstance();
+  private long lostPieceCount;
+  private long rebuiltPieceCount;
   private boolean excluded;
   private int workerCount;
 
@@ -99,6 +103,26 @@ final class TrackedShard {
   /** Returns the number of chunks at risk, queued and started ones included. */
   long getUrgentChunkCount() {
     return excluded || isSilent() ? 0 : urgentChunkCount;
+  }
+
+  /** Returns the pieces lost in this term, except during a change of the session. */
+  long getLostPieceCount() {
+    return lostPieceCount;
+  }
+
+  /** Returns the pieces rebuilt, counted likewise. */
+  long getRebuiltPieceCount() {
+    return rebuiltPieceCount;
+  }
+
+  /** Returns the least health that waits for a grant or is blocked; a silent shard's may. */
+  int getWaitingMinimum() {
+    if (excluded) {
+      return Healths.NONE;
+    }
+    return isSilent()
+        ? report.getOverallMinimum()
+        : Math.min(report.getSchedulableMinimum(), report.getBlockedMinimum());
   }
 
   boolean isSilent() {
@@ -224,6 +248,12 @@ final class TrackedShard {
     report = response.getReport();
     worstChunkCount = response.getWorstChunkCount();
     urgentChunkCount = response.getUrgentChunkCount();
+    if (response.getSession().equals(session)) {
+      lostPieceCount += response.getPieceCounts().getLost() - reportedPieceCounts.getLost();
+      rebuiltPieceCount +=
+          response.getPieceCounts().getRebuilt() - reportedPieceCounts.getRebuilt();
+    }
+    reportedPieceCounts = response.getPieceCounts();
     updateGatingMinimum(report.getSchedulableMinimum(), gatesAtOnce ? 0 : sentMinimum);
     int receivedCount = response.getRefill().getMarkIdsCount();
     if (receivedCount == 0

@@ -5,6 +5,7 @@ import io.wimbrel.protocol.v1.GrantResult;
 import io.wimbrel.protocol.v1.PollGrantsRequest;
 import io.wimbrel.protocol.v1.PollGrantsResponse;
 import io.wimbrel.protocol.v1.SchedulerStatus;
+import io.wimbrel.protocol.v1.WorkerLoad;
 import io.wimbrel.protocol.v1.WorkerStatus;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
@@ -309,6 +310,19 @@ final class WorkerPool {
             .filter(worker ->
                 TimeUnit.NANOSECONDS.toMillis(nowNanos - worker.polledNanos) < MAX_WAIT_MS)
             .count();
+  }
+
+  /** Returns whether a held request has a slot for a chunk with this health. */
+  boolean hasFreeSlot(int health) {
+    return responders.keySet().stream()
+        .map(worker -> worker.request)
+        .anyMatch(request ->
+            health < request.getSafeHealth()
+                || request.getFreeSlots() > request.getReservedSlots());
+  }
+
+  List<WorkerLoad> listLoads() {
+    return workers.values().stream().map(worker -> worker.request.getLoad()).toList();
   }
 
   long countSlots() {

@@ -1,6 +1,7 @@
 package io.wimbrel.transfer;
 
 import io.wimbrel.protocol.v1.RepairCommit;
+import io.wimbrel.transfer.piece.TransferLoad;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -26,6 +27,11 @@ public interface ChunkRepairer {
 
   /** Returns the greatest {@link #estimateRepairMemoryBytes} of any request. */
   long estimateMaxRepairMemoryBytes();
+
+  /** Returns the state of the transfers, and their request times since the previous call. */
+  default TransferLoad sampleLoad() {
+    return TransferLoad.EMPTY;
+  }
 
   /**
    * Returns the sum of the times that the sources of one recent repair needed on idle links, by

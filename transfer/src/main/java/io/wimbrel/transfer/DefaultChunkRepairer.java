@@ -8,6 +8,7 @@ import io.wimbrel.protocol.link.MovingAverage;
 import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.RepairResult.Outcome;
 import io.wimbrel.transfer.piece.TransferContext;
+import io.wimbrel.transfer.piece.TransferLoad;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -62,6 +63,11 @@ final class DefaultChunkRepairer implements ChunkRepairer {
     }
     return Futures.runCancellable(
         owner -> new RepairAttempt(context, request, codec, stageListener, owner).startRepair());
+  }
+
+  @Override
+  public TransferLoad sampleLoad() {
+    return TransferLoad.takeSample(context);
   }
 
   @Override

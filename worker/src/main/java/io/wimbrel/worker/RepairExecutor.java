@@ -85,6 +85,15 @@ final class RepairExecutor {
     return repairs.size();
   }
 
+  /** Counts the repairs that wait for their shard. */
+  int countMetadataRepairs() {
+    return (int)
+        repairs.stream()
+            .map(ActiveRepair::getState)
+            .filter(state -> state == RepairState.BEGINNING || state == RepairState.COMMITTING)
+            .count();
+  }
+
   boolean hasUnsentCommits() {
     return commits.hasUnsentAttempts();
   }

@@ -45,6 +45,11 @@ final class RepairSlots {
     return Math.clamp(freeBytes / maxRepairBytes, 0, Math.max(0, unusedCount));
   }
 
+  /** Returns whether the memory has no room for a further repair of the running kind. */
+  boolean isMemoryFull() {
+    return memoryBytes - usedBytes - (urgentCount > 0 ? 0 : urgentMemoryBytes) < maxRepairBytes;
+  }
+
   int getRunningCount() {
     return runningCount;
   }

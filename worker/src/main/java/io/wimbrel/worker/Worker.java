@@ -40,6 +40,7 @@ public final class Worker {
   private final RepairSlots slots;
   private final StagingRule staging;
   private final RepairExecutor executor;
+  private final LoadMeter loadMeter;
   private final List<GrantResult> newResults = new ArrayList<>();
   private final List<GrantResult> unacknowledgedResults = new ArrayList<>();
   private SchedulerLease lease = SchedulerLease.getDefaultInstance();
@@ -72,6 +73,7 @@ public final class Worker {
     executor =
         new RepairExecutor(
             environment, workerId, slots, concurrency, failures, staging, newResults::add);
+    loadMeter = new LoadMeter(environment.getTimeNanos());
     pollSentNanos = environment.getTimeNanos() - HEARTBEAT_NANOS;
   }
 
@@ -102,6 +104,7 @@ public final class Worker {
     }
     executor.runStep(nowNanos);
     collectResults();
+    loadMeter.takeDueSample(executor, slots, environment.operations(), nowNanos);
     long delayNanos = executor.hasUnsentCommits() ? BUSY_STEP_NANOS : IDLE_STEP_NANOS;
     if (pollPending || lease.getHolderAddress().isEmpty()) {
       return delayNanos;
@@ -178,6 +181,7 @@ public final class Worker {
             .setConcurrencyLimit(concurrency.getLimit(slots.getUrgentCount() > 0, nowNanos))
             .setRunningCount(slots.getRunningCount())
             .setFailing(failures.isFailing())
+            .setLoad(loadMeter.getLoad())
             .build();
     pollPending = true;
     pollSentNanos = nowNanos;

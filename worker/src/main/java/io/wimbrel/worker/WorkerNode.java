@@ -1,5 +1,8 @@
 package io.wimbrel.worker;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
+import com.sun.management.OperatingSystemMXBean;
 import io.grpc.MethodDescriptor;
 import io.wimbrel.codec.PieceBuffers;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
@@ -29,8 +32,11 @@ import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
 import io.wimbrel.transfer.Transfers;
+import io.wimbrel.transfer.piece.TransferLoad;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +46,14 @@ import java.util.function.Consumer;
 public final class WorkerNode implements Node {
   /** A repair within this time makes the transfer warm-up harmful; see journal/start-up.md. */
   private static final int FIRST_REPAIR_TIMEOUT_S = 2;
+
+  private static final double BUSY_CPU_LOAD = 0.85;
+
+  /** Each reading covers the time since the previous one in this process. */
+  private static final Supplier<Double> CPU_LOAD =
+      Suppliers.memoizeWithExpiration(
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getCpuLoad,
+          Duration.ofSeconds(1));
 
   private final CompletableFuture<Boolean> startsIdle = new CompletableFuture<>();
   private final StateMachineLoop loop = new StateMachineLoop();
@@ -187,6 +201,16 @@ public final class WorkerNode implements Node {
               request, commit -> loop.submitInput(() -> stageListener.accept(commit)));
       loop.forwardResult(transfer, callback);
       return transfer;
+    }
+
+    @Override
+    public TransferLoad sampleTransferLoad() {
+      return repairer.sampleLoad();
+    }
+
+    @Override
+    public boolean isCpuBusy() {
+      return Objects.requireNonNull(CPU_LOAD.get()) >= BUSY_CPU_LOAD;
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.wimbrel.protocol.v1.RepairCommit;
 import io.wimbrel.transfer.ChunkRepairer;
 import io.wimbrel.transfer.RepairRequest;
 import io.wimbrel.transfer.RepairResult;
+import io.wimbrel.transfer.piece.TransferLoad;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -60,4 +61,14 @@ public interface WorkerOperations {
 
   /** As {@link ChunkRepairer#estimateDownloadNanos}. */
   long estimateDownloadNanos();
+
+  /** As {@link ChunkRepairer#sampleLoad}. */
+  default TransferLoad sampleTransferLoad() {
+    return TransferLoad.EMPTY;
+  }
+
+  /** Returns whether this machine's processors have almost no idle time. */
+  default boolean isCpuBusy() {
+    return false;
+  }
 }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.wimbrel.admin.query.ClusterStatus;
+import io.wimbrel.admin.query.RepairLoad;
 import io.wimbrel.admin.query.SpreadStatus;
 import io.wimbrel.admin.query.StatusQuery;
 import java.util.List;
@@ -67,7 +68,23 @@ final class ClusterMetrics {
     addGauge(
         registry,
         "time.to.safety.seconds",
-        Objects.requireNonNullElse(status.estimatedTimeToSafetyS(), Double.NaN));
+        Objects.requireNonNullElse(
+            status.estimatedTimeToSafetyS(),
+            status.safetyUnreachable() ? Double.POSITIVE_INFINITY : Double.NaN));
+    RepairLoad load = status.load();
+    Map.of(
+            "pieces.lost.per.second", load.piecesLostPerS(),
+            "pieces.rebuilt.per.second", load.piecesRebuiltPerS(),
+            "repair.load", Objects.requireNonNullElse(load.repairLoad(), Double.NaN))
+        .forEach((name, value) -> addGauge(registry, name, schedulerSilent ? Double.NaN : value));
+    for (RepairLoad.Bottleneck bottleneck : RepairLoad.Bottleneck.values()) {
+      addGauge(
+          registry,
+          "repair.bottleneck",
+          bottleneck == load.repairBottleneck() ? 1 : 0,
+          "name",
+          bottleneck.toString());
+    }
     if (status.complete()) {
       // A sum that omits a shard would look like a counter reset.
       registry

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param unavailableChunks chunks with fewer than data_pieces live pieces, and undecodable ones
  * @param repairedChunks completed repairs
  * @param repairCommits those, their earlier stages, and adoptions
- * @param estimatedTimeToSafetyS null when health is unknown, no repair is progressing, or only
- *     unavailable chunks remain
+ * @param estimatedTimeToSafetyS null when health is unknown, no repair is progressing, only
+ *     unavailable chunks remain, or safetyUnreachable
+ * @param safetyUnreachable at the current rates, churn puts chunks at risk faster than repair makes
+ *     them safe
  * @param metadataReadsByPurpose reads of the shards' leaders, up to each shard's last write
  */
 public record ClusterStatus(
@@ -39,12 +41,15 @@ public record ClusterStatus(
     long repairedChunks,
     long repairCommits,
     double repairsPerS,
+    @JsonUnwrapped RepairLoad load,
     @Nullable Double estimatedTimeToSafetyS,
+    boolean safetyUnreachable,
     long hostsOnline,
     long hostsOffline,
     Map<HostQuery.Condition, Long> hostsByCondition,
     int workers,
     boolean repairPaused,
+    @Nullable Integer repairPausedAboveHealth,
     long repairLimitBytesPerS,
     Map<String, Long> metadataReadsByPurpose,
     List<ActiveAlert> alerts) {

@@ -15,6 +15,7 @@ import io.wimbrel.protocol.v1.MetadataNodeServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.SchedulerServiceGrpc;
 import io.wimbrel.protocol.v1.SchedulerStatus;
+import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.ShardStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the cluster status. A node that does not answer becomes an alert, not an error. */
 public final class StatusQuery {
@@ -63,34 +63,33 @@ public final class StatusQuery {
     long unavailableCount = counts.unavailableChunks();
     long unsafeCount = counts.unsafeChunks();
     long storedBytes = shards.stream().mapToLong(ShardStatus::getStoredBytes).sum();
+    double meanPieceBytes = histogram.computeMeanPieceBytes(storedBytes, config);
     long backlogBytes =
-        Math.round(
-            (double) histogram.countPiecesToRebuild(config)
-                * histogram.computeMeanPieceBytes(storedBytes, config));
+        Math.round((double) histogram.countPiecesToRebuild(config) * meanPieceBytes);
     SpaceCheck.findProblem(snapshot.getHosts(), backlogBytes, config.totalPieces())
         .ifPresent(message -> alerts.add(createAlert("space_low", message)));
     var targets = new UploadTargets(snapshot.getHosts(), config);
     SpreadStatus spread =
         SpreadStatus.fromShards(shards, snapshot.getHosts(), targets.getPolicy(), config);
     addPlacementAlerts(targets, spread, alerts);
-    if (unavailableCount > 0) {
-      alerts.add(
-          createAlert(
-              "chunks_unavailable",
-              "%s cannot be rebuilt".formatted(formatCount(unavailableCount, "chunk"))));
-    }
-    if (unsafeCount > 0) {
-      alerts.add(
-          createAlert(
-              "chunks_unsafe",
-              "%s with fewer than %d live pieces"
-                  .formatted(
-                      formatCount(unsafeCount, "recoverable chunk"), config.minUploadPieces())));
-    }
+    addChunkAlerts(counts, config, alerts);
     Map<HostQuery.Condition, Long> hostCounts =
         HostQuery.countConditions(HostQuery.convertHosts(snapshot.getHosts(), survey.detection()));
     var safety =
         ClusterStatus.Safety.classifyCounts(survey.certainty(), unavailableCount, unsafeCount);
+    Settings settings = snapshot.getSettings();
+    RepairLoad load =
+        RepairLoad.fromFlow(
+            scheduler.getFlow(),
+            new RepairModel(config, meanPieceBytes),
+            snapshot.getLiveHostCount(),
+            settings.getRepairLimitBytesPerS());
+    load.findProblem(scheduler.getFlow().getMinChurnPiecesPerS())
+        .ifPresent(message -> alerts.add(createAlert("repair_falling_behind", message)));
+    double seconds = safety == ClusterStatus.Safety.SAFE ? 0 : Double.NaN;
+    if (safety != ClusterStatus.Safety.UNKNOWN && unsafeCount > 0) {
+      seconds = SafetyForecast.predictSeconds(config, histogram, unsafeCount, scheduler);
+    }
     return new ClusterStatus(
         safety,
         survey.certainty(),
@@ -110,13 +109,16 @@ public final class StatusQuery {
         shards.stream().mapToLong(ShardStatus::getRepairedChunks).sum(),
         shards.stream().mapToLong(ShardStatus::getRepairCommits).sum(),
         scheduler.getRepairsPerS(),
-        estimateSeconds(safety, unsafeCount, scheduler.getRepairsPerS()),
+        load,
+        Double.isFinite(seconds) ? seconds : null,
+        Double.isInfinite(seconds),
         hostCounts.getOrDefault(HostQuery.Condition.ONLINE, 0L),
         hostCounts.getOrDefault(HostQuery.Condition.OFFLINE, 0L),
         hostCounts,
         scheduler.getWorkersCount(),
-        snapshot.getSettings().getRepairPaused(),
-        snapshot.getSettings().getRepairLimitBytesPerS(),
+        settings.getRepairPaused(),
+        settings.hasTimedPause() ? settings.getTimedPause().getAboveHealth() : null,
+        settings.getRepairLimitBytesPerS(),
         sumReads(shards, snapshot.getFeatureLevel()),
         describeAlerts(alerts));
   }
@@ -128,6 +130,24 @@ public final class StatusQuery {
         (readsCommitted ? shard.getCommittedReadsByPurposeMap() : shard.getStoreReadsByPurposeMap())
             .forEach((purpose, count) -> reads.merge(purpose, count, Long::sum)));
     return reads;
+  }
+
+  private static void addChunkAlerts(ChunkCounts counts, ClusterConfig config, List<Alert> alerts) {
+    if (counts.unavailableChunks() > 0) {
+      alerts.add(
+          createAlert(
+              "chunks_unavailable",
+              "%s cannot be rebuilt".formatted(formatCount(counts.unavailableChunks(), "chunk"))));
+    }
+    if (counts.unsafeChunks() > 0) {
+      alerts.add(
+          createAlert(
+              "chunks_unsafe",
+              "%s with fewer than %d live pieces"
+                  .formatted(
+                      formatCount(counts.unsafeChunks(), "recoverable chunk"),
+                      config.minUploadPieces())));
+    }
   }
 
   private static void addPlacementAlerts(
@@ -193,16 +213,6 @@ public final class StatusQuery {
                             + node
                             + " does not answer: "
                             + Rpcs.getStatus(error).getCode())));
-  }
-
-  private static @Nullable Double estimateSeconds(
-      ClusterStatus.Safety safety, long unsafeCount, double repairsPerS) {
-    if (safety == ClusterStatus.Safety.SAFE) {
-      return 0.0;
-    }
-    return safety != ClusterStatus.Safety.UNKNOWN && unsafeCount > 0 && repairsPerS > 0
-        ? unsafeCount / repairsPerS
-        : null;
   }
 
   private static Alert createAlert(String name, String message) {

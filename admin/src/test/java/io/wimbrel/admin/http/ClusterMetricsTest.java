@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wimbrel.admin.query.ClusterStatus;
 import io.wimbrel.admin.query.HealthCertainty;
 import io.wimbrel.admin.query.HealthHistogram;
+import io.wimbrel.admin.query.RepairLoad;
 import io.wimbrel.admin.query.SpreadStatus;
 import java.util.List;
 import java.util.Map;
@@ -33,17 +34,23 @@ class ClusterMetricsTest {
             0,
             0,
             0,
+            new RepairLoad(0, 0, 0, null, 0.0, RepairLoad.Bottleneck.NONE),
             null,
+            false,
             0,
             0,
             Map.of(),
             0,
             false,
+            null,
             0,
             Map.of(),
             List.of(new ClusterStatus.ActiveAlert("scheduler_unreachable", "", "")));
 
     assertThat(ClusterMetrics.formatMetrics(status))
-        .contains("wimbrel_cluster_degraded_chunks NaN", "wimbrel_cluster_blocked_chunks NaN");
+        .contains(
+            "wimbrel_cluster_degraded_chunks NaN",
+            "wimbrel_cluster_blocked_chunks NaN",
+            "wimbrel_cluster_repair_load NaN");
   }
 }

@@ -2,14 +2,12 @@ package io.wimbrel.benchmarks.scheduler;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.codec.ChunkCodecFactory;
-import io.wimbrel.codec.ErasureScheme;
-import io.wimbrel.codec.ProductMatrixCode;
+import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.chunk.RepairTargets;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.ClusterView;
 import io.wimbrel.protocol.config.ClusterConfig;
-import io.wimbrel.protocol.config.ErasureCodeName;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -52,8 +50,11 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
     totalPieces = config.totalPieces();
     providerCap = config.maxPiecesPerProvider();
     productMatrix =
-        config.erasureCode() == ErasureCodeName.PRODUCT_MATRIX
-            && new ErasureScheme(config.dataPieces(), totalPieces).equals(ProductMatrixCode.SCHEME);
+        ChunkCodes.selectCode(
+                config.erasureCode(),
+                config.toErasureScheme(),
+                config.dataPieces() * config.pieceBytes())
+            == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX;
   }
 
   @Override

@@ -23,6 +23,10 @@ public final class ConfigOption {
     return ConfigFiles.readConfig(getFile());
   }
 
+  public boolean hasFile() {
+    return file != null;
+  }
+
   public Path getFile() {
     if (file == null) {
       throw new IllegalArgumentException(

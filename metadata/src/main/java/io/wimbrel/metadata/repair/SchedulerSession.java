@@ -2,6 +2,7 @@ package io.wimbrel.metadata.repair;
 
 import io.grpc.Status;
 import io.wimbrel.health.ChunkHealth;
+import io.wimbrel.health.PieceTurnover;
 import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.recode.RecodingQueue;
@@ -85,6 +86,11 @@ final class SchedulerSession {
     int minimum = health.getSchedulableMinimum();
     long[] histogram = health.getRepairHistogram();
     response.setUrgentChunkCount(Arrays.stream(histogram, 0, safeHealth).sum());
+    PieceTurnover.Counts turnover = health.getTurnover();
+    response
+        .getPieceCountsBuilder()
+        .setLost(turnover.lostCount())
+        .setRebuilt(turnover.rebuiltCount());
     if (minimum != ShardHealth.NO_HEALTH) {
       response.setWorstChunkCount(histogram[minimum]);
     }

@@ -77,6 +77,11 @@ public final class LinkScheduler {
     return controller.getSharedDelayNanos();
   }
 
+  /** Returns whether a flow could move now, but must wait for this link. */
+  public synchronized boolean hasWaitingFlow() {
+    return queue.findNextFlow() != null;
+  }
+
   /** Returns what a new flow of byteCount bytes would meet. */
   public synchronized LinkLoad computeLoad(Priority priority, int byteCount) {
     long nowNanos = timer.getTimeNanos();

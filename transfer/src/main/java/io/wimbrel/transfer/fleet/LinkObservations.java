@@ -1,5 +1,6 @@
 package io.wimbrel.transfer.fleet;
 
+import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.MovingAverage;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.Frame;
@@ -45,6 +46,7 @@ public final class LinkObservations {
   private final DurationEstimate sliced;
   private final ReportError error = new ReportError(HOST_SAMPLE_WEIGHT);
   private final AtomicLong requestedBytes = new AtomicLong();
+  private volatile long reportedBytesPerSecond;
 
   LinkObservations(Fleet fleet) {
     this.fleet = fleet;
@@ -71,6 +73,17 @@ public final class LinkObservations {
 
   public void addRequestedBytes(int byteCount) {
     requestedBytes.addAndGet(byteCount);
+  }
+
+  /** Returns the last rate that the host knew, or 0. */
+  long getReportedBytesPerSecond() {
+    return reportedBytesPerSecond;
+  }
+
+  public void recordLoad(LinkLoad load) {
+    if (load.bytesPerSecond() > 0) {
+      reportedBytesPerSecond = load.bytesPerSecond();
+    }
   }
 
   /** Records the duration on an idle link that the host's report implies for a whole piece. */

@@ -85,6 +85,11 @@ public interface HostClient extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether a transfer now waits for this process's own link. */
+  default boolean isLinkLimited() {
+    return false;
+  }
+
   /** Reads up to length bytes of a sealed piece, from offset. */
   CompletableFuture<byte[]> readPiece(
       HostRecord host, PieceKey key, int offset, int length, Priority priority, Duration timeout);

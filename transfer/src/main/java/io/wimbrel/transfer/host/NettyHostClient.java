@@ -32,14 +32,13 @@ import org.jspecify.annotations.Nullable;
 /** The piece protocol over one connection per host. A process's transfers share one client. */
 public final class NettyHostClient implements InventoryClient {
   private final List<CallDispatcher> dispatchers = new ArrayList<>();
+  private final Link link;
 
   /** Uses eventLoops, which must be epoll loops and stay open until this client is closed. */
   public NettyHostClient(EventLoopGroup eventLoops, NetworkInterceptors interceptors) {
+    link = Link.createClientLink(TaskTimer.createSystemTimer(eventLoops.next()));
     var network =
-        new ClientNetwork(
-            Link.createClientLink(TaskTimer.createSystemTimer(eventLoops.next())),
-            new HostResolver(Endpoint::toSocketAddress),
-            interceptors);
+        new ClientNetwork(link, new HostResolver(Endpoint::toSocketAddress), interceptors);
     for (EventExecutor eventLoop : eventLoops) {
       dispatchers.add(new CallDispatcher((EventLoop) eventLoop, network));
     }
@@ -122,6 +121,11 @@ public final class NettyHostClient implements InventoryClient {
   @Override
   public boolean isFlushLimited() {
     return dispatchers.getFirst().isFlushLimited();
+  }
+
+  @Override
+  public boolean isLinkLimited() {
+    return link.inbound().hasWaitingFlow() || link.outbound().hasWaitingFlow();
   }
 
   @Override

@@ -123,6 +123,7 @@ public abstract class PieceOperation<R> {
 
   /** Sends the first requests, and stops early if owner completes first. */
   public final CompletableFuture<R> startOperation(CompletableFuture<?> owner) {
+    counters.times().beginOperation();
     var _ =
         owner.whenComplete((_, _) -> {
           if (!result.isDone()) {
@@ -160,6 +161,7 @@ public abstract class PieceOperation<R> {
                 long answerNanos = context.getTimeNanos();
                 if (failure == null) {
                   host.recordResponse(answerNanos);
+                  host.getLink(direction).recordLoad(load);
                 } else if (HostException.getFailureCode(failure)
                     != HostException.Code.UNSUPPORTED) {
                   context.suspects().suspectHost(host, nowNanos);
@@ -325,6 +327,7 @@ public abstract class PieceOperation<R> {
 
   private void completeRequest(PieceRequest request, long nowNanos) {
     serviceNanos = Math.max(serviceNanos, request.recordSuccess(nowNanos));
+    counters.times().recordSuccess(request, nowNanos);
     byteCount += request.byteCount;
     succeededCount++;
     if (succeededCount >= pendingRequests.size()) {
@@ -483,6 +486,7 @@ public abstract class PieceOperation<R> {
 
   private void releaseRequests() {
     released = true;
+    counters.times().endOperation();
     cancelTimer();
     withdrawRequests(_ -> true);
     context.hedgeBudget().recordUsefulBytes(byteCount);

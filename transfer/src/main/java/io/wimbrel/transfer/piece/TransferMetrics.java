@@ -15,7 +15,8 @@ public final class TransferMetrics {
       Counter overdueRequests,
       Counter failedRequests,
       Counter bytes,
-      Counter unusedBytes) {}
+      Counter unusedBytes,
+      RequestTimes times) {}
 
   private final Counters readCounters;
   private final Counters writeCounters;
@@ -35,6 +36,7 @@ public final class TransferMetrics {
         registry.counter("wimbrel.piece.overdue.requests", "direction", direction),
         registry.counter("wimbrel.piece.failed.requests", "direction", direction),
         registry.counter("wimbrel.piece.bytes", "direction", direction),
-        registry.counter("wimbrel.piece.unused.bytes", "direction", direction));
+        registry.counter("wimbrel.piece.unused.bytes", "direction", direction),
+        new RequestTimes());
   }
 }
