@@ -6,22 +6,27 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Estimates the lasting rate of piece loss. Hosts may leave every second or once an hour, so it
  * keeps windows from 24 s to 55 hours, and uses the one that proves the highest rate. A window's
- * mean omits its extreme intervals, so a single outage is no churn; see journal/repair-load.md.
+ * mean clamps its extreme intervals, so a single outage is no churn; see journal/repair-load.md.
  */
 final class ChurnEstimator {
   private static final int WINDOW_COUNT = 14;
   private static final int MAX_INTERVAL_COUNT = 12;
-  private static final int MIN_INTERVAL_COUNT = 8;
+  private static final int MIN_INTERVAL_COUNT = 6;
 
   /** At each end. An outage, and the return of its hosts, can each span two intervals. */
-  private static final int TRIMMED_INTERVAL_COUNT = 2;
+  private static final int EXTREME_INTERVAL_COUNT = 2;
 
   private static final double CONFIDENCE_STANDARD_ERRORS = 2.5;
+  private static final double TOLERATED_PIECES_PER_CHUNK = 0.5;
+
+  /** A loss in fewer intervals is no churn. */
+  private static final int MIN_LOSS_INTERVAL_COUNT = 4;
 
   /** A rate and its lower confidence bound; neither is negative. */
   record Estimate(double piecesPerS, double minPiecesPerS) {}
@@ -39,7 +44,7 @@ final class ChurnEstimator {
   void addSecond(double lostPiecesPerS) {
     secondCount++;
     for (int index = 0; index < WINDOW_COUNT; index++) {
-      int intervalS = 2 << index;
+      int intervalS = getIntervalS(index);
       openIntervalSums[index] += lostPiecesPerS;
       if (secondCount % intervalS == 0) {
         windows.get(index).add(openIntervalSums[index] / intervalS);
@@ -49,24 +54,38 @@ final class ChurnEstimator {
   }
 
   /** Uses the longest window if none proves a positive rate. */
-  Estimate estimateChurn() {
-    return windows.reversed().stream()
-        .filter(window -> window.size() >= MIN_INTERVAL_COUNT)
-        .map(ChurnEstimator::estimateWindow)
+  Estimate estimateChurn(long chunkCount) {
+    return IntStream.range(0, WINDOW_COUNT)
+        .map(index -> WINDOW_COUNT - 1 - index)
+        .filter(index -> windows.get(index).size() >= MIN_INTERVAL_COUNT)
+        .mapToObj(index -> estimateWindow(index, chunkCount))
         .max(Comparator.comparingDouble(Estimate::minPiecesPerS))
         .orElse(new Estimate(0, 0));
   }
 
-  /** Returns the trimmed mean, whose standard error follows from the winsorized rates. */
-  private static Estimate estimateWindow(Collection<Double> window) {
-    double[] rates = window.stream().mapToDouble(Double::doubleValue).sorted().toArray();
-    double[] kept =
-        Arrays.copyOfRange(rates, TRIMMED_INTERVAL_COUNT, rates.length - TRIMMED_INTERVAL_COUNT);
-    Stats winsorized =
-        Stats.of(
-            Arrays.stream(rates).map(rate -> Math.clamp(rate, kept[0], kept[kept.length - 1])));
-    double mean = Stats.meanOf(kept);
-    double error = winsorized.sampleStandardDeviation() * Math.sqrt(rates.length) / kept.length;
-    return new Estimate(Math.max(0, mean), Math.max(0, mean - CONFIDENCE_STANDARD_ERRORS * error));
+  /**
+   * Returns the winsorized mean. Its bound subtracts the statistical error, or the tolerated loss if
+   * that is less: churn that already lowers health cannot wait for more evidence.
+   */
+  private Estimate estimateWindow(int index, long chunkCount) {
+    double[] rates = windows.get(index).stream().mapToDouble(Double::doubleValue).sorted().toArray();
+    double minRate = rates[EXTREME_INTERVAL_COUNT];
+    double maxRate = rates[rates.length - 1 - EXTREME_INTERVAL_COUNT];
+    Stats stats = Stats.of(Arrays.stream(rates).map(rate -> Math.clamp(rate, minRate, maxRate)));
+    if (rates[rates.length - MIN_LOSS_INTERVAL_COUNT] <= 0 || stats.mean() <= 0) {
+      return new Estimate(0, 0);
+    }
+    double standardError =
+        stats.sampleStandardDeviation()
+            * Math.sqrt(rates.length)
+            / (rates.length - 2 * EXTREME_INTERVAL_COUNT);
+    double toleratedRate = TOLERATED_PIECES_PER_CHUNK * chunkCount / rates.length / getIntervalS(index);
+    return new Estimate(
+        stats.mean(),
+        Math.max(0, stats.mean() - Math.min(CONFIDENCE_STANDARD_ERRORS * standardError, toleratedRate)));
+  }
+
+  private static int getIntervalS(int index) {
+    return 2 << index;
   }
 }

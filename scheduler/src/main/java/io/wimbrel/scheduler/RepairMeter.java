@@ -85,7 +85,7 @@ final class RepairMeter {
   }
 
   RepairFlow getFlow(List<WorkerLoad> loads) {
-    ChurnEstimator.Estimate estimate = churn.estimateChurn();
+    ChurnEstimator.Estimate estimate = churn.estimateChurn(shards.stream().mapToLong(TrackedShard::getChunkCount).sum());
     RepairBottleneck prevailing = findPrevailingState();
     var flow =
         RepairFlow.newBuilder()

@@ -115,6 +115,10 @@ final class TrackedShard {
     return rebuiltPieceCount;
   }
 
+  long getChunkCount() {
+    return reportedPieceCounts.getChunks();
+  }
+
   /** Returns the least health that waits for a grant or is blocked; a silent shard's may. */
   int getWaitingMinimum() {
     if (excluded) {

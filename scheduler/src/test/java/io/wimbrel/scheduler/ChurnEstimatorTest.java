@@ -1,6 +1,7 @@
 package io.wimbrel.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withPrecision;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Random;
@@ -11,6 +12,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChurnEstimatorTest {
   private static final double PIECES_PER_HOST = 1000;
 
+  /** The chunks of 5,000 hosts. */
+  private static final long CHUNK_COUNT = 170_000;
+
   private final ChurnEstimator estimator = new ChurnEstimator();
   private final Random random = new Random(1);
 
@@ -19,7 +23,7 @@ class ChurnEstimatorTest {
   void measuresChurnOfAnyFrequency(double departuresPerS) {
     addChurn(departuresPerS, (int) (150 / departuresPerS));
 
-    ChurnEstimator.Estimate estimate = estimator.estimateChurn();
+    ChurnEstimator.Estimate estimate = estimator.estimateChurn(CHUNK_COUNT);
     double expectedRate = departuresPerS * PIECES_PER_HOST;
     assertThat(estimate.piecesPerS()).isCloseTo(expectedRate, withinPercentage(30));
     assertThat(estimate.minPiecesPerS()).isBetween(0.4 * expectedRate, estimate.piecesPerS());
@@ -31,7 +35,7 @@ class ChurnEstimatorTest {
     addChurn(0, uptimeS);
     for (int second = 0; second < 2000; second++) {
       estimator.addSecond(second < 3 ? 130 * PIECES_PER_HOST : 0);
-      assertThat(estimator.estimateChurn()).isEqualTo(new ChurnEstimator.Estimate(0, 0));
+      assertThat(estimator.estimateChurn(CHUNK_COUNT)).isEqualTo(new ChurnEstimator.Estimate(0, 0));
     }
   }
 
@@ -40,7 +44,17 @@ class ChurnEstimatorTest {
     addChurn(0, 20_000);
     addChurn(0.7, 30);
 
-    assertThat(estimator.estimateChurn().minPiecesPerS()).isGreaterThan(0.3 * PIECES_PER_HOST);
+    assertThat(estimator.estimateChurn(CHUNK_COUNT).minPiecesPerS()).isGreaterThan(0.3 * PIECES_PER_HOST);
+  }
+
+  @Test
+  void provesChurnSoonerIfItLowersTheHealthOfMostChunks() {
+    for (int second = 0; second < 24; second++) {
+      estimator.addSecond(second % 6 == 0 ? PIECES_PER_HOST : 0);
+    }
+
+    assertThat(estimator.estimateChurn(CHUNK_COUNT).minPiecesPerS()).isZero();
+    assertThat(estimator.estimateChurn(2000).minPiecesPerS()).isEqualTo(125, withPrecision(1.0));
   }
 
   @Test
@@ -48,7 +62,7 @@ class ChurnEstimatorTest {
     for (int second = 0; second < 3600; second++) {
       estimator.addSecond(
           second % 10 == 0 ? PIECES_PER_HOST : second % 10 == 7 ? -PIECES_PER_HOST : 0);
-      assertThat(estimator.estimateChurn().minPiecesPerS()).isZero();
+      assertThat(estimator.estimateChurn(CHUNK_COUNT).minPiecesPerS()).isZero();
     }
   }
 

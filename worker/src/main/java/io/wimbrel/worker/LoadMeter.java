@@ -89,8 +89,13 @@ final class LoadMeter {
         REPAIR_BOTTLENECK_WORKERS,
         (double)
             Math.max(0, worker.runningCount() - worker.metadataCount() - readCount - writeCount));
-    addTransfers(REPAIR_BOTTLENECK_HOST_UPLINKS, readCount, readTimes, worker, transfers);
-    addTransfers(REPAIR_BOTTLENECK_HOST_DOWNLINKS, writeCount, writeTimes, worker, transfers);
+    // A transfer waits for its slowest request, so the backlogs show better which links are full.
+    RepairBottleneck link =
+        writeTimes.queuedNanos > readTimes.queuedNanos
+            ? REPAIR_BOTTLENECK_HOST_DOWNLINKS
+            : REPAIR_BOTTLENECK_HOST_UPLINKS;
+    addTransfers(link, readCount, readTimes, worker, transfers);
+    addTransfers(link, writeCount, writeTimes, worker, transfers);
     var builder = WorkerLoad.newBuilder().setHostLinks(transfers.hostLinks());
     waitingCounts.forEach((cause, count) -> builder.putWaitingRepairs(cause.getNumber(), count));
     load = builder.build();

@@ -42,8 +42,8 @@ class LoadMeterTest {
             exhaustedResource.equals("memory"),
             exhaustedResource.equals("cpu")),
         new TransferLoad(
-            new RequestTimes.Sample(readCount, queuedNanos, serviceNanos, otherNanos),
-            new RequestTimes.Sample(writeCount, queuedNanos, serviceNanos, otherNanos),
+            new RequestTimes.Sample(readCount, readCount * queuedNanos, readCount * serviceNanos, readCount * otherNanos),
+            new RequestTimes.Sample(writeCount, writeCount * queuedNanos, writeCount * serviceNanos, writeCount * otherNanos),
             exhaustedResource.equals("link"),
             HostLinkRates.getDefaultInstance()));
 
