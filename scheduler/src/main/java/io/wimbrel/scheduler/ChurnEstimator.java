@@ -3,7 +3,6 @@ package io.wimbrel.scheduler;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Stats;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,11 +63,12 @@ final class ChurnEstimator {
   }
 
   /**
-   * Returns the winsorized mean. Its bound subtracts the statistical error, or the tolerated loss if
-   * that is less: churn that already lowers health cannot wait for more evidence.
+   * Returns the winsorized mean. Its bound subtracts the statistical error, or the tolerated loss
+   * if that is less: churn that already lowers health cannot wait for more evidence.
    */
   private Estimate estimateWindow(int index, long chunkCount) {
-    double[] rates = windows.get(index).stream().mapToDouble(Double::doubleValue).sorted().toArray();
+    double[] rates =
+        windows.get(index).stream().mapToDouble(Double::doubleValue).sorted().toArray();
     double minRate = rates[EXTREME_INTERVAL_COUNT];
     double maxRate = rates[rates.length - 1 - EXTREME_INTERVAL_COUNT];
     Stats stats = Stats.of(Arrays.stream(rates).map(rate -> Math.clamp(rate, minRate, maxRate)));
@@ -79,10 +79,12 @@ final class ChurnEstimator {
         stats.sampleStandardDeviation()
             * Math.sqrt(rates.length)
             / (rates.length - 2 * EXTREME_INTERVAL_COUNT);
-    double toleratedRate = TOLERATED_PIECES_PER_CHUNK * chunkCount / rates.length / getIntervalS(index);
+    double toleratedRate =
+        TOLERATED_PIECES_PER_CHUNK * chunkCount / rates.length / getIntervalS(index);
     return new Estimate(
         stats.mean(),
-        Math.max(0, stats.mean() - Math.min(CONFIDENCE_STANDARD_ERRORS * standardError, toleratedRate)));
+        Math.max(
+            0, stats.mean() - Math.min(CONFIDENCE_STANDARD_ERRORS * standardError, toleratedRate)));
   }
 
   private static int getIntervalS(int index) {

@@ -85,7 +85,8 @@ final class RepairMeter {
   }
 
   RepairFlow getFlow(List<WorkerLoad> loads) {
-    ChurnEstimator.Estimate estimate = churn.estimateChurn(shards.stream().mapToLong(TrackedShard::getChunkCount).sum());
+    ChurnEstimator.Estimate estimate =
+        churn.estimateChurn(shards.stream().mapToLong(TrackedShard::getChunkCount).sum());
     RepairBottleneck prevailing = findPrevailingState();
     var flow =
         RepairFlow.newBuilder()

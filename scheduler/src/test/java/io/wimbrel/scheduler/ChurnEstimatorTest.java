@@ -44,7 +44,8 @@ class ChurnEstimatorTest {
     addChurn(0, 20_000);
     addChurn(0.7, 30);
 
-    assertThat(estimator.estimateChurn(CHUNK_COUNT).minPiecesPerS()).isGreaterThan(0.3 * PIECES_PER_HOST);
+    assertThat(estimator.estimateChurn(CHUNK_COUNT).minPiecesPerS())
+        .isGreaterThan(0.3 * PIECES_PER_HOST);
   }
 
   @Test

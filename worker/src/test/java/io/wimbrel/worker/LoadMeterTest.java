@@ -42,8 +42,16 @@ class LoadMeterTest {
             exhaustedResource.equals("memory"),
             exhaustedResource.equals("cpu")),
         new TransferLoad(
-            new RequestTimes.Sample(readCount, readCount * queuedNanos, readCount * serviceNanos, readCount * otherNanos),
-            new RequestTimes.Sample(writeCount, writeCount * queuedNanos, writeCount * serviceNanos, writeCount * otherNanos),
+            new RequestTimes.Sample(
+                readCount,
+                readCount * queuedNanos,
+                readCount * serviceNanos,
+                readCount * otherNanos),
+            new RequestTimes.Sample(
+                writeCount,
+                writeCount * queuedNanos,
+                writeCount * serviceNanos,
+                writeCount * otherNanos),
             exhaustedResource.equals("link"),
             HostLinkRates.getDefaultInstance()));
 

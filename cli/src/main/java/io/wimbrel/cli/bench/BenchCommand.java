@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       FailoverBenchCommand.class,
       HealthBenchCommand.class,
       LinksBenchCommand.class,
+      OutageBenchCommand.class,
       PolicyBenchCommand.class,
       RepairBenchCommand.class,
       SchedulerBenchCommand.class,

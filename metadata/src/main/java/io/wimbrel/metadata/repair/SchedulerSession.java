@@ -90,7 +90,8 @@ final class SchedulerSession {
     response
         .getPieceCountsBuilder()
         .setLost(turnover.lostCount())
-        .setRebuilt(turnover.rebuiltCount()).setChunks(Arrays.stream(health.getHistogram()).sum());
+        .setRebuilt(turnover.rebuiltCount())
+        .setChunks(Arrays.stream(health.getHistogram()).sum());
     if (minimum != ShardHealth.NO_HEALTH) {
       response.setWorstChunkCount(histogram[minimum]);
     }
