@@ -22,9 +22,7 @@ In one rerun, 17 uploads succeeded before the old hosts were full, the others go
 
 ## What remains
 
-- Repair still puts a lost piece at the only provider with space, because another piece makes no chunk less safe. The alert shows the result.
-- The count needs more than 20 pieces at one provider. It misses a chunk with 20 there that has since lost one of the other 10.
-- A chunk with 30 live pieces at one provider releases its draining pieces at others, if all their other hosts are full. This was found by reading, and has no test.
+Repairs and drains could still create the dependence; see [their fix](bug-repair-creates-dependence.md). The alert is now `domain_dependence`.
 
 ## Tests
 

@@ -45,9 +45,25 @@ In the last run, 653 repairs moved the pieces of 652 chunks, and uploads resumed
 
 `scenarios/rebalancing-faults.json` kills a worker and the metadata leader, pauses the scheduler, and takes and wipes hosts while pieces move. One run kept every guarantee, with 1.04 reads per repair.
 
+## Lowered capacity
+
+The recorded bytes of a host were limited to its capacity, which hid an excess. They may now stay above it, but only fall. Such a host counts as full, and is a source even in a balanced cluster. It keeps 80% of its new size: going down to its share would move 0.18 instead of 0.12 of its old size in the planner's test, where the excess is 0.1.
+
+## Drains from slow hosts
+
+A drain always copied, so its host's link set the pace. The [costs of repair plans](repair-plans.md) already weigh a copy against a rebuild, and no further mechanism was needed. One run, with 60 hosts and pieces of 64 KiB, on a machine with a load of 76:
+
+| Link of the drained host | Repairs | `host drain --wait` | Copies alone, by calculation | Repair traffic |
+| --- | --- | --- | --- | --- |
+| Unlimited | 405 | 9.0 s | | 118 MB |
+| 8 Mbit/s | 388 | 18.3 s | 25 s | 190 MB |
+| 1 Mbit/s | 361 | 11.7 s | 189 s | 262 MB |
+
+Copies alone would move about 50 MB, so even the unlimited host had some pieces rebuilt.
+
 ## Open
 
-- A host whose capacity is lowered sheds pieces only if the cluster as a whole is short of space.
+- A host that restarts with less capacity looks like one with a small disk. It sheds pieces only after another import.
 - The plan ignores the cap per address. A move that it refuses fails, and is postponed.
 - A cluster that is completely full and already has blocked chunks needs enough new hosts to unblock them.
 - A shard requests no move while one of its chunks waits to be queued. A request at health 28 or 29 can still start before a drain at 30 that is queued or in another shard.
