@@ -14,12 +14,14 @@ A record names each host once. Health, the host index and its updates per host e
 
 ## Fix
 
-During a search, the leader reads such a spare piece, verifies it, writes it to a random host that the record does not name, and adopts it there. Letting a repair use unrecorded sources was rejected: the chunk would have to be granted although its health says that it cannot be rebuilt.
+During a search, the leader verifies such a second piece, and remembers it. The chunk then counts as readable, like one whose offline hosts still answer, and its repair gets a record that names the host twice. That record is never stored.
+
+The first fix copied the piece through the leader to a random host, and adopted it there. That was a second write path, with its own placement that ignored the caps. Its reason, that an unavailable chunk cannot be granted, was wrong.
 
 ## Cost
 
-One piece passes through the leader for each spare piece of an unavailable chunk. The copy ignores the provider cap, which a later move restores. It needs a host with space, as the repair that follows does.
+The leader reads each second piece of an unavailable chunk once per search. After a failed repair or a change of leader, the chunk waits for the next search.
 
-## Test
+## Tests
 
-`PieceAdoptionTest.recoversAChunkFromTwoPiecesOnOneHost`, which failed before the fix, and `copiesNoDamagedSparePiece`.
+`PieceAdoptionTest.repairsAChunkFromTwoPiecesOnOneHost` and `offersRepairNoDamagedSecondPiece`, and `SecondPieceRepairTest`.

@@ -241,10 +241,9 @@ final class HostReconciliation {
     IntConsumer counter = count -> report.setAdoptedPieces(report.getAdoptedPieces() + count);
     List<InventoryEntry> urgentEntries = requireNonNull(entriesByUnavailable.get(true));
     adoption.adoptPieces(urgentEntries, deadline, counter);
-    var copy = new SecondPieceCopy(pass, host, deadline);
     urgentEntries.stream()
         .takeWhile(_ -> !deadline.hasExpired())
-        .forEach(entry -> counter.accept(copy.copyPiece(entry) ? 1 : 0));
+        .forEach(new SecondPieceCheck(pass, host, deadline)::checkPiece);
     adoption.adoptPieces(requireNonNull(entriesByUnavailable.get(false)), deadline, counter);
   }
 

@@ -219,7 +219,7 @@ record PieceAdoption(InventoryPass pass, HostRecord host) {
     return adoptedCount;
   }
 
-  RepairCommit proposePiece(PieceLocation piece, long epoch, long bootId) {
+  private RepairCommit proposePiece(PieceLocation piece, long epoch, long bootId) {
     int hostId = host.getStatus().getHostId();
     long chunkId = piece.record().getChunkId();
     pass.context

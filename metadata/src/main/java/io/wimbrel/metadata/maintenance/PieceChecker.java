@@ -96,34 +96,15 @@ final class PieceChecker {
     return startCheck(
         piece,
         deadline,
-        () -> readWholePiece(piece, codec, priority),
+        () ->
+            client.readPiece(
+                piece.host(),
+                piece.getKey(),
+                0,
+                codec.getLayout().getSealedBytes(),
+                priority,
+                HostClient.NO_DEADLINE),
         bytes -> codec.isAuthenticPiece(piece.pieceIndex(), bytes));
-  }
-
-  /** Returns the sealed piece, or null if its read or its authentication fails. */
-  byte @Nullable [] readVerifiedPiece(PieceLocation piece, HostDeadline deadline) {
-    ChunkCodec codec = tryCreateCodec(piece);
-    if (codec == null) {
-      return null;
-    }
-    try {
-      byte[] sealedPiece =
-          deadline.awaitResponse(readWholePiece(piece, codec, Priority.MAINTENANCE));
-      return codec.isAuthenticPiece(piece.pieceIndex(), sealedPiece.clone()) ? sealedPiece : null;
-    } catch (HostException e) {
-      return null;
-    }
-  }
-
-  private CompletableFuture<byte[]> readWholePiece(
-      PieceLocation piece, ChunkCodec codec, Priority priority) {
-    return client.readPiece(
-        piece.host(),
-        piece.getKey(),
-        0,
-        codec.getLayout().getSealedBytes(),
-        priority,
-        HostClient.NO_DEADLINE);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.chunk.ChunkLocations;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import java.util.ArrayList;
@@ -26,8 +27,8 @@ import java.util.stream.IntStream;
 /**
  * Finds the unavailable chunks of one shard that a client can read, least healthy first. A piece
  * that verifies on an online host is live again. A piece on an offline host cannot be live, so a
- * chunk that is complete with the offline hosts that serve reads is flagged for repair instead.
- * Confined to one thread.
+ * chunk that is complete with the offline hosts that serve reads, or with second pieces, is flagged
+ * for repair instead. Confined to one thread.
  */
 final class UnavailableSweep {
   private static final int STEP_CHUNK_COUNT = 20_000;
@@ -94,7 +95,9 @@ final class UnavailableSweep {
           long liveMask = hosts.computeLiveMask(record);
           long servedMask =
               locations.selectPieces(servingHosts::containsKey) & ~record.getUnreadableMask();
-          if (Long.bitCount(liveMask | servedMask) >= context.config().dataPieces()) {
+          int dataPieces = context.config().dataPieces();
+          ChunkRecord sources = shard.getSecondPieces().addSources(record, hosts, dataPieces);
+          if (Long.bitCount(hosts.computeLiveMask(sources) | servedMask) >= dataPieces) {
             readableIndexes.add(chunkIndex);
           }
           for (int pieceIndex :

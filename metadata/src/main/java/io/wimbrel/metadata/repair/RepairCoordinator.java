@@ -246,7 +246,10 @@ public final class RepairCoordinator {
       return repair.setLeaseHeld(true);
     }
     repair
-        .setRecord(lease.record)
+        .setRecord(
+            shard
+                .getSecondPieces()
+                .addSources(lease.record, shard.getHostTable(), config.dataPieces()))
         .setFailureCount(lease.failureCount)
         .setExpiryCount(lease.expiryCount);
     // addPieceMasks derives the final draining_mask from these requested moves.
@@ -409,6 +412,7 @@ public final class RepairCoordinator {
     }
     // A chunk that depends on offline hosts is unavailable again until they serve another read.
     health.setReadable(chunkIndex, false);
+    shard.getSecondPieces().removeChunk(record.getChunkId());
     if (attempt.getChecksumMismatch()
         && ++lease.mismatchCount >= UndecodableChunks.MAX_MISMATCH_COUNT) {
       current.undecodable().addChunk(health, chunkIndex, nowNanos);

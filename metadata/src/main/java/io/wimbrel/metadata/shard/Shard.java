@@ -84,6 +84,8 @@ public interface Shard {
   /** Sets the receiver of the host id in each corrupt report that this replica proposes. */
   void setCorruptionListener(IntConsumer listener);
 
+  SecondPieces getSecondPieces();
+
   /** Returns the recorded pieces that must not justify giving up another piece. Needs no lock. */
   long computeUncheckedMask(ChunkRecord record);
 

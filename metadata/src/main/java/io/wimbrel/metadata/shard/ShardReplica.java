@@ -93,6 +93,7 @@ public final class ShardReplica implements Shard {
   private ClusterSnapshot hostUpdateSnapshot = ClusterSnapshot.EMPTY;
 
   private volatile Predicate<HostStatus> hostVerifier = _ -> true;
+  private final SecondPieces secondPieces = new SecondPieces();
   private volatile IntConsumer corruptionListener = _ -> {};
 
   public ShardReplica(
@@ -158,6 +159,11 @@ public final class ShardReplica implements Shard {
   @Override
   public void setCorruptionListener(IntConsumer listener) {
     corruptionListener = listener;
+  }
+
+  @Override
+  public SecondPieces getSecondPieces() {
+    return secondPieces;
   }
 
   private void announceCorruption(List<PieceReport> reports) {

@@ -53,7 +53,6 @@ class DamagedKeyAuditTest {
 
     assertThat(fixture.context.checker().verifyPieces(fixture.shard, pieces, deadline))
         .containsExactly(PieceChecker.Verdict.INVALID_KEY, PieceChecker.Verdict.VALID);
-    assertThat(fixture.context.checker().readVerifiedPiece(pieces.getFirst(), deadline)).isNull();
     assertThat(fixture.getHistogram()[4]).isEqualTo(2);
   }
 }

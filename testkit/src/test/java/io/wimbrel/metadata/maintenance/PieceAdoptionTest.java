@@ -2,8 +2,13 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.repair.RefusingHosts;
+import io.wimbrel.metadata.repair.RepairCoordinator;
+import io.wimbrel.protocol.node.AlertRegistry;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.piece.PieceKey;
+import io.wimbrel.protocol.v1.BeginRepairsRequest;
+import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.InventoryPassRequest.Mode;
@@ -140,22 +145,24 @@ class PieceAdoptionTest {
   }
 
   @Test
-  void recoversAChunkFromTwoPiecesOnOneHost() {
-    fixture.storeChunk(1, 100, 0, 1);
-    fixture.setOnline(false, 2, 3, 4);
-    fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
+  void repairsAChunkFromTwoPiecesOnOneHost() {
+    leaveTwoPiecesOnOneHost(false);
+
+    BegunRepair repair = beginRepair();
+    assertThat(repair.getLiveMask()).isEqualTo(0b11);
+    assertThat(repair.getRecord().getHostIdsList()).containsExactly(1, 1, 3, 4);
+    assertThat(fixture.commitRepair(fixture.storeChunk(1, 100, 0, 0, 5, 6))).isEqualTo(2);
     assertThat(fixture.shard.countUnavailableChunks()).isZero();
-    fixture.setOnline(true, 3, 4);
+    fixture.interceptor = (_, _, _) -> null;
+    fixture.setOnline(true, 2);
     assertThat(fixture.countValidPieces()).isEqualTo(4);
   }
 
   @Test
-  void copiesNoDamagedSparePiece() {
-    fixture.storeChunk(1, 100, 0, 1);
-    fixture.injectFault(1, Action.CORRUPT, 1);
-    fixture.setOnline(false, 2, 3, 4);
-    fixture.reconcileHosts();
-    assertThat(fixture.countStoredPieces()).isEqualTo(5);
+  void offersRepairNoDamagedSecondPiece() {
+    leaveTwoPiecesOnOneHost(true);
+
+    assertThat(beginRepair().hasRecord()).isFalse();
   }
 
   @Test
@@ -263,5 +270,36 @@ class PieceAdoptionTest {
         .client()
         .trashPieces(host, 0, entries, fenceEpoch, false, Duration.ofSeconds(30))
         .join();
+  }
+
+  /** Host 1 holds the pieces 0 and 1, and the other holders are offline and serve no read. */
+  private void leaveTwoPiecesOnOneHost(boolean secondPieceDamaged) {
+    fixture.storeChunk(1, 100, 0, 1);
+    fixture.interceptor =
+        (method, hostId, arguments) -> {
+          if (hostId >= 2 && hostId <= 4) {
+            return CompletableFuture.failedFuture(SimulatedTasks.createTimeout());
+          }
+          return secondPieceDamaged
+                  && method.equals("readPiece")
+                  && arguments.contains(new PieceKey(0, 1, 1))
+              ? CompletableFuture.completedFuture(new byte[(int) arguments.get(3)])
+              : null;
+        };
+    fixture.setOnline(false, 2, 3, 4);
+    fixture.runJobs(Duration.ofMinutes(1), Duration.ofSeconds(10));
+  }
+
+  private BegunRepair beginRepair() {
+    var coordinator =
+        new RepairCoordinator(
+            fixture.shard,
+            fixture.config,
+            fixture.timeNanos::get,
+            new AlertRegistry(),
+            (_, _, _) -> {});
+    fixture.runJobs(Duration.ofSeconds(3));
+    var request = BeginRepairsRequest.newBuilder().addChunkIndexes(0).addGrantedHealths(1).build();
+    return coordinator.beginRepairs(request, RefusingHosts.NONE).getRepairs(0);
   }
 }
