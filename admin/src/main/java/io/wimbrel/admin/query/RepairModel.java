@@ -1,13 +1,11 @@
 package io.wimbrel.admin.query;
 
-import io.wimbrel.codec.DownloadPlan;
-import io.wimbrel.codec.ErasureCode;
-import io.wimbrel.codec.PieceLayout;
-import io.wimbrel.codec.RepairGoal;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.PieceFormat;
 import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.HostLinkRates;
-import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -29,21 +27,23 @@ final class RepairModel {
     this.config = config;
     pieceCount = config.totalPieces() - config.repairThreshold();
     int chunkLength = (int) Math.max(1, meanPieceBytes * config.dataPieces());
-    ErasureCode code =
-        ChunkCodes.getCode(
-            ChunkCodes.selectCode(config.erasureCode(), config.toErasureScheme(), chunkLength),
-            config.toErasureScheme());
-    PieceLayout layout = code.createLayout(chunkLength);
-    long liveMask = (1L << config.repairThreshold()) - 1;
-    DownloadPlan plan =
-        code.planRepair(
-            layout,
-            new RepairGoal(((1L << pieceCount) - 1) << config.repairThreshold()),
-            liveMask,
-            (_, frames) -> layout.countBytes(frames));
-    downloadBytes =
-        Objects.requireNonNull(plan).runs().stream().mapToLong(layout::getRunBytes).sum();
-    uploadBytes = (long) pieceCount * layout.getSealedBytes();
+    ErasureScheme scheme = config.toErasureScheme();
+    ChunkCode code = ChunkCodes.selectCode(config.erasureCode(), scheme, chunkLength);
+    int pieceBytes = PieceFormat.forChunk(scheme, chunkLength).getSealedBytes();
+    downloadBytes = Math.round(pieceBytes * countDownloadedPieces(code));
+    uploadBytes = (long) pieceCount * pieceBytes;
+  }
+
+  /**
+   * Commands run without the vector module, so they cannot load a code and plan a repair. A test
+   * compares this count with the plans.
+   */
+  private double countDownloadedPieces(ChunkCode code) {
+    int subBlockCount = config.dataPieces() - 1;
+    int sourceCount = 2 * subBlockCount + 1 - pieceCount;
+    return code == ChunkCode.CHUNK_CODE_PRODUCT_MATRIX && sourceCount > config.dataPieces()
+        ? (double) sourceCount * pieceCount / subBlockCount
+        : config.dataPieces();
   }
 
   int getPieceCount() {

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.wimbrel.codec.DownloadPlan;
+import io.wimbrel.codec.ErasureCode;
+import io.wimbrel.codec.ErasureScheme;
+import io.wimbrel.codec.PieceLayout;
+import io.wimbrel.codec.RepairGoal;
+import io.wimbrel.protocol.chunk.ChunkCodes;
 import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.protocol.v1.HostLinkRates;
@@ -12,6 +18,8 @@ import io.wimbrel.protocol.v1.RepairFlow;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairLoadTest {
   private static final ClusterConfig CONFIG =
@@ -61,6 +69,32 @@ class RepairLoadTest {
   void computesTheRepairsThatChurnNeedsAtTheDefaultThreshold() {
     assertThat(MODEL.computeRepairsPerS(300_000_000, 0.03 / 3600))
         .isCloseTo(24_150, withinPercentage(0.1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"product_matrix, 29", "product_matrix, 27", "product_matrix, 20", "reed_solomon, 27"})
+  void downloadsAsMuchAsTheSmallestPlanOfTheCode(String codeName, int threshold) {
+    ClusterConfig config =
+        ConfigFiles.createStandaloneConfig(
+            Map.of("erasure_code", codeName, "repair_threshold", threshold));
+    int length = config.dataPieces() * config.pieceBytes();
+    ErasureScheme scheme = config.toErasureScheme();
+    ErasureCode code =
+        ChunkCodes.getCode(ChunkCodes.selectCode(config.erasureCode(), scheme, length), scheme);
+    PieceLayout layout = code.createLayout(length);
+    long liveMask = (1L << threshold) - 1;
+
+    DownloadPlan plan =
+        code.planRepair(
+            layout,
+            new RepairGoal(((1L << config.totalPieces()) - 1) & ~liveMask),
+            liveMask,
+            (_, frames) -> layout.countBytes(frames));
+
+    assertThat(new RepairModel(config, config.pieceBytes()).getDownloadBytes())
+        .isCloseTo(
+            Objects.requireNonNull(plan).runs().stream().mapToLong(layout::getRunBytes).sum(),
+            withinPercentage(3));
   }
 
   @Test
