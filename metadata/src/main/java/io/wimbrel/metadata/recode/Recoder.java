@@ -16,6 +16,7 @@ import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RecodingStatus;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -35,6 +36,10 @@ public final class Recoder {
 
   public static final int MAX_SAMPLE_COUNT = 4096;
   private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+
+  /** Exceeds the interval at which failure detection records the hosts' space. */
+  private static final long SPACE_REPORT_NANOS = Duration.ofSeconds(20).toNanos();
+
   private static final long MIN_BACKOFF_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -42,6 +47,7 @@ public final class Recoder {
   private final ClusterConfig config;
   private final LongSupplier clock;
   private final RecodingQueue queue = new RecodingQueue();
+  private final LongArrayFIFOQueue outcomeNanos = new LongArrayFIFOQueue();
   private volatile @Nullable RecodingScan scan;
   private volatile String pauseReason = "";
   private int failureCount;
@@ -78,8 +84,10 @@ public final class Recoder {
     if (current == null) {
       return;
     }
+    var space = new RecodingSpace(cluster.getHosts(), config);
     pauseReason =
-        RecodingSpace.findShortage(cluster.getHosts(), config)
+        space
+            .findShortage()
             .orElse(
                 nowNanos - backoffEndNanos < 0
                     ? "recent attempts failed, and are retried after a delay; see the workers' logs"
@@ -88,7 +96,7 @@ public final class Recoder {
       withdrawChunks();
       return;
     }
-    int freeCount = MAX_CANDIDATE_COUNT - shard.callLocked(_ -> queue.getCandidateCount());
+    int freeCount = shard.callLocked(_ -> computeFreeCount(space, nowNanos));
     if (freeCount > 0) {
       IntList chunkIndexes = current.findChunks(freeCount, nowNanos);
       shard.callLocked(health -> {
@@ -99,6 +107,15 @@ public final class Recoder {
         return queue;
       });
     }
+  }
+
+  /** Reserves space for each chunk from its selection until the hosts have reported its pieces. */
+  private int computeFreeCount(RecodingSpace space, long nowNanos) {
+    while (!outcomeNanos.isEmpty() && nowNanos - outcomeNanos.firstLong() >= SPACE_REPORT_NANOS) {
+      outcomeNanos.dequeueLong();
+    }
+    long unreservedCount = space.countSpareChunks() - queue.getMarkCount() - outcomeNanos.size();
+    return Math.clamp(unreservedCount, 0, MAX_CANDIDATE_COUNT) - queue.getCandidateCount();
   }
 
   /** Returns the scan for targetName, or null if that is empty or this replica does not lead. */
@@ -156,6 +173,7 @@ public final class Recoder {
   /** Records whether an attempt has replaced its chunk. Call it under the shard's lock. */
   public void recordOutcome(boolean replaced) {
     long nowNanos = clock.getAsLong();
+    outcomeNanos.enqueue(nowNanos);
     if (replaced) {
       failureCount = 0;
       backoffNanos = 0;

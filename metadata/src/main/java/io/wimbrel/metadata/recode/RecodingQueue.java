@@ -34,6 +34,10 @@ public final class RecodingQueue {
     return candidates.size();
   }
 
+  int getMarkCount() {
+    return chunkIndexByMarkId.size();
+  }
+
   /** Returns the health at which the shard has chunks to offer. */
   public int getMinimum() {
     return candidates.isEmpty() ? Healths.NONE : Healths.RECODING;

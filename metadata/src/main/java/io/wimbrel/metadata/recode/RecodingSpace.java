@@ -13,23 +13,39 @@ final class RecodingSpace {
   /** Above the alert space_low, and as much as hosts have when rebalancing begins to plan. */
   private static final int MIN_FREE_PERCENT = 20;
 
-  private RecodingSpace() {}
+  private final List<HostRecord> hosts;
+  private final ClusterConfig config;
+  private int targetCount;
 
-  /** Returns why recoding must pause, if it must. */
-  static Optional<String> findShortage(List<HostRecord> hosts, ClusterConfig config) {
-    double totalBytes = 0;
-    double freeBytes = 0;
-    int targetCount = 0;
+  /** The targets' free bytes above MIN_FREE_PERCENT of all space; negative below it. */
+  private double spareBytes;
+
+  RecodingSpace(List<HostRecord> hosts, ClusterConfig config) {
+    this.hosts = hosts;
+    this.config = config;
     for (HostRecord host : hosts) {
       if (HostStatuses.isLive(host.getStatus())) {
-        totalBytes += (double) host.getStoredBytes() + host.getTrashBytes() + host.getFreeBytes();
+        spareBytes -=
+            ((double) host.getStoredBytes() + host.getTrashBytes() + host.getFreeBytes())
+                * MIN_FREE_PERCENT
+                / 100;
       }
       if (HostStatuses.acceptsRoutineRepair(host.getStatus()) && !HostSpace.of(host).isLow()) {
-        freeBytes += host.getFreeBytes();
+        spareBytes += host.getFreeBytes();
         targetCount++;
       }
     }
-    if (100 * freeBytes < MIN_FREE_PERCENT * totalBytes) {
+  }
+
+  /** Returns one shard's share of the spare space, in full chunks and rounded up. */
+  long countSpareChunks() {
+    return (long)
+        Math.ceil(spareBytes / config.shardCount() / config.totalPieces() / config.pieceBytes());
+  }
+
+  /** Returns why recoding must pause, if it must. */
+  Optional<String> findShortage() {
+    if (spareBytes <= 0) {
       return Optional.of(
           "less than %d%% of the hosts' space is free; add hosts, or wait for the trash to expire"
               .formatted(MIN_FREE_PERCENT));

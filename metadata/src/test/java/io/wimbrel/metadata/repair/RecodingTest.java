@@ -50,6 +50,7 @@ class RecodingTest extends CoordinatorTestBase {
   private String target = "product_matrix";
   private int freePercent = 50;
   private int fullHostCount;
+  private long hostBytes = 1L << 40;
 
   RecodingTest() {
     super(ConfigFiles.createErasureOverrides(10, 30, 20, 27));
@@ -181,6 +182,21 @@ class RecodingTest extends CoordinatorTestBase {
   }
 
   @Test
+  void reservesSpaceUntilTheHostsHaveReportedIt() {
+    putLargeChunks(100);
+    // The 30% that the hosts can spare hold 6 full chunks for each shard.
+    hostBytes = 15L * fixture.config.shardCount() * fixture.config.pieceBytes();
+    runStep();
+    assertThat(recodeRefill()).isEqualTo(6);
+    assertThat(recodeRefill()).isZero();
+    assertThat(recodeRefill()).isZero();
+
+    timeNanos += TimeUnit.SECONDS.toNanos(20);
+    freePercent = 21;
+    assertThat(recodeRefill()).isEqualTo(1);
+  }
+
+  @Test
   void pausesAfterConsecutiveFailuresAndThenContinues() {
     putLargeChunks(1000);
     for (int chunkIndex :
@@ -249,12 +265,12 @@ class RecodingTest extends CoordinatorTestBase {
     var update =
         ClusterUpdate.newBuilder().setSettings(Settings.newBuilder().setRecodingTarget(target));
     for (int hostId = 1; hostId <= HOST_COUNT; hostId++) {
-      int freeBytes = hostId <= fullHostCount ? 9 : freePercent;
+      long freeBytes = hostBytes / 100 * (hostId <= fullHostCount ? 9 : freePercent);
       update.addHosts(
           HostRecord.newBuilder()
               .setStatus(fixture.shard.getHostTable().getStatus(hostId))
               .setFreeBytes(freeBytes)
-              .setTrashBytes(100 - freeBytes));
+              .setTrashBytes(hostBytes - freeBytes));
     }
     coordinator.getRecoder().runStep(ClusterSnapshot.EMPTY.applyUpdate(update.build()));
   }
