@@ -124,7 +124,7 @@ final class RepairAttempt {
 
   private Priority computePriority() {
     int health = Long.bitCount(liveMask & ~getOfflineMask());
-    return Priority.ofRepair(health, context.config().minUploadPieces());
+    return Priority.ofChunk(health, context.scheme().dataPieces(), request.safeHealth());
   }
 
   private long getOfflineMask() {

@@ -30,6 +30,17 @@ public record Priority(TrafficClass trafficClass, int health) {
         isUrgent(health, safeHealth) ? TrafficClass.URGENT_REPAIR : TrafficClass.REPAIR, health);
   }
 
+  /**
+   * Returns the priority of a started repair. Chunks at risk that are nearer to safety than to loss
+   * share one: they start worst first anyway, and one that started early would otherwise wait for
+   * all worse ones. See journal/overtaken-repairs.md.
+   */
+  public static Priority ofChunk(int health, int dataPieces, int safeHealth) {
+    int sharedHealth = (dataPieces + safeHealth) / 2;
+    return ofRepair(
+        isUrgent(health, safeHealth) ? Math.min(health, sharedHealth) : health, safeHealth);
+  }
+
   public static boolean isUrgent(int health, int safeHealth) {
     return health < safeHealth;
   }
