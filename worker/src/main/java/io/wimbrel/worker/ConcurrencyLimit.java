@@ -32,7 +32,7 @@ final class ConcurrencyLimit {
   private static final Depth URGENT_DEPTH = new Depth(3, Duration.ofMillis(1500), 3);
 
   /** Less for other repairs, which compete with clients and with the next outage. */
-  private static final Depth OTHER_DEPTH = new Depth(0.2, Duration.ofSeconds(1), 2);
+  private static final Depth OTHER_DEPTH = new Depth(0.5, Duration.ofSeconds(1), 2);
 
   /** The paced limit ends at this much work for every host. */
   private static final long MAX_HOST_QUEUE_NANOS = Duration.ofSeconds(10).toNanos();

@@ -138,7 +138,7 @@ class WorkerTest {
 
   @Test
   void offersOnlyItsShareOfTheHosts() {
-    worker.updateHostCounts(90, 0);
+    worker.updateHostCounts(36, 0);
     answerPoll(PollGrantsResponse.newBuilder().setWorkerCount(3));
     advanceTime(50);
 
