@@ -1,7 +1,7 @@
 package io.wimbrel.admin.control;
 
 import io.wimbrel.admin.query.ClusterAccess;
-import io.wimbrel.metadata.maintenance.InventoryReports;
+import io.wimbrel.metadata.maintenance.inventory.InventoryReports;
 import io.wimbrel.protocol.v1.InventoryPassRequest;
 import io.wimbrel.protocol.v1.InventoryReport;
 import io.wimbrel.protocol.v1.MaintenanceServiceGrpc;

@@ -1,5 +1,5 @@
 /**
- * Background work of shard leaders: inventory reconciliation, garbage collection, audits and
- * re-verification. Each job blocks on its own thread and keeps no durable state.
+ * Starts the background jobs of shard leaders, which keep no durable state. Each subpackage holds
+ * one job, or what the jobs share.
  */
 package io.wimbrel.metadata.maintenance;

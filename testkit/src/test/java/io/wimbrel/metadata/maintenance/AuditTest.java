@@ -2,6 +2,10 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.audit.HostAudit;
+import io.wimbrel.metadata.maintenance.context.HostConditions;
+import io.wimbrel.metadata.maintenance.context.HostDeadline;
+import io.wimbrel.metadata.maintenance.context.PieceLocation;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -122,7 +126,7 @@ class AuditTest {
   }
 
   private List<HostRecord> listSuspects() {
-    return fixture.getSnapshot().getHosts().stream().filter(HostAudit::isSuspect).toList();
+    return fixture.getSnapshot().getHosts().stream().filter(HostConditions::isSuspect).toList();
   }
 
   private void assertHealthEqualsValidPieces() {

@@ -3,6 +3,10 @@ package io.wimbrel.metadata.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.wimbrel.metadata.maintenance.audit.AuditVisit;
+import io.wimbrel.metadata.maintenance.context.HostDeadline;
+import io.wimbrel.metadata.maintenance.context.PieceChecker;
+import io.wimbrel.metadata.maintenance.context.PieceLocation;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.v1.ChunkCode;

@@ -11,6 +11,20 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.wimbrel.codec.ChunkCodecFactory;
 import io.wimbrel.codec.ReedSolomonCodec;
 import io.wimbrel.metadata.fixtures.UnreplicatedLog;
+import io.wimbrel.metadata.maintenance.audit.Auditor;
+import io.wimbrel.metadata.maintenance.audit.WorstChunkChecks;
+import io.wimbrel.metadata.maintenance.context.DuplicatePieces;
+import io.wimbrel.metadata.maintenance.context.HostDeadline;
+import io.wimbrel.metadata.maintenance.context.HostRegistry;
+import io.wimbrel.metadata.maintenance.context.InventorySlots;
+import io.wimbrel.metadata.maintenance.context.MaintenanceContext;
+import io.wimbrel.metadata.maintenance.context.PieceChecker;
+import io.wimbrel.metadata.maintenance.context.PieceLocation;
+import io.wimbrel.metadata.maintenance.context.RecheckLimiter;
+import io.wimbrel.metadata.maintenance.inventory.ReconciliationSchedule;
+import io.wimbrel.metadata.maintenance.inventory.ShardInventory;
+import io.wimbrel.metadata.maintenance.recheck.PieceRechecks;
+import io.wimbrel.metadata.maintenance.recheck.UnavailableSweep;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.shard.ShardReplica;
 import io.wimbrel.metadata.shard.ShardResult;
@@ -415,11 +429,6 @@ final class MaintenanceFixture implements HostRegistry, AutoCloseable {
     IntStream.of(hostIds)
         .forEach(hostId ->
             updateHost(HostChange.newBuilder().setHostId(hostId).setOnline(online).build()));
-  }
-
-  void setProvider(String provider, int... hostIds) {
-    IntStream.of(hostIds)
-        .forEach(hostId -> publishHost(getHost(hostId).toBuilder().setProvider(provider)));
   }
 
   void injectFault(int hostId, HostFault.Action action, double fraction) {

@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.inventory.AdoptableChunks;
 import io.wimbrel.metadata.repair.RefusingHosts;
 import io.wimbrel.metadata.repair.RepairCoordinator;
 import io.wimbrel.protocol.node.AlertRegistry;

@@ -2,6 +2,10 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.audit.AuditVisit;
+import io.wimbrel.metadata.maintenance.audit.HostAudit;
+import io.wimbrel.metadata.maintenance.audit.WeightedSampler;
+import io.wimbrel.metadata.maintenance.context.PieceLocation;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
 import java.nio.file.Path;

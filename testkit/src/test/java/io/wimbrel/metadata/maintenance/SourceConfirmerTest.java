@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.recheck.SourceConfirmer;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;

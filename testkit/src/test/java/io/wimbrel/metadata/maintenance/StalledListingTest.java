@@ -2,6 +2,7 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.context.InventorySlots;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.testkit.hosts.v1.HostFault.Action;
 import java.nio.file.Path;

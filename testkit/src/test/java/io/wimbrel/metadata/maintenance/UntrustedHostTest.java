@@ -2,6 +2,9 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.audit.AuditSampler;
+import io.wimbrel.metadata.maintenance.audit.HostAudit;
+import io.wimbrel.metadata.maintenance.context.HostConditions;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.InventoryEntry;
 import io.wimbrel.protocol.v1.HostChange;
@@ -187,7 +190,7 @@ class UntrustedHostTest {
 
     fixture.runJobs(Duration.ofSeconds(400), Duration.ofSeconds(5));
 
-    assertThat(HostAudit.isSuspect(fixture.getHost(1))).isFalse();
+    assertThat(HostConditions.isSuspect(fixture.getHost(1))).isFalse();
     assertThat(fixture.inventory.listUnverifiedHostIds()).containsExactly(1);
   }
 

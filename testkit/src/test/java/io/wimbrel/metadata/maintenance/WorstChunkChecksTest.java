@@ -2,6 +2,9 @@ package io.wimbrel.metadata.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wimbrel.metadata.maintenance.context.HostConditions;
+import io.wimbrel.metadata.maintenance.context.PieceChecker;
+import io.wimbrel.metadata.maintenance.context.PieceLocation;
 import io.wimbrel.metadata.store.ReadPurpose;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostChange;
@@ -114,7 +117,7 @@ class WorstChunkChecksTest {
     reportPiece(false);
     fixture.runJobs(Duration.ofSeconds(3));
 
-    assertThat(HostAudit.isSuspect(fixture.getHost(1))).isFalse();
+    assertThat(HostConditions.isSuspect(fixture.getHost(1))).isFalse();
   }
 
   private void reportPiece(boolean corrupt) {
