@@ -52,6 +52,13 @@ public final class PieceServer implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ServerLimits limits;
+
+  /**
+   * Separate schedulers on one link would divide it unevenly, report their shares as rates, and not
+   * order each other's flows; see journal/shared-host-links.md.
+   */
+  private final Link machineLink;
+
   private final UnauthenticatedConnections unauthenticated =
       new UnauthenticatedConnections(MAX_UNAUTHENTICATED_CONNECTIONS);
   private final DiskReadQueue reads = new DiskReadQueue();
@@ -76,6 +83,7 @@ public final class PieceServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory("piece-io"), EpollIoHandler.newFactory());
+    machineLink = Link.createHostLink(TaskTimer.createSystemTimer(eventLoops.next()));
   }
 
   private EventLoop selectEventLoop(int hostIndex) {
@@ -94,7 +102,9 @@ public final class PieceServer implements AutoCloseable {
         new ServedHost(
             host,
             handler,
-            Link.createHostLink(TaskTimer.createSystemTimer(eventLoop)),
+            handler.hasOwnLink()
+                ? Link.createHostLink(TaskTimer.createSystemTimer(eventLoop))
+                : machineLink,
             new TrafficCounters());
     ChannelFuture binding =
         new ServerBootstrap()

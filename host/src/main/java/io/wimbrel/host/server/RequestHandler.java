@@ -9,4 +9,9 @@ public interface RequestHandler {
 
   /** Called with the empty pipeline of each accepted connection. */
   default void configureConnection(ChannelPipeline pipeline) {}
+
+  /** Returns whether the host's traffic bypasses the link that the process's hosts share. */
+  default boolean hasOwnLink() {
+    return false;
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.wimbrel.protocol.link.LinkScheduler;
 import io.wimbrel.protocol.link.Priority;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.FrameCodec;
@@ -37,6 +38,22 @@ class PieceServerTest implements FrameCodec.Listener {
   @AfterEach
   void closeServer() {
     server.close();
+  }
+
+  @Test
+  void reportsTheBacklogOfAllHostsOfTheProcess() throws Exception {
+    try (var sharedServer = new PieceServer();
+        Socket first = openSocket(openListener(sharedServer));
+        Socket second = openSocket(openListener(sharedServer))) {
+      sendWrite(first, 0);
+      LinkScheduler busyHost = exchanges.take().getHost().link().outbound();
+      sendWrite(second, 0);
+      LinkScheduler idleHost = exchanges.take().getHost().link().outbound();
+
+      var _ = busyHost.openFlow(first, Priority.CLIENT, 1 << 20, () -> {});
+
+      assertThat(idleHost.computeLoad(Priority.CLIENT, 1).backlogBytes()).isEqualTo(1 << 20);
+    }
   }
 
   @Test

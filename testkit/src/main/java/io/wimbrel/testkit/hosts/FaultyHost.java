@@ -13,6 +13,7 @@ import io.wimbrel.host.store.PieceEvents;
 import io.wimbrel.host.store.PieceRange;
 import io.wimbrel.host.store.PieceStore;
 import io.wimbrel.host.store.StateChange;
+import io.wimbrel.protocol.config.Endpoint;
 import io.wimbrel.protocol.node.EventSink;
 import io.wimbrel.protocol.piece.Frame;
 import io.wimbrel.protocol.piece.InventoryEntry;
@@ -101,6 +102,15 @@ final class FaultyHost implements RequestHandler {
   public void configureConnection(ChannelPipeline pipeline) {
     link.addConnection(pipeline);
     meter.addConnection(pipeline.channel());
+  }
+
+  /** A host with an emulated link, and any host of a local cluster, stands for its own machine. */
+  @Override
+  public boolean hasOwnLink() {
+    return spec.getBandwidthMbit() > 0
+        || spec.getLatencyMs() > 0
+        || spec.getHostName().isEmpty()
+        || new Endpoint(spec.getHostName(), 1).isLoopback();
   }
 
   private synchronized HostConditions updateConditions() {
