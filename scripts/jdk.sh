@@ -40,5 +40,8 @@ run_wimbrel() {
     mapfile -t -O "${#options[@]}" options < <(CLASSPATH=$2 "$JAVA_HOME/bin/java" "${options[@]}" \
       -XX:-AlwaysPreTouch io.wimbrel.protocol.node.JvmSettings "$role" 2>/dev/null | grep '^-X')
   fi
+  # JRaft handles SIGUSR2, with which Flight Recorder would otherwise sample threads, by dumping its
+  # state to files. A recording would then stall a metadata node.
+  export _JAVA_SR_SIGNUM=${_JAVA_SR_SIGNUM:-50}
   CLASSPATH=$2 exec "$JAVA_HOME/bin/java" "${options[@]}" io.wimbrel.cli.Main "${@:3}"
 }
