@@ -63,7 +63,6 @@ final class HostSurvey {
   private final LongList knownBytesPerSecond = new LongArrayList();
 
   private boolean repeated;
-  private long initialMedianNanos;
   private int unansweredCount;
   private int neededCount;
   private int pieceBytes;
@@ -89,9 +88,6 @@ final class HostSurvey {
 
   /** Returns the hosts to query again. Their earlier answers stand until new ones arrive. */
   List<TrackedHost> repeatSurvey(long nowNanos) {
-    if (!repeated) {
-      initialMedianNanos = getMedianNanos(startNanos);
-    }
     repeated = true;
     repeatedHosts.clear();
     unansweredCount += answers.size();
@@ -159,11 +155,6 @@ final class HostSurvey {
     return answers.size() < MIN_SAMPLE_COUNT
         ? 0
         : listPredictions(nowNanos).get(answers.size() / 2).nanos();
-  }
-
-  /** Returns the median prediction before the survey's first repetition. */
-  long getInitialMedianNanos() {
-    return initialMedianNanos;
   }
 
   private List<Prediction> listPredictions(long nowNanos) {

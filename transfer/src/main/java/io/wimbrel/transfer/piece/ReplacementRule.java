@@ -80,12 +80,11 @@ final class ReplacementRule {
     long ageNanos = nowNanos - request.startNanos;
     if (!isStarted(request, transferredBytes) && survey.hasAnsweredAgain(request.host)) {
       long backlogNanos = survey.predictRequest(request.host, 1, nowNanos).backlogNanos();
-      long typicalNanos = survey.getMedianNanos(nowNanos);
-      request.queued = backlogNanos >= ageNanos || isOvertaken(backlogNanos, typicalNanos);
+      request.queued = backlogNanos >= ageNanos;
       if (request.queued) {
         // Such a request is withdrawn, so it needs no budget.
-        return Math.max(backlogNanos, areMostRequestsPending() ? 0 : ageNanos)
-            >= Math.max(delayNanos, policy.hedgeFactor() * typicalNanos);
+        return backlogNanos
+            >= Math.max(delayNanos, policy.hedgeFactor() * survey.getMedianNanos(nowNanos));
       }
     }
     // A host may take all bytes of a write and never confirm it, or trickle the last bytes.
@@ -102,24 +101,6 @@ final class ReplacementRule {
                 || budget.trySpendBytes(request.byteCount));
     request.queued &= !overdue;
     return overdue;
-  }
-
-  /**
-   * Returns whether repairs of less healthy chunks explain a wait. They pass a request for as long
-   * as they arrive, so its age can far exceed its host's backlog. The host must report a backlog
-   * near typicalNanos, and the other hosts must be late or busier too; see
-   * journal/overtaken-requests.md.
-   */
-  private boolean isOvertaken(long backlogNanos, long typicalNanos) {
-    return !policy.priority().isClient()
-        && typicalNanos > 0
-        && backlogNanos >= typicalNanos / MAX_EXPECTED_SLOWDOWN
-        && (areMostRequestsPending()
-            || typicalNanos >= PREDICTION_TOLERANCE * survey.getInitialMedianNanos());
-  }
-
-  private boolean areMostRequestsPending() {
-    return medianNanos == 0 && predictionsNanos.size() >= HostSurvey.MIN_SAMPLE_COUNT;
   }
 
   private static boolean isStarted(PieceRequest request, int transferredBytes) {
