@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.link.DiskLoad;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.v1.ChunkCode;
 import io.wimbrel.protocol.v1.ChunkRecord;
@@ -236,6 +237,20 @@ class ProductMatrixTransferTest {
     assertThat(result.commit().getReportsList()).isEmpty();
     assertThat(result.transportErrorMask()).isZero();
     assertThat(result.failedRequestCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6000000, 1000, 0, 16", "125000000, 0, 300, 10"})
+  void routineRepairSparesTheLinksOrTheDisksWhicheverAreBusier(
+      long bytesPerSecond, long linkBacklogMs, long diskBacklogMs, int expectedSourceCount) {
+    fixture.takeOffline(record, 0, 3);
+    var hardDisk = new DiskLoad(1_000_000 * diskBacklogMs, 8_000_000);
+    fixture.hosts.load =
+        new LinkLoad(bytesPerSecond * linkBacklogMs / 1000, bytesPerSecond, hardDisk);
+
+    repairChunk();
+
+    assertThat(fixture.hosts.readCount).hasValue(expectedSourceCount);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.wimbrel.codec.FrameSets;
 import io.wimbrel.codec.PieceLayout;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.codec.SourceCosts;
+import io.wimbrel.protocol.link.DiskLoad;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -87,8 +88,15 @@ final class DownloadCosts implements SourceCosts {
       return byteCount * (nanos + prediction.nanos());
     }
     if (sources.directMask() == 0) {
+      // A host reads its whole piece to compute contributions.
+      int diskBytes = computed ? layout.getSealedBytes() : byteCount;
+      DiskLoad disk = prediction.disk();
       return RepairCosts.computeSourceCost(
-          (double) prediction.linkNanos(), byteCount, nanos + prediction.backlogNanos());
+              (double) prediction.linkNanos(), byteCount, nanos + prediction.backlogNanos())
+          + RepairCosts.computeSourceCost(
+              disk.computeReadNanos(diskBytes),
+              DiskLoad.SEEK_BYTES + diskBytes,
+              (double) disk.backlogNanos());
     }
     if (!PieceMasks.containsIndex(sources.directMask(), pieceIndex)) {
       return nanos + prediction.nanos();

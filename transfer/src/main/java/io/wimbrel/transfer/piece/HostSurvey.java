@@ -1,6 +1,7 @@
 package io.wimbrel.transfer.piece;
 
 import com.google.common.primitives.Longs;
+import io.wimbrel.protocol.link.DiskLoad;
 import io.wimbrel.protocol.link.LinkLoad;
 import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.transfer.fleet.LinkObservations;
@@ -47,7 +48,16 @@ final class HostSurvey {
    * @param backlogNanos the part of nanos for which other requests do
    */
   record Prediction(
-      long nanos, long reportedNanos, long idleNanos, long linkNanos, long backlogNanos) {}
+      long nanos,
+      long reportedNanos,
+      long idleNanos,
+      long linkNanos,
+      long backlogNanos,
+      DiskLoad disk) {
+    Prediction(long nanos, long reportedNanos, long idleNanos, long linkNanos, long backlogNanos) {
+      this(nanos, reportedNanos, idleNanos, linkNanos, backlogNanos, DiskLoad.UNKNOWN);
+    }
+  }
 
   /**
    * A load report, and the bytes that this process had requested from the host before its query.
@@ -175,17 +185,20 @@ final class HostSurvey {
     double unreportedNanos =
         (link.getRequestedBytes() - answer.requestedBytes()) * nanosPerByte
             - (nowNanos - startNanos);
-    double idleNanos = answer.roundTripNanos() + byteCount * nanosPerByte;
+    DiskLoad disk = answer.load().disk();
+    double idleNanos =
+        answer.roundTripNanos() + disk.computeReadNanos(pieceBytes) + byteCount * nanosPerByte;
     double backlogNanos =
         answer.load().backlogBytes() * nanosPerByte + Math.max(0, unreportedNanos);
-    double reportedNanos = idleNanos + backlogNanos;
+    double reportedNanos = idleNanos + Math.max(backlogNanos, (double) disk.backlogNanos());
     double penaltyFactor = link.getPenaltyFactor(trafficClass, nowNanos);
     return new Prediction(
         limitNanos(reportedNanos * penaltyFactor),
         limitNanos(reportedNanos),
         limitNanos(idleNanos),
         limitNanos(byteCount * nanosPerByte * penaltyFactor),
-        limitNanos(backlogNanos * penaltyFactor));
+        limitNanos(backlogNanos * penaltyFactor),
+        disk);
   }
 
   /**
