@@ -71,7 +71,6 @@ public final class FrameSets {
       if (targetMask != 0) {
         contributionReader.readContributions(index, targetMask);
         frames = frames.get(0, layout.getFrameCount());
-        frames.clear(0);
       }
       FrameRun.listRuns(index, frames).forEach(runReader);
     }

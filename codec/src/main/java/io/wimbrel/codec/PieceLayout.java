@@ -55,13 +55,12 @@ public interface PieceLayout {
     return targetMask;
   }
 
-  /** Returns the frames of a response with the contributions to targetMask: the header too. */
-  default BitSet getResponseFrames(long targetMask) {
+  /** Returns the runs of the computed frames that are a piece's contributions to targetMask. */
+  default List<FrameRun> listComputedRuns(int pieceIndex, long targetMask) {
     var frames = new BitSet();
-    frames.set(0);
     for (int targetIndex : PieceMasks.toIndexes(targetMask)) {
       frames.set(getComputedFrame(targetIndex));
     }
-    return frames;
+    return FrameRun.listRuns(pieceIndex, frames);
   }
 }

@@ -124,7 +124,7 @@ final class ProductMatrixCodec implements ChunkCodec {
     } else if (computedMask != 0) {
       convertPieces(frames, sourceMask, computedMask, _ -> true, pieces);
     }
-    byte[] dataFingerprints = openHeader(frames, plan);
+    byte[] dataFingerprints = openHeader(frames);
     var table = new FingerprintTable(dataFingerprints);
     Fingerprinter fingerprinter = createFingerprinter();
     for (int index : PieceMasks.toIndexes(plan.targetMask())) {
@@ -279,16 +279,11 @@ final class ProductMatrixCodec implements ChunkCodec {
     return layout.getFrameOffset(frameIndex) - layout.getFrameOffset(run.firstFrame());
   }
 
-  /** Returns the fingerprints of the data sub-blocks, from the first header in plan. */
-  private byte[] openHeader(ReceivedFrames frames, DownloadPlan plan) {
-    int index =
-        plan.runs().stream()
-            .filter(run -> run.firstFrame() == 0)
-            .findFirst()
-            .orElseThrow()
-            .pieceIndex();
+  /** Returns the fingerprints of the data sub-blocks. */
+  private byte[] openHeader(ReceivedFrames frames) {
+    OpenRun header = frames.findHeader();
     return Objects.requireNonNull(
-        cipher.openHeader(index, frames.findRun(index, 0).buffer()),
+        cipher.openHeader(header.run().pieceIndex(), header.buffer()),
         "a header changed after its authentication");
   }
 

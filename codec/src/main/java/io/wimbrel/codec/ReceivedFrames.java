@@ -18,8 +18,9 @@ public final class ReceivedFrames {
 
   /** Takes ownership of response, which has passed {@link ChunkCodec#verifyContributions}. */
   public void addResponse(PieceLayout layout, int pieceIndex, long targetMask, byte[] response) {
-    int offset = 0;
-    for (FrameRun run : FrameRun.listRuns(pieceIndex, layout.getResponseFrames(targetMask))) {
+    addRun(new FrameRun(pieceIndex, 0, 1), response);
+    int offset = layout.getFrameOffset(1);
+    for (FrameRun run : layout.listComputedRuns(pieceIndex, targetMask)) {
       runs.add(new OpenRun(run, response, offset));
       offset += layout.getRunBytes(run);
     }
@@ -48,6 +49,11 @@ public final class ReceivedFrames {
     }
     throw new IllegalArgumentException(
         "frame %d of piece %d was not received".formatted(frameIndex, pieceIndex));
+  }
+
+  /** Returns a run that begins with the header of any piece. One must have been received. */
+  OpenRun findHeader() {
+    return runs.stream().filter(other -> other.run().firstFrame() == 0).findFirst().orElseThrow();
   }
 
   /** Transfers ownership of a run's buffer to the caller. */

@@ -71,9 +71,8 @@ final class SubBlockPlans {
       FrameRun run = layout.locateContribution(0, targetIndex);
       frames.set(run.firstFrame(), run.endFrame());
     }
-    // The check of the rebuilt pieces needs one header. Computed frames always arrive with theirs.
+    // The check of the rebuilt pieces needs one header. Computed frames arrive with one.
     boolean computed = layout.getComputedMask(frames) != 0;
-    frames.set(0, computed);
     selector.offerDecoding(
         new Demand(frames, ~targetMask, sourceCount),
         computed ? List.of() : List.of(new Demand(new FrameRun(0, 0, 1).toFrames(), ~0L, 1)),

@@ -220,6 +220,24 @@ class ProductMatrixTransferTest {
     assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
   }
 
+  @Test
+  void repairReadsTheWholePiecesOfForgersIfNoOtherSourceAnswers() {
+    fixture.takeOffline(record, 0, 8);
+    fixture.injectFault(record, 8, 19, Fault.FORGES_CONTRIBUTIONS);
+    fixture.injectFault(record, 19, 30, Fault.UNREACHABLE);
+    preferSources(8, 19);
+    record
+        .getHostIdsList()
+        .subList(10, 19)
+        .forEach(hostId -> fixture.hosts.delaysMs.put(hostId, 200));
+
+    RepairResult result = repairChunk();
+
+    assertThat(result.commit().getReportsList()).isNotEmpty().allMatch(PieceReport::getCorrupt);
+    fixture.takeOffline(record, 10, 19);
+    assertThat(fixture.readChunk(record)).isEqualTo(PLAINTEXT);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "VERSION_4, 11, 5.38",

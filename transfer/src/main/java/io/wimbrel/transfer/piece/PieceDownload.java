@@ -21,7 +21,6 @@ import io.wimbrel.transfer.host.HostClient;
 import io.wimbrel.transfer.host.HostException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -394,19 +393,16 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
   }
 
   private void requestContributions(int index, long targetMask, boolean reliable, long nowNanos) {
-    BitSet frames = layout.getResponseFrames(targetMask);
-    PieceRequest request =
-        beginRead(FrameRun.listRuns(index, frames), layout.countBytes(frames), reliable, nowNanos);
+    List<FrameRun> runs = layout.listComputedRuns(index, targetMask);
+    // The header is not among the runs, so that a read of the whole piece does not depend on it.
+    int byteCount = layout.getFrameOffset(1) + runs.stream().mapToInt(layout::getRunBytes).sum();
+    PieceRequest request = beginRead(runs, byteCount, reliable, nowNanos);
     trackResponse(
         request,
         context
             .client()
             .readContributions(
-                request.host.getRecord(),
-                chunk.createKey(index),
-                targetMask,
-                request.byteCount,
-                priority),
+                request.host.getRecord(), chunk.createKey(index), targetMask, byteCount, priority),
         response ->
             chunk.codec().verifyContributions(index, targetMask, response)
                 ? () -> acceptContributions(request, targetMask, response)
