@@ -19,11 +19,19 @@ class DiskLoadMeterTest {
     assertThat(meter.computeLoad(0)).isEqualTo(DiskLoad.UNKNOWN);
 
     serveReads(1);
-    timeNanos += 1000 * SEEK_NANOS;
+    timeNanos += 100 * SEEK_NANOS;
     serveReads(10);
 
     assertThat(meter.computeLoad(0).seekNanos()).isCloseTo(SEEK_NANOS, withinPercentage(1));
     assertThat(meter.computeLoad(RankedQueue.MAINTENANCE_RANK).backlogNanos()).isZero();
+  }
+
+  @Test
+  void discardsItsSamplesWhenTheDiskStaysIdle() {
+    serveReads(1);
+    timeNanos += 1000 * SEEK_NANOS;
+
+    assertThat(meter.computeLoad(0)).isEqualTo(DiskLoad.UNKNOWN);
   }
 
   @Test

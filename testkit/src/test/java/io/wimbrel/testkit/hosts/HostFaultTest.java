@@ -94,9 +94,24 @@ class HostFaultTest {
     for (int id = 0; id < reads.size(); id++) {
       assertThat(reads.get(id).join()).isEqualTo(createPiece(id, 50_000));
     }
-    LinkLoad load =
-        fixture.client.queryLoad(diskHost, Direction.READ, 1, Priority.CLIENT, TIMEOUT).join();
-    assertThat(load.disk().seekNanos()).isPositive();
+  }
+
+  @Test
+  void reportsTheLoadOfItsDisk() {
+    HostRecord diskHost = fixture.addHost(HostSpec.newBuilder().setDiskSeekMs(1));
+    fixture.writePiece(diskHost, 1, 1, createPiece(1, 100)).join();
+    fixture.control.setShaping(true);
+
+    await()
+        .untilAsserted(() -> {
+          fixture.readPiece(diskHost, 1).join();
+          LinkLoad load =
+              fixture
+                  .client
+                  .queryLoad(diskHost, Direction.READ, 1, Priority.CLIENT, TIMEOUT)
+                  .join();
+          assertThat(load.disk().seekNanos()).isPositive();
+        });
   }
 
   @Test
