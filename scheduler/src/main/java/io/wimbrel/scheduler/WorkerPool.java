@@ -243,7 +243,10 @@ final class WorkerPool {
     if (urgentCount == 0) {
       return Math.max(minBatchSize, Math.ceilDiv(heap.getQueuedCount(), responders.size()));
     }
-    int share = Math.ceilDiv(urgentCount, workers.size());
+    long waitingCount =
+        shards.stream().mapToLong(TrackedShard::getUrgentChunkCount).sum() - startedCount;
+    int share =
+        Math.ceilDiv(Math.clamp(waitingCount, urgentCount, Integer.MAX_VALUE), workers.size());
     if (share < worker.request.getFreeSlots()
         && worker.urgentGrantNanos != null
         && nowNanos - worker.urgentGrantNanos < POLL_ROUND_NANOS) {

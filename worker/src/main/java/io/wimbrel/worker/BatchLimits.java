@@ -1,5 +1,6 @@
 package io.wimbrel.worker;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 
 /**
@@ -20,7 +21,33 @@ final class BatchLimits {
 
   private static final long MAX_SIZE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Each shard then receives at most 200 commits per second, and the scheduler 400 polls. */
+  private static final long LINGER_NANOS_PER_WORKER = Duration.ofMillis(5).toNanos();
+
+  /** Makes the last repairs of a backlog wait only briefly. */
+  private static final long LINGER_NANOS_PER_REPAIR = Duration.ofMillis(10).toNanos();
+
+  /** Lease renewals take the waiting commits along twice a second. */
+  private static final long MAX_LINGER_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final int LINGER_DURATION_DIVISOR = 4;
+
   private BatchLimits() {}
+
+  /**
+   * Returns how long a commit waits for others because many workers share each shard, and a poll
+   * half as long. See journal/control-messages.md.
+   *
+   * @param transferCount the repairs whose commits may still join
+   * @param repairNanos the mean duration of a repair; 0 if unknown
+   */
+  static long computeLingerNanos(int workerCount, int transferCount, long repairNanos) {
+    return Longs.min(
+        MAX_LINGER_NANOS,
+        LINGER_NANOS_PER_WORKER * workerCount,
+        LINGER_NANOS_PER_REPAIR * transferCount,
+        repairNanos == 0 ? MAX_LINGER_NANOS : repairNanos / LINGER_DURATION_DIVISOR);
+  }
 
   /** Returns how long a poll for few slots may wait while transfers of activeBytes run. */
   static long computePollDelayNanos(int activeCount, long activeBytes) {

@@ -3,6 +3,7 @@ package io.wimbrel.worker;
 import io.wimbrel.protocol.repair.ResultCallback;
 import io.wimbrel.protocol.v1.AttemptReport;
 import io.wimbrel.protocol.v1.CommitRepairsRequest;
+import io.wimbrel.protocol.v1.RenewLeasesRequest;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,16 +55,15 @@ final class CommitBatcher {
     unsentCount++;
   }
 
-  boolean hasUnsentAttempts() {
-    return !batchesByShard.isEmpty();
+  int getUnsentCount() {
+    return unsentCount;
   }
 
   /**
    * A small batch waits longer while an earlier one is unanswered, so batches grow with load. The
    * largest batches leave early when unsent attempts hold half of the used slots.
    */
-  void sendDueBatches(long nowNanos, int activeCount, long activeBytes) {
-    long delayNanos = BatchLimits.computeCommitDelayNanos(activeCount, activeBytes);
+  void sendDueBatches(long nowNanos, int activeCount, long delayNanos) {
     for (Batch batch : List.copyOf(batchesByShard.values())) {
       int pendingCount = pendingCountsByShard.get(batch.request().getShardId());
       if (batch.callbacks().size() >= FULL_BATCH_SIZE
@@ -76,6 +76,16 @@ final class CommitBatcher {
           Collections.max(
               batchesByShard.values(), Comparator.comparingInt(batch -> batch.callbacks().size())));
     }
+  }
+
+  /** Sends renewal with the waiting attempts of its shard. Returns false if there are none. */
+  boolean trySendRenewal(RenewLeasesRequest renewal) {
+    Batch batch = batchesByShard.get(renewal.getShardId());
+    if (batch != null) {
+      batch.request().setRenewal(renewal);
+      sendBatch(batch);
+    }
+    return batch != null;
   }
 
   private void sendBatch(Batch batch) {

@@ -97,6 +97,11 @@ final class ConcurrencyLimit {
         MAX_REPAIR_COUNT);
   }
 
+  /** Returns 0 until a repair has finished. */
+  long getMeanDurationNanos() {
+    return (long) meanDurationNanos;
+  }
+
   private double countInitialRepairs(Depth depth) {
     return hostShare
         * Math.clamp(

@@ -23,11 +23,13 @@ final class LeaseRenewer {
   private static final long EPOCH_LEASE_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final WorkerOperations operations;
+  private final CommitBatcher commits;
   private final long workerId;
   private Set<Integer> renewedShardIds = Set.of();
   private long renewedNanos;
 
-  LeaseRenewer(WorkerOperations operations, long workerId, long nowNanos) {
+  LeaseRenewer(WorkerOperations operations, CommitBatcher commits, long workerId, long nowNanos) {
+    this.commits = commits;
     this.operations = operations;
     this.workerId = workerId;
     renewedNanos = nowNanos;
@@ -77,6 +79,9 @@ final class LeaseRenewer {
             .addChunkIndexes(repair.grant.getChunkIndex())
             .addChunkIds(repair.getRequest().record().getChunkId());
       }
+    }
+    if (expiredRepairs.isEmpty() && commits.trySendRenewal(request.build())) {
+      return;
     }
     operations.renewLeases(
         request.build(),

@@ -77,8 +77,8 @@ final class RepairExecutor {
     this.staging = staging;
     this.resultHandler = resultHandler;
     timersCheckedNanos = environment.getTimeNanos();
-    renewer = new LeaseRenewer(environment.operations(), workerId, timersCheckedNanos);
     commits = new CommitBatcher(environment.operations());
+    renewer = new LeaseRenewer(environment.operations(), commits, workerId, timersCheckedNanos);
   }
 
   int getActiveCount() {
@@ -95,7 +95,21 @@ final class RepairExecutor {
   }
 
   boolean hasUnsentCommits() {
-    return commits.hasUnsentAttempts();
+    return commits.getUnsentCount() > 0;
+  }
+
+  /** Returns how long a poll for few slots may wait. */
+  long computePollDelayNanos() {
+    return Math.max(
+        BatchLimits.computePollDelayNanos(repairs.size(), slots.getUsedBytes()),
+        computeLingerNanos() / 2);
+  }
+
+  private long computeLingerNanos() {
+    return BatchLimits.computeLingerNanos(
+        lastPoll.getWorkerCount(),
+        slots.getRunningCount() - commits.getUnsentCount(),
+        limit.getMeanDurationNanos());
   }
 
   /** Begins the grants of the poll that was sent at requestedNanos. */
@@ -131,7 +145,8 @@ final class RepairExecutor {
       List.copyOf(repairs).forEach(repair -> checkTimers(repair, nowNanos));
       renewer.runStep(repairs, nowNanos);
     }
-    commits.sendDueBatches(nowNanos, repairs.size(), slots.getUsedBytes());
+    long delayNanos = BatchLimits.computeCommitDelayNanos(repairs.size(), slots.getUsedBytes());
+    commits.sendDueBatches(nowNanos, repairs.size(), Math.max(delayNanos, computeLingerNanos()));
   }
 
   private void checkTimers(ActiveRepair repair, long nowNanos) {

@@ -143,7 +143,7 @@ public final class Worker {
       return 0;
     }
     return freeCount > 0 || !unacknowledgedResults.isEmpty()
-        ? BatchLimits.computePollDelayNanos(activeCount, slots.getUsedBytes())
+        ? executor.computePollDelayNanos()
         : HEARTBEAT_NANOS;
   }
 

@@ -256,16 +256,42 @@ class WorkerTest {
       batcher.addAttempt(index < 100 ? 0 : 1, AttemptReport.getDefaultInstance(), _ -> {}, 0);
     }
 
-    batcher.sendDueBatches(0, 700, 0);
+    batcher.sendDueBatches(0, 700, 1);
     assertThat(operations.commits).isEmpty();
-    batcher.sendDueBatches(0, 600, 0);
+    batcher.sendDueBatches(0, 600, 1);
     assertThat(operations.commits)
         .map(call -> call.request().getAttemptsCount())
         .containsExactly(200);
-    batcher.sendDueBatches(BatchLimits.computeCommitDelayNanos(600, 0), 600, 0);
+    batcher.sendDueBatches(1, 600, 1);
     assertThat(operations.commits)
         .map(call -> call.request().getAttemptsCount())
         .containsExactly(200, 100);
+  }
+
+  @Test
+  void commitsOfOneOfManyWorkersLeaveWithTheRenewalsUntilFewTransfersRemain() {
+    var poll = PollGrantsResponse.newBuilder().setWorkerCount(133);
+    IntStream.range(0, 100).forEach(index -> poll.addGrantsBuilder().setChunkIndex(index));
+    answerPoll(poll);
+    answerBegin(100, createAdmission(20));
+    advanceTime(4000);
+    operations.renewals.clear();
+
+    for (int stepIndex = 0; stepIndex < 10; stepIndex++) {
+      operations.transfers.remove().callback().handleResult(null);
+      advanceTime(100);
+    }
+
+    assertThat(operations.renewals).isEmpty();
+    assertThat(operations.commits)
+        .map(Call::request)
+        .allMatch(CommitRepairsRequest::hasRenewal)
+        .map(CommitRepairsRequest::getAttemptsCount)
+        .containsExactly(5, 5);
+
+    operations.commits.forEach(call -> call.callback().handleResult(null));
+    finishTransfers(RepairResult.Outcome.COMPLETE, 20, 0);
+    assertThat(operations.commits.getLast().request().getAttemptsCount()).isEqualTo(90);
   }
 
   @Test

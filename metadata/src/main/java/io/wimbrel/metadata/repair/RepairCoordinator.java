@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -314,6 +315,16 @@ public final class RepairCoordinator {
 
   /** Replicates the attempts that change a record; the others cost no log entry and no read. */
   public CompletableFuture<CommitRepairsResponse> commitRepairs(CommitRepairsRequest received) {
+    return commitRepairs(received, shard::commitRepairs);
+  }
+
+  /** As {@link #commitRepairs(CommitRepairsRequest)}, with committer for the shard's method. */
+  CompletableFuture<CommitRepairsResponse> commitRepairs(
+      CommitRepairsRequest received,
+      Function<List<RepairCommit>, CompletableFuture<List<Shard.RepairResult>>> committer) {
+    if (received.hasRenewal()) {
+      renewLeases(received.getRenewal());
+    }
     CommitRepairsRequest request =
         shard.updateSchedule(health -> removeObsoleteReplacements(health, received));
     List<RepairCommit> commits =
@@ -322,9 +333,7 @@ public final class RepairCoordinator {
             .filter(RepairCoordinator::hasChanges)
             .toList();
     CompletableFuture<List<Shard.RepairResult>> committed =
-        commits.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : shard.commitRepairs(commits);
+        commits.isEmpty() ? CompletableFuture.completedFuture(List.of()) : committer.apply(commits);
     return committed.thenApply(
         results -> shard.updateSchedule(health -> finishAttempts(health, request, results)));
   }

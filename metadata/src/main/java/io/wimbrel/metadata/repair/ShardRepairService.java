@@ -28,11 +28,15 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Exposes the {@link RepairCoordinator} of each local shard replica over gRPC. */
 public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepairServiceImplBase {
-  private final Map<Integer, RepairCoordinator> coordinators = new ConcurrentHashMap<>();
+  private record Replica(RepairCoordinator coordinator, CommitMerger commits) {}
+
+  private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
   private final ClusterConfig config;
   private final CapacityCheck capacityCheck;
   private final ClusterView view;
@@ -63,12 +67,16 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   /** Returns the task that selects the shard's chunks to recode, which the caller must close. */
   public PeriodicTask addShard(Shard shard, RepairCoordinator.SourceChecker sourceChecker) {
     var coordinator = new RepairCoordinator(shard, config, System::nanoTime, alerts, sourceChecker);
-    coordinators.put(shard.getShardId(), coordinator);
+    Executor intervalTimer =
+        CompletableFuture.delayedExecutor(CommitMerger.INTERVAL_MS, TimeUnit.MILLISECONDS);
+    replicas.put(
+        shard.getShardId(),
+        new Replica(coordinator, new CommitMerger(shard::commitRepairs, intervalTimer)));
     return coordinator.getRecoder().startSteps(view::getSnapshot);
   }
 
   public void removeShard(Shard shard) {
-    coordinators.remove(shard.getShardId());
+    replicas.remove(shard.getShardId());
   }
 
   @Override
@@ -92,7 +100,12 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   @Override
   public void commitRepairs(
       CommitRepairsRequest request, StreamObserver<CommitRepairsResponse> observer) {
-    Rpcs.respond(observer, () -> getCoordinator(request.getShardId()).commitRepairs(request));
+    Rpcs.respond(
+        observer,
+        () -> {
+          Replica replica = getReplica(request.getShardId());
+          return replica.coordinator().commitRepairs(request, replica.commits()::commitRepairs);
+        });
   }
 
   @Override
@@ -118,13 +131,17 @@ public final class ShardRepairService extends ShardRepairServiceGrpc.ShardRepair
   }
 
   private RepairCoordinator getCoordinator(int shardId) {
-    RepairCoordinator coordinator = coordinators.get(shardId);
-    if (coordinator == null) {
+    return getReplica(shardId).coordinator();
+  }
+
+  private Replica getReplica(int shardId) {
+    Replica replica = replicas.get(shardId);
+    if (replica == null) {
       throw Status.UNAVAILABLE
           .withDescription("this node has no replica of shard " + shardId)
           .asRuntimeException();
     }
-    return coordinator;
+    return replica;
   }
 
   private static <T> void sendResult(StreamObserver<T> observer, Supplier<T> handler) {

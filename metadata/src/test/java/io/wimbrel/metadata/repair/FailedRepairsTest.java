@@ -6,6 +6,7 @@ import io.wimbrel.protocol.repair.Healths;
 import io.wimbrel.protocol.v1.Alert;
 import io.wimbrel.protocol.v1.BegunRepair;
 import io.wimbrel.protocol.v1.ChunkRecord;
+import io.wimbrel.protocol.v1.CommitRepairsRequest;
 import io.wimbrel.protocol.v1.RenewLeasesRequest;
 import java.time.Duration;
 import java.util.Map;
@@ -145,6 +146,16 @@ class FailedRepairsTest extends CoordinatorTestBase {
     advanceTime(1);
     assertThat(isHeld()).isFalse();
     assertThat(fixture.getRepairReadCount()).isOne();
+  }
+
+  @Test
+  void commitCarriesARenewal() {
+    var request = CommitRepairsRequest.newBuilder();
+    request.getRenewalBuilder().setWorkerId(1).addChunkIndexes(0).addChunkIds(record.getChunkId());
+
+    coordinator.commitRepairs(request.build()).join();
+
+    assertThat(isHeld()).isTrue();
   }
 
   @Test
