@@ -62,6 +62,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, name: gc_incomplete}
             exp_annotations: {summary: The cluster reports gc_incomplete, runbook: gc_incomplete}
+  - name: repair that falls behind pages after five minutes
+    interval: 1m
+    input_series:
+      - {series: 'wimbrel_cluster_alerts{name="repair_falling_behind"}', values: "1x10"}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: WimbrelAlert, exp_alerts: []}
+      - eval_time: 6m
+        alertname: WimbrelRepairFallingBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Churn destroys pieces faster than repair rebuilds them, runbook: repair_falling_behind}
   - name: unknown health pages after one minute
     interval: 30s
     input_series:

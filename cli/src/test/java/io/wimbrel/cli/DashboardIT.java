@@ -114,6 +114,7 @@ class DashboardIT {
 
     injectFault(1, HOST_COUNT, HostFault.Action.CLEAR);
     browser.waitForText("#figures", "90 / 0");
+    browser.waitForText("#figures", "Repair load0.00Bottlenecknone");
     Waits.waitUntil(
         "the incident ends", TIMEOUT, () -> queryJson("incidents").at("/0/ended_at").isString());
     JsonNode incidents = queryJson("incidents");

@@ -45,6 +45,17 @@ class ShardHealthTest {
   }
 
   @Test
+  void countsLostAndRebuiltPiecesButNoUploadsOrReturnedPieces() {
+    health.addChunk(0, 0, createPieces(25));
+    setHostsOnline(4, false);
+    setHostsOnline(1, true);
+    health.updateChunk(0, createPieces(25), createPieces(27));
+    health.updateChunk(0, createPieces(27), createPieces(26));
+
+    assertThat(health.getTurnover()).isEqualTo(new PieceTurnover.Counts(4, 2));
+  }
+
+  @Test
   void popsNewCriticalChunkBeforeBacklog() {
     IntStream.range(0, 50_000).forEach(index -> health.addChunk(index, 0, createPieces(25)));
     assertThat(health.popWorstChunks(1000, 30)).hasSize(1000);

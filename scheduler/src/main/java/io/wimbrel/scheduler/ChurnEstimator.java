@@ -69,12 +69,13 @@ final class ChurnEstimator {
   private Estimate estimateWindow(int index, long chunkCount) {
     double[] rates =
         windows.get(index).stream().mapToDouble(Double::doubleValue).sorted().toArray();
-    double minRate = rates[EXTREME_INTERVAL_COUNT];
-    double maxRate = rates[rates.length - 1 - EXTREME_INTERVAL_COUNT];
-    Stats stats = Stats.of(Arrays.stream(rates).map(rate -> Math.clamp(rate, minRate, maxRate)));
-    if (rates[rates.length - MIN_LOSS_INTERVAL_COUNT] <= 0 || stats.mean() <= 0) {
+    if (rates[rates.length - MIN_LOSS_INTERVAL_COUNT] <= 0) {
       return new Estimate(0, 0);
     }
+    // Only returns are outliers at the low end. An interval without loss is evidence.
+    double minRate = Math.min(0, rates[EXTREME_INTERVAL_COUNT]);
+    double maxRate = rates[rates.length - 1 - EXTREME_INTERVAL_COUNT];
+    Stats stats = Stats.of(Arrays.stream(rates).map(rate -> Math.clamp(rate, minRate, maxRate)));
     double standardError =
         stats.sampleStandardDeviation()
             * Math.sqrt(rates.length)
@@ -82,7 +83,7 @@ final class ChurnEstimator {
     double toleratedRate =
         TOLERATED_PIECES_PER_CHUNK * chunkCount / rates.length / getIntervalS(index);
     return new Estimate(
-        stats.mean(),
+        Math.max(0, stats.mean()),
         Math.max(
             0, stats.mean() - Math.min(CONFIDENCE_STANDARD_ERRORS * standardError, toleratedRate)));
   }
