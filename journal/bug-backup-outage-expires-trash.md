@@ -1,5 +1,7 @@
 # An outage of the backup volume expired the trash that its backups needed
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed
 
 Found by the tester of hosts and maintenance (a model). Hosts had 7% free, and `backup_directory` returned I/O errors for 15 s. Within 5 s all trash was gone, and a restore returned 10 of 10 deleted files without a piece.

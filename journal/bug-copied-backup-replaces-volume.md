@@ -1,5 +1,7 @@
 # A copied backup made a new volume pass for the lost one
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed
 
 Found by the tester of [the check for the backup volume](bug-scheduled-backup-accepts-mount-point.md) (a model), in 2 of 2 runs. The volume and two of three nodes were lost, and the operator copied an off-site backup to a new volume. `metadata recover` succeeded without any record of revocations, and a revoked key read a file. Its first attempt failed with "changed during its listing".

@@ -1,6 +1,8 @@
 # A copy below the mount point passes for the backup volume
 
-Status: open
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
+Status: fixed
 
 Found by the tester of the last fixes (a model). `backup_directory` was copied with `cp -a` to a volume, which was mounted over it. After an unmount no alert was raised, a rotation succeeded, and a restore from the volume revived the key.
 

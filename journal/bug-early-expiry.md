@@ -1,5 +1,7 @@
 # Early expiry deleted a chunk's only pieces, and those of backups and downloads
 
+The handling of trash that a backup needs is superseded by [the earliest restorable time](earliest-restorable-time.md).
+
 Status: fixed
 
 Found by reviews of the journal and of the code (models). Each case was reproduced with a real shard and real hosts in one process.

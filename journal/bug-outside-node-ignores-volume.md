@@ -1,5 +1,7 @@
 # A node outside the cluster group did not know its backup volume
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed, except for nodes that have never seen the volume
 
 Found by the tester of [the check for the backup volume](bug-scheduled-backup-accepts-mount-point.md) (a model), in 2 of 2 runs. With five nodes and three replicas, one wrote `keys` below its mount point during a rotation. A later restore on it accepted that stale directory, and revived a key.

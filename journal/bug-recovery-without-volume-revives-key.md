@@ -1,6 +1,8 @@
 # A recovery without the backup volume revived a revoked key
 
-Status: fixed, except for a volume that hangs
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
+Status: fixed
 
 Found by the tester of the operator's tools (a model). One node missed a rotation, the other two lost their disks, and all three started before the volume was mounted. `metadata recover` succeeded, and the revoked key read a file. After the remount, the old key replaced the revocation on the volume, because a recovery raises every subscriber's version.
 

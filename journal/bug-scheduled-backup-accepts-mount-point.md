@@ -1,5 +1,7 @@
 # A scheduled backup made the mount point pass for the backup volume
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed
 
 Found by the tester of the operator's tools (a model). One `backup_interval_s` after an unmount, `metadata_backup_failed` cleared and a rotation was acknowledged. A restore from the volume revived the key.

@@ -1,5 +1,7 @@
 # A restore revived a key that was revoked while the backup volume was unmounted
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed
 
 Found by a developer (a model) while fixing [the expiry during such an outage](bug-backup-outage-expires-trash.md), and shown once on real processes by the tester of that fix (a model).

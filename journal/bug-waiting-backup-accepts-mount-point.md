@@ -1,5 +1,7 @@
 # A backup that waited for a leader was written below the mount point
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 Status: fixed
 
 Found by the tester of [the check for the backup volume](bug-scheduled-backup-accepts-mount-point.md) (a model), in 2 of 2 runs. A backup became due while two nodes were paused, and the volume was then unmounted. The mount point became the known volume: a restore reverted a later rotation, and the real volume was refused after its remount.

@@ -1,5 +1,7 @@
 # Revocations that survive a restore
 
+The handling of volumes is superseded by [a backup target that can be verified](backup-target-identity.md).
+
 ## Problem
 
 A restore returned subscriber keys to their state in the backup, so a leaked key that had been rotated was valid again. `KeyRevocationTest` shows it on commit `0529017`. A restore starts from empty metadata disks, so the revocation must be stored elsewhere before it is acknowledged.

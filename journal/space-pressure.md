@@ -1,5 +1,7 @@
 # Trash that blocks repair
 
+The handling of trash that a backup needs is superseded by [the earliest restorable time](earliest-restorable-time.md).
+
 ## Problem
 
 Trash stays for a week and uses capacity. A few provider outages filled every host with replaced pieces; after the next outage, repair was blocked and uploads failed. On commit `0529017`, `SpacePressureIT` is still waiting for repair after 2 minutes.

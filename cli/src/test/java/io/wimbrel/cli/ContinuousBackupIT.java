@@ -92,6 +92,10 @@ class ContinuousBackupIT {
         .isPositive();
     destroyNodes();
 
+    runCommand("metadata", "restore", "--data-dir", directory, "--until", "2027-01-10 15:04")
+        .assertFailure(2, "with a time zone");
+    runCommand("metadata", "restore", "--data-dir", directory, "--until", Instant.EPOCH)
+        .assertFailure(2, "earliest restorable time");
     Instant reachedTime = restoreNodes("--until", until);
 
     assertThat(reachedTime).isBetween(until.minusSeconds(10), until);

@@ -107,7 +107,7 @@ public final class BackupRpcService extends BackupServiceGrpc.BackupServiceImplB
     Instant arrivalTime = Instant.now();
     respondAsLeader(
         observer,
-        TIMEOUT.plusSeconds(context.config().backupLagS()),
+        request.hasLengthMs() ? TIMEOUT.plusSeconds(context.config().backupLagS()) : TIMEOUT,
         () -> {
           if (request.hasLengthMs()) {
             earliestTime.advanceTime(

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
 
 /**
@@ -27,6 +28,9 @@ import java.util.function.UnaryOperator;
  * Not thread-safe.
  */
 final class LogReplay implements AutoCloseable {
+  /** Lets the reader get ahead of one group, so that the others have work. */
+  private static final int MAX_PENDING_BYTES = 128 << 20;
+
   /** A group whose snapshot is open. Its state has every entry up to reachedIndex. */
   private static final class Group {
     final ReplicatedStateMachine<?> stateMachine;
@@ -42,6 +46,7 @@ final class LogReplay implements AutoCloseable {
   private final Path staging;
   private final ClusterConfig config;
   private final ResourceStack resources = new ResourceStack();
+  private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
   private final ClusterStateMachine cluster;
   private final Map<Integer, Group> groups = new HashMap<>();
 
@@ -115,9 +120,13 @@ final class LogReplay implements AutoCloseable {
                     new ReplicatedStateMachine.Entry(
                         entry.getIndex(), entry.getData().asReadOnlyByteBuffer()))
                 .toList();
-        Rpcs.await(group.application);
+        int blockBytes = record.length;
+        pendingBytes.acquireUninterruptibly(blockBytes);
         group.application =
-            CompletableFuture.runAsync(() -> group.stateMachine.applyEntries(entries));
+            group
+                .application
+                .thenRunAsync(() -> group.stateMachine.applyEntries(entries))
+                .whenComplete((_, _) -> pendingBytes.release(blockBytes));
         group.reachedIndex = lastIndex;
       }
     }

@@ -19,6 +19,7 @@ import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -60,6 +61,7 @@ final class BackupFixture implements AutoCloseable {
   Instant awaitShipping() {
     await()
         .atMost(TIMEOUT)
+        .ignoreException(NoSuchFileException.class)
         .until(() -> {
           String chain = SegmentName.getChain(fetchPosition().getLastSegment());
           for (Instant startTime : target.listBackups()) {

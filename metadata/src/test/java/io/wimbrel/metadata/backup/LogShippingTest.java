@@ -166,6 +166,28 @@ class LogShippingTest {
         .hasMessageContaining("earliest restorable time");
   }
 
+  @Test
+  void deletesOnlyTheSegmentsBeforeTheOldestBackup() throws IOException {
+    fixture.close();
+    fixture =
+        new BackupFixture(
+            Files.createDirectory(directory.resolve("retention")),
+            Map.of("backup_lag_s", 1, "backup_interval_s", 2, "backup_retention_count", 2));
+    fixture.nodes.registerHost();
+    fixture.awaitShipping();
+    SegmentName firstSegment = fixture.target.listSegments().getFirst();
+    await().atMost(TIMEOUT).until(() -> !fixture.target.listSegments().contains(firstSegment));
+    fixture.createSubscriber("third");
+    fixture.awaitShipping();
+    fixture.nodes.stopNode(0);
+
+    Files.delete(
+        fixture.targetPath.resolve(
+            BackupTarget.getBackupName(fixture.target.listBackups().getLast())));
+
+    assertThat(restoreNames(null)).containsExactly("third");
+  }
+
   private List<String> restoreNames(Instant until) throws IOException {
     return fixture
         .restoreNode(new MetadataRestore.Request(null, until, false))
