@@ -24,6 +24,7 @@ These were compared by analysis; only the last was built.
 - A truncated log starts a new chain and a full backup. That is also how a restore or recovery is noticed, so neither has code for it. A leader defers snapshots for the shipper as it does for a slow follower, up to 16 times 64 MiB.
 - A restore chooses the backup that *reaches* the latest time. The first draft took the newest, but a manual backup that starts before its chain would have hidden all later logs.
 - An export saves a snapshot, so two manual backups in a row would truncate unshipped entries. An export now waits up to 5 s for the shipper.
+- The first host registration waits for the target to be adopted. A limit of 5 s failed a cluster start at a load average of 400, so that wait now outlasts the retries of its caller.
 
 ## Results
 

@@ -24,7 +24,8 @@ public final class BackupRpcService extends BackupServiceGrpc.BackupServiceImplB
   /** Shorter than the second attempt of a caller's RPC. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(90);
+  /** The first use of a target also loads the client, and writes several objects. */
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(90);
 
   private final NodeContext context;
   private final ClusterReplica replica;
@@ -47,7 +48,7 @@ public final class BackupRpcService extends BackupServiceGrpc.BackupServiceImplB
 
   /** Called before the first host registers. Throws if the target is unusable or has backups. */
   public void prepareTarget() {
-    TargetCalls.callForRpc(TIMEOUT, guard::verifyTarget);
+    TargetCalls.callForRpc(ADOPTION_TIMEOUT, guard::verifyTarget);
   }
 
   /** Blocks until subscriber, whose previous key is revoked, is durable in the verified target. */
@@ -88,7 +89,7 @@ public final class BackupRpcService extends BackupServiceGrpc.BackupServiceImplB
   public void replaceTarget(Empty request, StreamObserver<Empty> observer) {
     respondAsLeader(
         observer,
-        REPLACEMENT_TIMEOUT,
+        ADOPTION_TIMEOUT,
         () -> {
           // The keys come first, because a restore trusts a target that has an identity.
           Optional<IssuedRecords> issued = replica.stateMachine().findIssuedRecords();
