@@ -114,7 +114,7 @@ final class SyntheticTransfers implements ChunkWriter, ChunkRepairer {
   /** A repair that may stop at safety builds the fewest spare pieces, which needs most commits. */
   private long selectTargets(RepairRequest request) {
     List<Integer> spareIndexes = request.admission().getSpareIndexesList();
-    int missingCount = request.targetHealth() - Long.bitCount(request.liveMask());
+    int missingCount = request.safeHealth() - Long.bitCount(request.liveMask());
     if (request.targetHealth() < totalPieces && missingCount <= spareIndexes.size()) {
       return spareIndexes.stream()
           .limit(Math.max(1, missingCount))
