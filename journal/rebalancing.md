@@ -66,4 +66,7 @@ Copies alone would move about 50 MB, so even the unlimited host had some pieces 
 - A host that restarts with less capacity looks like one with a small disk. It sheds pieces only after another import.
 - The plan ignores the cap per address. A move that it refuses fails, and is postponed.
 - A cluster that is completely full and already has blocked chunks needs enough new hosts to unblock them.
-- A shard requests no move while one of its chunks waits to be queued. A request at health 28 or 29 can still start before a drain at 30 that is queued or in another shard.
+
+## The order of moves
+
+A request first shared the flag of drains, so its chunk was ordered by health, and a move at 28 could start before a drain at 30. Requesting only while no shard has a waiting chunk would still let earlier requests pass a new drain. So requests left the health tree, and have a rank above every health, which the scheduler orders like any other. That also ended their withdrawal during each checkpoint.

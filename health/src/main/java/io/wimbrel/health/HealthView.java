@@ -37,7 +37,10 @@ public interface HealthView {
   /** Returns the chunk count by health, totalPieces + 1 entries. */
   long[] getHistogram();
 
-  /** Returns the count by health of the chunks that need repair, marked or not. */
+  /**
+   * Returns the count by health of the chunks that need repair, marked or not, without requested
+   * moves.
+   */
   long[] getRepairHistogram();
 
   /** Counts chunks that have fewer than dataPieces live pieces or are forced unavailable. */

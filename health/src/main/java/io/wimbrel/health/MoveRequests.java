@@ -1,65 +1,80 @@
 package io.wimbrel.health;
 
-import java.util.HashMap;
-import java.util.Map;
+import static io.wimbrel.health.RepairSchedule.MOVE_RANK;
+import static io.wimbrel.health.ShardHealth.NO_HEALTH;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The chunks on which {@link ChunkStates#MOVING} is set at the caller's request. Drains and
- * misplaced chunks share that flag, so a withdrawal recomputes it from the chunk's record.
+ * The chunks whose pieces the caller wants to move. The tree does not schedule them, because they
+ * follow every other chunk, whatever their health. Queries scan them, so the caller keeps them few.
  */
 final class MoveRequests {
-  @FunctionalInterface
-  interface StateUpdater {
-    void recomputeState(int chunkIndex, ChunkPieces pieces);
-  }
-
-  private record Request(ChunkPieces pieces, long pieceMask) {}
-
   private final ChunkStates chunks;
-  private final HealthTree tree;
-  private final StateUpdater updater;
-  private final Map<Integer, Request> requests = new HashMap<>();
+  private final ChunkExclusions exclusions;
+  private final Int2LongMap pieceMasks = new Int2LongLinkedOpenHashMap();
 
-  MoveRequests(ChunkStates chunks, HealthTree tree, StateUpdater updater) {
+  MoveRequests(ChunkStates chunks, ChunkExclusions exclusions) {
     this.chunks = chunks;
-    this.tree = tree;
-    this.updater = updater;
+    this.exclusions = exclusions;
   }
 
-  void setRequest(int chunkIndex, ChunkPieces pieces, long pieceMask) {
+  void setRequest(int chunkIndex, long pieceMask) {
     if (pieceMask == 0) {
       withdrawRequest(chunkIndex);
-      return;
+    } else {
+      pieceMasks.put(chunkIndex, pieceMask);
     }
-    requests.put(chunkIndex, new Request(pieces, pieceMask));
-    tree.setChunkState(chunkIndex, chunks.getState(chunkIndex) | ChunkStates.MOVING);
   }
 
   long getPieceMask(int chunkIndex) {
-    Request request = requests.get(chunkIndex);
-    return request == null ? 0 : request.pieceMask();
-  }
-
-  /** Forgets the request of a chunk whose state the caller replaces. */
-  void removeRequest(int chunkIndex) {
-    requests.remove(chunkIndex);
+    return pieceMasks.get(chunkIndex);
   }
 
   /** Returns whether the chunk had a request. */
   boolean withdrawRequest(int chunkIndex) {
-    Request request = requests.remove(chunkIndex);
-    if (request != null) {
-      updater.recomputeState(chunkIndex, request.pieces());
-    }
-    return request != null;
+    return pieceMasks.remove(chunkIndex) != 0;
   }
 
-  /** Withdraws every request, and returns an action that makes them again. */
-  Runnable withdrawAll() {
-    Map<Integer, Request> withdrawn = Map.copyOf(requests);
-    withdrawn.keySet().forEach(this::withdrawRequest);
-    return () ->
-        withdrawn.forEach(
-            (index, request) -> setRequest(index, request.pieces(), request.pieceMask()));
+  void withdrawAll() {
+    pieceMasks.clear();
+  }
+
+  /** Returns whether the chunk has a request and is not unavailable. */
+  boolean needsMove(int chunkIndex) {
+    return pieceMasks.containsKey(chunkIndex)
+        && chunks.getChunkHealth(chunkIndex) >= chunks.getDataPieces()
+        && !exclusions.isWithheld(chunkIndex);
+  }
+
+  /** Marks and returns up to maxCount schedulable chunks, oldest request first. */
+  List<ChunkHealth> popChunks(int maxCount, int maxHealth) {
+    List<ChunkHealth> popped =
+        streamSchedulableChunks()
+            .limit(maxHealth >= MOVE_RANK ? maxCount : 0)
+            .mapToObj(chunkIndex -> new ChunkHealth(chunkIndex, MOVE_RANK))
+            .toList();
+    popped.forEach(chunk -> exclusions.setMarked(chunk.chunkIndex(), true));
+    return popped;
+  }
+
+  /** Returns MOVE_RANK if a chunk needs a move, marked or not; otherwise NO_HEALTH. */
+  int getMinimum() {
+    return streamChunks().findAny().isPresent() ? MOVE_RANK : NO_HEALTH;
+  }
+
+  int getSchedulableMinimum() {
+    return streamSchedulableChunks().findAny().isPresent() ? MOVE_RANK : NO_HEALTH;
+  }
+
+  private IntStream streamChunks() {
+    return pieceMasks.keySet().intStream().filter(this::needsMove);
+  }
+
+  private IntStream streamSchedulableChunks() {
+    return streamChunks().filter(chunkIndex -> !exclusions.isMarked(chunkIndex));
   }
 }

@@ -7,6 +7,9 @@ import java.util.List;
  * replicated state.
  */
 public interface RepairSchedule extends HealthView {
+  /** The health by which a chunk that has only requested moves is ordered: after all others. */
+  int MOVE_RANK = ShardHealth.NO_HEALTH - 1;
+
   /**
    * Marks and returns up to maxCount schedulable chunks with health at most maxHealth, least
    * healthy first.
@@ -48,13 +51,13 @@ public interface RepairSchedule extends HealthView {
   void resumeMoves();
 
   /**
-   * Makes a chunk need repair until its record changes or {@link #postponeMove}. That is local,
-   * like a mark. Returns false, and withdraws the request, while all moves are postponed.
+   * Makes a chunk need repair, at {@link #MOVE_RANK} if it needs no other, until its record changes
+   * or {@link #postponeMove}. That is local, like a mark. Returns false, and withdraws the request,
+   * while all moves are postponed.
    *
-   * @param pieces the chunk's current record
    * @param pieceMask the pieces to move; 0 withdraws the request
    */
-  boolean requestMoves(int chunkIndex, ChunkPieces pieces, long pieceMask);
+  boolean requestMoves(int chunkIndex, long pieceMask);
 
   /** Returns the pieceMask of the chunk's request, or 0. */
   long getRequestedMoves(int chunkIndex);

@@ -63,7 +63,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     requiredCaps = new RequiredCaps(options);
     misplaced = new MisplacedChunks(options, chunks, requiredCaps);
     staleChunks = new StaleChunks(index, chunks);
-    moveRequests = new MoveRequests(chunks, tree, (i, pieces) -> updateChunk(i, pieces, pieces));
+    moveRequests = new MoveRequests(chunks, exclusions);
   }
 
   /**
@@ -103,8 +103,6 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   /** Writes synced, immutable files named health-* into checkpointDirectory, which has none. */
   public synchronized void writeCheckpoint(Path checkpointDirectory, long logIndex) {
-    // A request sets the same flag as a drain, but must not outlive this instance.
-    Runnable restoreRequests = moveRequests.withdrawAll();
     try (var writer = new CheckpointWriter(checkpointDirectory, misplaced.countKnownLevels())) {
       writer.writeLong(logIndex);
       index.writeCheckpoint(writer, checkpointDirectory);
@@ -116,8 +114,6 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
         staleChunks.writeCheckpoint(writer);
       }
       writer.commitCheckpoint();
-    } finally {
-      restoreRequests.run();
     }
     checkpointLogIndex = logIndex;
   }
@@ -172,7 +168,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
     checkCurrentPieces(chunkIndex, pieces);
     tree.removeChunk(chunkIndex);
     exclusions.removeChunk(chunkIndex);
-    moveRequests.removeRequest(chunkIndex);
+    moveRequests.withdrawRequest(chunkIndex);
     requiredCaps.setCaps(chunkIndex);
     misplaced.setPostponed(chunkIndex, false);
     unavailable.setReadable(chunkIndex, false);
@@ -184,7 +180,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   /** Applies added, replaced, removed and marked pieces, and returns the new health. */
   public synchronized int updateChunk(int chunkIndex, ChunkPieces before, ChunkPieces after) {
     checkCurrentPieces(chunkIndex, before);
-    moveRequests.removeRequest(chunkIndex);
+    moveRequests.withdrawRequest(chunkIndex);
     int state = computeState(after) | misplaced.getFlag(chunkIndex);
     // Tombstones come first, because a host may move to another piece index of the same chunk.
     for (int i = 0; i < before.hostIds().length; i++) {
@@ -271,9 +267,9 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
   }
 
   @Override
-  public synchronized boolean requestMoves(int chunkIndex, ChunkPieces pieces, long pieceMask) {
-    checkCurrentPieces(chunkIndex, pieces);
-    moveRequests.setRequest(chunkIndex, pieces, misplaced.areAllPostponed() ? 0 : pieceMask);
+  public synchronized boolean requestMoves(int chunkIndex, long pieceMask) {
+    chunks.checkPresent(chunkIndex);
+    moveRequests.setRequest(chunkIndex, misplaced.areAllPostponed() ? 0 : pieceMask);
     return !misplaced.areAllPostponed();
   }
 
@@ -372,6 +368,7 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
           popped.add(new ChunkHealth(chunkIndex, getRepairHealth(chunkIndex)));
           exclusions.setMarked(chunkIndex, true);
         });
+    popped.addAll(moveRequests.popChunks(maxCount - popped.size(), maxHealth));
     return popped;
   }
 
@@ -418,21 +415,29 @@ public final class ShardHealth implements RepairSchedule, AutoCloseable {
 
   @Override
   public synchronized boolean needsRepair(int chunkIndex) {
-    return unavailable.isReadable(chunkIndex)
-        || (chunks.needsRepair(chunks.getState(chunkIndex)) && !exclusions.isWithheld(chunkIndex));
+    return getRepairHealth(chunkIndex) != NO_HEALTH;
   }
 
   @Override
   public synchronized int getRepairHealth(int chunkIndex) {
-    return needsRepair(chunkIndex)
-        ? Math.min(chunks.getChunkHealth(chunkIndex), options.totalPieces())
-        : NO_HEALTH;
+    if (unavailable.isReadable(chunkIndex)
+        || (chunks.needsRepair(chunks.getState(chunkIndex))
+            && !exclusions.isWithheld(chunkIndex))) {
+      return Math.min(chunks.getChunkHealth(chunkIndex), options.totalPieces());
+    }
+    return moveRequests.needsMove(chunkIndex) ? MOVE_RANK : NO_HEALTH;
   }
 
   @Override
   public synchronized int getSchedulableMinimum() {
     List<ChunkHealth> readable = unavailable.listSchedulableChunks(1, NO_HEALTH);
-    return readable.isEmpty() ? tree.getSchedulableMinimum() : readable.getFirst().health();
+    int minimum = readable.isEmpty() ? tree.getSchedulableMinimum() : readable.getFirst().health();
+    return minimum == NO_HEALTH ? moveRequests.getSchedulableMinimum() : minimum;
+  }
+
+  @Override
+  public synchronized int getMinimumIncludingMarked() {
+    return Math.min(RepairSchedule.super.getMinimumIncludingMarked(), moveRequests.getMinimum());
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.wimbrel.metadata.balance;
 import io.wimbrel.codec.PieceMasks;
 import io.wimbrel.health.RepairSchedule;
 import io.wimbrel.health.ShardHealth;
-import io.wimbrel.metadata.shard.HealthInputs;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.Shard;
 import io.wimbrel.metadata.store.ReadPurpose;
@@ -24,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * On a shard's leader: requests moves until no source has more than its share of the shard's
- * pieces, and no dependent chunk has a free host outside its domain. A request makes its chunk wait
- * for an ordinary repair. None is made while another chunk waits to be queued, and none without a
- * target, so every repair that it causes can commit.
+ * pieces, and no dependent chunk has a free host outside its domain. A request makes an ordinary
+ * repair, which follows every waiting chunk of the cluster. None is made while another chunk waits
+ * to be queued, and none without a target, so every repair that it causes can commit.
  */
 public final class Rebalancer {
   public static final int MAX_REQUEST_COUNT = 256;
@@ -125,8 +124,7 @@ public final class Rebalancer {
   private boolean renewRequest(
       RepairSchedule health, int chunkIndex, ChunkRecord record, boolean hostsChanged) {
     long requestedMask = health.getRequestedMoves(chunkIndex);
-    // The end of a drain or a change of the cap can clear the flag that the request shares.
-    if (requestedMask == 0 || (!hostsChanged && health.needsRepair(chunkIndex))) {
+    if (requestedMask == 0 || !hostsChanged) {
       return requestedMask != 0;
     }
     var locations = new ChunkLocations(record);
@@ -135,8 +133,7 @@ public final class Rebalancer {
             record,
             hostId ->
                 PieceMasks.containsIndex(requestedMask, locations.findPieceIndex(hostId)) ? 1 : 0);
-    return health.requestMoves(chunkIndex, HealthInputs.toChunkPieces(record), pieceMask)
-        && pieceMask != 0;
+    return health.requestMoves(chunkIndex, pieceMask) && pieceMask != 0;
   }
 
   private boolean isPassDue(MovePass current) {
@@ -200,7 +197,7 @@ public final class Rebalancer {
       if (record == null || pieceMask == 0) {
         continue;
       }
-      if (!health.requestMoves(indexes[i], HealthInputs.toChunkPieces(record), pieceMask)) {
+      if (!health.requestMoves(indexes[i], pieceMask)) {
         idleUntilNanos = clock.getAsLong() + MIN_PASS_DELAY_NANOS;
         break;
       }

@@ -92,7 +92,7 @@ final class SchedulerSession {
         .setLost(turnover.lostCount())
         .setRebuilt(turnover.rebuiltCount())
         .setChunks(Arrays.stream(health.getHistogram()).sum());
-    if (minimum != ShardHealth.NO_HEALTH) {
+    if (minimum < histogram.length) {
       response.setWorstChunkCount(histogram[minimum]);
     }
     lastResponse = response.setReport(createReport(health, hostEventSequence)).build();

@@ -9,10 +9,10 @@ import java.util.Collection;
 import java.util.List;
 
 /** Converts stored rows to the inputs of {@link ShardHealth}. */
-public final class HealthInputs {
+final class HealthInputs {
   private HealthInputs() {}
 
-  public static ChunkPieces toChunkPieces(ChunkRecord record) {
+  static ChunkPieces toChunkPieces(ChunkRecord record) {
     return new ChunkPieces(
         new ChunkLocations(record).toHostIds(),
         record.getUnreadableMask(),

@@ -1,5 +1,6 @@
 package io.wimbrel.metadata.repair;
 
+import static io.wimbrel.health.RepairSchedule.MOVE_RANK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.codec.PieceMasks;
@@ -10,6 +11,7 @@ import io.wimbrel.protocol.spread.DomainLevel;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostBalance;
 import io.wimbrel.protocol.v1.HostBalance.Role;
+import io.wimbrel.protocol.v1.PollShardResponse;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +85,7 @@ class RebalancerTest extends CoordinatorTestBase {
     runStep();
 
     assertThat(listRequestedChunks(2)).containsExactly(0);
-    assertThat(commitMoves(0, beginRepair(5).getDrainingMask(), 7)).isOne();
+    assertThat(commitMoves(0, beginRepair(MOVE_RANK).getDrainingMask(), 7)).isOne();
     assertThat(countDependentChunks()).isOne();
     assertNothingWaits();
   }
@@ -93,8 +95,23 @@ class RebalancerTest extends CoordinatorTestBase {
     fixture.putFile("a", 5, SOURCE_IDS);
     runStep();
 
-    assertThat(pollShard(10).getRefill().getHealthsList()).containsOnly(5);
-    assertThat(beginRepair(5).getDrainingMask()).isEqualTo(0b11);
+    assertThat(pollShard(10).getRefill().getHealthsList()).containsOnly(MOVE_RANK);
+    assertThat(beginRepair(MOVE_RANK).getDrainingMask()).isEqualTo(0b11);
+  }
+
+  @Test
+  void drainPrecedesEarlierRequestsInEveryShard() {
+    fixture.putFile("a", 5, SOURCE_IDS);
+    runStep();
+    assertThat(listRequestedChunks(5)).hasSize(5);
+    fixture.putFileWithIds("drained", 100, 1, 1, 2, 3, 6, 7);
+
+    fixture.updateHosts(status -> status.setDraining(true), 7);
+
+    PollShardResponse response = pollShard(1);
+    assertThat(response.getRefill().getChunkIndexesList()).containsExactly(5);
+    assertThat(response.getReport().getSchedulableMinimum())
+        .isGreaterThan(fixture.config.totalPieces());
   }
 
   @Test
@@ -161,7 +178,7 @@ class RebalancerTest extends CoordinatorTestBase {
     fixture.putFile("a", 5, SOURCE_IDS);
     runStep();
 
-    failRepair(0, beginRepair(5).getRecord());
+    failRepair(0, beginRepair(MOVE_RANK).getRecord());
 
     assertThat(listRequestedChunks(5)).containsExactly(1, 2, 3, 4);
     assertThat(pollShard(0).getReport().getBlockedCount()).isZero();
