@@ -40,21 +40,24 @@ final class DependenceMoves {
   DependenceMoves(ClusterConfig config, HostStatusTable hosts) {
     this.config = config;
     this.hosts = hosts;
-    var policy = new SpreadPolicy(config, hosts.getStatuses());
+    SpreadPolicy policy = hosts.getSpreadPolicy(CapSteps.fromConfig(config));
     requiredLevels = policy.listRequiredLevels();
-    DomainCaps caps = policy.computeAttainableCaps();
+    DomainCaps caps = policy.getAttainableCaps();
     int readableCap = CapSteps.fromConfig(config).getReadableCap();
-    targetIds =
-        streamTargets()
-            .collect(
-                Collectors.groupingBy(
-                    HostDomains::fromStatus,
-                    Collectors.mapping(HostStatus::getHostId, Collectors.toList())));
+
     levels =
         requiredLevels.stream()
             .filter(
                 level -> caps.getCap(level) > readableCap && hasTargetOutside(level, readableCap))
             .toList();
+    targetIds =
+        levels.isEmpty()
+            ? Map.of()
+            : streamTargets()
+                .collect(
+                    Collectors.groupingBy(
+                        HostDomains::fromStatus,
+                        Collectors.mapping(HostStatus::getHostId, Collectors.toList())));
   }
 
   /** Returns whether a host accepts pieces outside a domain that has more than cap live hosts. */

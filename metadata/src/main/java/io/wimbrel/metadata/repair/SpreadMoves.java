@@ -5,6 +5,7 @@ import io.wimbrel.metadata.balance.MoveSelector;
 import io.wimbrel.metadata.shard.HostStatusTable;
 import io.wimbrel.metadata.shard.SpreadRules;
 import io.wimbrel.protocol.config.ClusterConfig;
+import io.wimbrel.protocol.spread.CapSteps;
 import io.wimbrel.protocol.spread.DomainCaps;
 import io.wimbrel.protocol.spread.DomainCounts;
 import io.wimbrel.protocol.spread.DomainLevel;
@@ -45,10 +46,10 @@ final class SpreadMoves {
   /** What the hosts allow, as of one host event. */
   record Limits(DomainCaps caps, List<DomainLevel> requiredLevels) {
     static Limits fromHosts(ClusterConfig config, HostStatusTable hosts) {
-      var policy = new SpreadPolicy(config, hosts.getStatuses());
+      SpreadPolicy policy = hosts.getSpreadPolicy(CapSteps.fromConfig(config));
 
       return new Limits(
-          policy.computeAttainableCaps().removeIneffectiveCaps(config.totalPieces()),
+          policy.getAttainableCaps().removeIneffectiveCaps(config.totalPieces()),
           policy.listRequiredLevels());
     }
   }

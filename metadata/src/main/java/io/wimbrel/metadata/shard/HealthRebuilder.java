@@ -18,7 +18,7 @@ final class HealthRebuilder {
     var rules = new SpreadRules(rows.readHostTable(), config);
     Collection<HostStatus> statuses = rules.hosts().getStatuses();
     health.updateHosts(HealthInputs.toHostStates(statuses));
-    health.setAttainableCaps(new SpreadPolicy(config, statuses).computeAttainableCaps().toArray());
+    health.setAttainableCaps(new SpreadPolicy(config, statuses).getAttainableCaps().toArray());
     // A parent's path is a prefix of its children's, so key order visits parents first.
     rows.forEachRow(
         ShardKeys.DIRECTORIES,

@@ -3,6 +3,8 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.metadata.shard.v1.UpdateHostStatuses;
 import io.wimbrel.protocol.cluster.ClusterSnapshot;
 import io.wimbrel.protocol.cluster.HostStatuses;
+import io.wimbrel.protocol.spread.CapSteps;
+import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.ChunkRecordOrBuilder;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -13,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The host statuses that a shard has applied, and the definition of a live piece. Immutable. */
 public final class HostStatusTable {
@@ -30,6 +33,8 @@ public final class HostStatusTable {
    * has two elements: the host id above the flags, and the boot id.
    */
   private final long[] slots;
+
+  private volatile @Nullable SpreadPolicy spreadPolicy;
 
   private HostStatusTable(long eventSequence, Int2ObjectOpenHashMap<HostStatus> statuses) {
     this.eventSequence = eventSequence;
@@ -99,6 +104,16 @@ public final class HostStatusTable {
   /** Returns every status, in no particular order. */
   public Collection<HostStatus> getStatuses() {
     return Collections.unmodifiableCollection(statuses.values());
+  }
+
+  /** Returns the policy for these statuses. It is built once, because that visits every host. */
+  public SpreadPolicy getSpreadPolicy(CapSteps steps) {
+    SpreadPolicy policy = spreadPolicy;
+    if (policy == null || !policy.getSteps().equals(steps)) {
+      policy = new SpreadPolicy(steps, statuses.values());
+      spreadPolicy = policy;
+    }
+    return policy;
   }
 
   public boolean isPieceLive(ChunkRecordOrBuilder record, int pieceIndex) {

@@ -8,7 +8,6 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.config.FeatureLevels;
 import io.wimbrel.protocol.spread.DomainCaps;
 import io.wimbrel.protocol.spread.HostDomains;
-import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.HostStatus;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -258,8 +257,7 @@ final class PieceCommands {
                     .equals(HostDomains.fromStatus(previous.getStatus(status.getHostId()))))
             .map(HostStatus::getHostId)
             .toList();
-    DomainCaps caps =
-        new SpreadPolicy(context.capSteps, context.hosts.getStatuses()).computeAttainableCaps();
+    DomainCaps caps = context.hosts.getSpreadPolicy(context.capSteps).getAttainableCaps();
     context.deferHealthUpdate(health -> {
       health.invalidateRequiredCaps(relabelledHostIds);
       health.invalidateRequiredCaps(

@@ -278,7 +278,7 @@ final class ShardChecker {
   private void compareSpread(FrozenState state, CapSteps steps) {
     DomainCaps attainableCaps =
         new SpreadPolicy(steps, rules.hosts().getStatuses())
-            .computeAttainableCaps()
+            .getAttainableCaps()
             .raiseTo(steps.getLowestCaps());
     var misplacedChunks = new BitSet();
     for (DomainLevel level : DomainLevel.ALL) {

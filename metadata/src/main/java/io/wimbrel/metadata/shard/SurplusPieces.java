@@ -11,7 +11,6 @@ import io.wimbrel.protocol.config.ClusterConfig;
 import io.wimbrel.protocol.spread.CapSteps;
 import io.wimbrel.protocol.spread.DomainCaps;
 import io.wimbrel.protocol.spread.DomainLevel;
-import io.wimbrel.protocol.spread.SpreadPolicy;
 import io.wimbrel.protocol.v1.ChunkRecord;
 import io.wimbrel.protocol.v1.RepairCommit;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ public record SurplusPieces(Shard shard, ClusterConfig config) {
     var rules = new SpreadRules(hosts, config);
     DomainCaps caps = CapSteps.fromConfig(config).getLowestCaps();
     List<DomainLevel> requiredLevels =
-        new SpreadPolicy(config, hosts.getStatuses()).listRequiredLevels();
+        hosts.getSpreadPolicy(CapSteps.fromConfig(config)).listRequiredLevels();
     var commits = new ArrayList<RepairCommit>();
     for (int i = 0; i < candidates.length; i++) {
       ChunkRecord record = records.get(i);

@@ -39,6 +39,6 @@ class AttainableCapTest {
     ChunkRecord record = ChunkRecord.newBuilder().addAllHostIds(List.of(1, 2, 3, 4)).build();
 
     assertThat(rules.computeRequiredCaps(record).providerCap())
-        .isGreaterThan(policy.computeAttainableCaps().providerCap());
+        .isGreaterThan(policy.getAttainableCaps().providerCap());
   }
 }

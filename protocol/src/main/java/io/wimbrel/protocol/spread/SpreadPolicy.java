@@ -47,6 +47,8 @@ public final class SpreadPolicy {
   private final DomainCounts memberHosts;
   private final DomainCounts acceptingHosts;
   private final DomainCaps spaceCaps;
+  private final DomainCaps attainableCaps;
+  private final List<DomainLevel> requiredLevels;
 
   public SpreadPolicy(ClusterConfig config, Collection<HostStatus> hosts) {
     this(CapSteps.fromConfig(config), hosts);
@@ -68,6 +70,12 @@ public final class SpreadPolicy {
     memberHosts = countHosts(groups, group -> group.memberCount);
     acceptingHosts = countHosts(groups, group -> group.acceptingCount);
     spaceCaps = computeSpaceCaps(hosts);
+    attainableCaps = computeAttainableCaps();
+    requiredLevels = findRequiredLevels();
+  }
+
+  public CapSteps getSteps() {
+    return steps;
   }
 
   /** Returns the caps that the stored data needs in order to fit; 0 while space is ample. */
@@ -86,7 +94,11 @@ public final class SpreadPolicy {
    * hosts of the other domains can take the excess of any one domain, so no record is read to find
    * out whether a misplaced chunk has a target.
    */
-  public DomainCaps computeAttainableCaps() {
+  public DomainCaps getAttainableCaps() {
+    return attainableCaps;
+  }
+
+  private DomainCaps computeAttainableCaps() {
     DomainCaps levelCaps = DomainCaps.computeCaps(this::computeLevelCap);
     DomainCaps caps = levelCaps;
     // Levels that are not nested can conflict. The lowest cap protects least, and yields first.
@@ -104,7 +116,7 @@ public final class SpreadPolicy {
 
   /** Returns the caps for new pieces. They exceed no attainable cap. */
   public DomainCaps computePlacementCaps() {
-    return lowerCaps(computeAttainableCaps(), spaceCaps);
+    return lowerCaps(attainableCaps, spaceCaps);
   }
 
   /**
@@ -112,6 +124,10 @@ public final class SpreadPolicy {
    * achieve that if all were live and had space, and max_pieces_per_provider does not waive it.
    */
   public List<DomainLevel> listRequiredLevels() {
+    return requiredLevels;
+  }
+
+  private List<DomainLevel> findRequiredLevels() {
     List<DomainLevel> levels = new ArrayList<>();
     // Levels with different dominant domains conflict unless enough hosts are outside all of them.
     List<HostGroup> outside = groups;
@@ -126,7 +142,7 @@ public final class SpreadPolicy {
         outside = remaining;
       }
     }
-    return levels;
+    return List.copyOf(levels);
   }
 
   /** Returns whether the level has a domain and members outside it, and no waiver. */

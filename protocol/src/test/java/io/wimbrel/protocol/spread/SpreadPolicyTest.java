@@ -115,7 +115,7 @@ class SpreadPolicyTest {
       SpreadPolicy policy = createPolicy();
 
       assertThat(policy.computePlacementCaps())
-          .matches(caps -> caps.isWithin(policy.computeAttainableCaps()));
+          .matches(caps -> caps.isWithin(policy.getAttainableCaps()));
     }
   }
 
@@ -139,7 +139,7 @@ class SpreadPolicyTest {
 
   private void assertCaps(int providerCap, int regionCap, int subnetCap) {
     var expectedCaps = new DomainCaps(providerCap, regionCap, subnetCap);
-    assertThat(createPolicy().computeAttainableCaps()).isEqualTo(expectedCaps);
+    assertThat(createPolicy().getAttainableCaps()).isEqualTo(expectedCaps);
     assertThat(createPolicy().computePlacementCaps()).isEqualTo(expectedCaps);
   }
 }

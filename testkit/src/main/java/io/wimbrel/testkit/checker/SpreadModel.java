@@ -37,7 +37,7 @@ public record SpreadModel(DomainCaps caps, int totalPieces) {
   static SpreadModel fromHosts(Collection<HostStatus> hosts, CapSteps steps) {
     int totalPieces = steps.totalPieces();
     DomainCaps caps =
-        new SpreadPolicy(steps, hosts).computeAttainableCaps().removeIneffectiveCaps(totalPieces);
+        new SpreadPolicy(steps, hosts).getAttainableCaps().removeIneffectiveCaps(totalPieces);
     return Math.min(caps.regionCap(), caps.subnetCap()) < totalPieces
         ? new SpreadModel(caps, totalPieces)
         : fromHosts(hosts, steps.maxPiecesPerProvider(), totalPieces);
