@@ -99,3 +99,29 @@ All processes use 386 to 396 s of CPU, against 159 to 176 s at 0529017. Small so
 Time to safety uses actual health. A chunk with 20 recorded live pieces, one of them on that host, is at risk without anyone knowing, and gets an ordinary repair. Without churn, the same seed took 3.31 s. So a second failure causes the tail, and nothing was changed for it.
 
 Part of it is still ours. A later run took 6.59 s: detection took 3.79 s, urgent repairs ended by 4.4 s, and one more host was marked offline at 5.8 s. No urgent grant had followed by 6.2 s, so its chunks were probably among the 3,000 ordinary repairs in progress. Small requests that already wait for a flush keep their priority, and commits wait for their batch. Neither was tried.
+
+## `critical-backlog` with leases
+
+**Wrong guess: that leases and staging had slowed it to 61.6 s.** That run shared its machine with two other clusters. These had 8 cores to themselves, beside other work; times are interpolated from progress lines 5 s apart.
+
+| Build | Machine's load | Time to safety, s |
+| --- | --- | --- |
+| c54e3a56 | 27 | 35.8 |
+| 168161c2 | 40 | 36.7 |
+| The same, with the profiler | 14 to 34 | Just under 40 |
+| With one planner run and one placement per repair | Over 60 | 46.0 |
+| The same, stopping at 20 pieces instead of 22 | 64 | 34.7 |
+
+The last two rows show that the neighbours matter more than these builds. The margin stays: it costs perhaps a twentieth here and nothing where downloads are the limit, and it covers a corrupt piece or an undetected departure.
+
+CPU seconds in the 35 s before safety, from async-profiler with kernel time. The cores were 94% busy.
+
+| Role | All | Compilation | Largest parts |
+| --- | --- | --- | --- |
+| Workers | 69 | 8.5 | Piece I/O threads 40; the state machine, with planning, 10; collection 4.8 |
+| Metadata | 62 | 12.4 | Calls 17.6; applying 15; failure detection 9.9 |
+| Hosts | 60 | 5.8 | Piece I/O threads 41; the log 6.4; the scenario's traffic meter 4.6 |
+| Gateway | 31 | 14.3 | |
+| Schedulers | 6 | 2.5 | |
+
+Staging is no cause: first stages ended at 11,000 to 12,500 per second, and complete repairs afterwards at 6,800. **The target of 25 s is missed.** At the warm rate the backlog takes 27 s with detection. The other 9 s are the warm-up of 13 JVMs that share 8 cores, and nothing else in the profile exceeds a few percent.

@@ -19,7 +19,7 @@ The scheduler already starts chunks worst first, and the hosts' queues hold a fe
 
 ## Results
 
-`wimbrel bench links --workers 4 --chunks 3000 --offline-hosts 24 --second-offline-hosts 10`, in which a second outage follows 15 s after the first. Semicolons separate seeds. Both rows have the deeper start of [repair concurrency](repair-concurrency.md#the-first-estimate), and neither has the later correction of the hosts' penalty for overtaken requests.
+`wimbrel bench links --workers 4 --chunks 3000 --offline-hosts 24 --second-offline-hosts 10`, in which a second outage follows 15 s after the first. Semicolons separate seeds. Both rows have the rejected [estimate of downloads](repair-concurrency.md#the-first-estimate), and neither has the later correction of the hosts' penalty for overtaken requests.
 
 | Links serve chunks at risk | Time to safety, s | GiB until full health |
 | --- | --- | --- |

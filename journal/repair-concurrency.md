@@ -57,3 +57,16 @@ These runs used Reed-Solomon and 8 cores of a machine whose load average exceede
 | `critical-backlog` | 37.6 | | The cores were 91% busy. The first half of the chunks took 21 s, and the second 13 s. |
 
 With the growth, one run of `outage-400` took 15.0 s, against a `limit_s` of 12.7. **The links were still not full within a second:** the outage was known at 2.5 s, and the fast uplinks were 64 to 75% busy from 3 to 6 s, and over 95% afterwards. The limit grew by 25 repairs per second while the links could serve about 60, so the first estimate of a download is too long, for a reason that we have not found.
+
+## The first estimate
+
+The estimate of a download was about 2.5 times too long, for two reasons. It included the round trip of the survey, which does not occupy a link. And it counted hosts that did not know their rate yet as slow. We tried the mean of the known rates instead.
+
+| Estimate and initial depth | Simulated, 250 chunks | Simulated, 400 chunks, product-matrix | `outage-400`, s and ÷ `limit_s` | The same, product-matrix: s and MB downloaded |
+| --- | --- | --- | --- | --- |
+| **As before, 1.5 s** | 9.6; 10.1; 10.6 | 9.7; 9.4; 9.7 | 14.2, 1.08 | 9.3, 1,076 |
+| Mean rate, 1.5 s | 9.7; 9.9 | 10.9; 11.0 | | 10.4, 1,262 |
+| Mean rate, 0.75 s | 9.5; 9.7; 10.5 | 10.0; 9.4; 9.3 | 13.7, 1.11 | 9.6, 1,230 |
+| Mean rate, 0.4 s | 9.7; 10.0; 10.7 | 9.1; 9.5; 9.5 | | |
+
+Each real run is one, on 8 cores of a machine whose load exceeded 60, and those with the product-matrix code used 90% of them. With Reed-Solomon, the mean rate filled the links 0.7 s after detection instead of 3 s; its run detected the outage 0.7 s later. But with the default code, repairs that begin together choose larger plans, and downloaded 14% more. So the estimate stays, and **the links are still not full within a second.**

@@ -38,7 +38,7 @@ So an outage whose hosts return before any commit can still exceed the bound, by
 
 Slow transfers were [cancelled](bug-slow-worker-holds-worst-chunks.md), because a second attempt beside the first cost too many reads. A chunk that was slow everywhere then took three times as long, and a repair could not move after an early commit. Now the first transfer continues, and both of those expected failures pass. The cost is one further transfer per expiry, whose timeout doubles each time.
 
-The first version returned a grant whose chunk the same worker was still transferring. With one worker left, that made 76 grants for one chunk. Such a grant now resumes the transfer. A transfer that is stuck then gets no fresh start: on links of 0.4 to 3.7 Mbit/s, one stored no piece for 58 s.
+The first version returned a grant whose chunk the same worker was still transferring. With one worker left, that made 76 grants for one chunk. Such a grant then resumed the transfer, which [let a stuck one stall its chunk](bug-regrant-resumes-stuck-transfer.md).
 
 In that run, about 50 leases expired together although every worker was equally slow, and their second attempts loaded the saturated links further. A worker's speed came from its finished repairs, which are the short ones. It now also counts the mean age of the running ones.
 

@@ -39,4 +39,39 @@ Side by side on 8 cores each of an otherwise lightly used machine, one run:
 | With the rule | 0 | 529 | 17 | Passed |
 | c54e3a56 | 0 | 1,475 | 13 | Failed `no_stall` |
 
-Other seeds were not run, and the result depends on free CPU time. Flapping hosts count as departures, which can end staging early in a small cluster.
+The result depends on free CPU time. Flapping hosts count as departures, which can end staging early in a small cluster.
+
+## The limit of churn
+
+The nominal limit sets the downloads against all uplinks. But a chunk's pieces are only on hosts that are older than its last repair. If repairs begin at health `h`, that is the fraction `h/30` of the hosts, and the chunks that the others hold must wait for the worse ones. With `N` chunks and uplinks of `U` pieces per second, a piece may be lost at a rate of at most
+
+`U / (10 N) × (h/30) × ln(30/h)`.
+
+That is greatest at 11 pieces, but near 10 no slow source can be skipped, and a departure during a repair loses the chunk. At 14 it is 3,200% per hour for `churn-070`, which has 2,500. Smaller repairs use more of the hosts, but no target below 30 beats that figure. So the fall of link use to 40% is inherent in repairing worst first.
+
+The number of departures in 240 s is 167 on average, with a standard deviation of 13. `scripts/churn_model.py` repairs without latency, detection or waste. Cells count the seeds that lose chunks, of 30:
+
+| Ideal repair | 2,000% per hour | 2,500 | 3,000 | 3,500 |
+| --- | --- | --- | --- | --- |
+| Worst first, to the least busy hosts | 0 | 2 | 19 | 29 |
+| Worst first, to the emptiest hosts | 0 | 1 | 7 | 23 |
+| Healthier chunks may use idle hosts, which `priority_order` forbids | 0 | 0 | 4 | 18 |
+
+**So no loss on any seed is out of reach:** about one seed in 15 exceeds what ideal repair sustains.
+
+`wimbrel bench links --workers 3 --chunks 2340 --reads-per-s 0 --churn-percent-per-hour 2500` runs the production classes under that churn. These runs had 2 s of detection, and memory for as many repairs as the scenario. A draft of the model met the same departures.
+
+| Seed | 1 | 2 | 3 | 4 | 8 | 9 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Departures | 202 | 202 | 181 | 173 | 184 | 183 | 171 |
+| The model's first row: chunks lost, or worst health | **219 lost** | **866 lost** | 12 | 10 | 12 | 12 | 12 |
+| Wimbrel | **3 lost** | **572 lost** | 14 | 12 | 11 | 14 | 12 |
+| A cap of 6 instead of 8 per [age group](bug-pieces-accumulate-on-old-hosts.md) | | | 14 | 12 | 13 | 13 | 12 |
+| That cap, and no chunk stops at safety | 2 lost | 135 lost | 14 | 11 | 12 | 14 | 13 |
+| That cap, and safe chunks are never held back | | | 14 | 12 | 13 | 14 | 12 |
+| No stop at safety, and a limit of about three times as many started repairs | 839 lost | 475 lost | | | | | |
+
+Seeds 3 to 12 are the hardest of the ten that the model survived. Nothing was changed for them.
+
+- **Wrong guess: that the concurrency limit left the fast hosts idle.** A deeper queue was worse, probably because its repairs wait until their sources have left.
+- Choosing the emptiest targets gained the model 1 to 4 pieces of health. The tighter cap on age groups approximates that, and helped only where chunks were lost anyway.
