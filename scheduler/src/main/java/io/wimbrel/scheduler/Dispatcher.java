@@ -131,7 +131,8 @@ final class Dispatcher {
     if (heap.getQueuedCount() > 0) {
       builder.setQueuedMinimum(heap.getMinimumHealth());
     }
-    builder.setUrgentBacklog(countUrgentChunks() > 2L * workers.getWorkerCount());
+    builder.setUrgentChunkCount(countUrgentChunks());
+    builder.setUrgentBacklog(builder.getUrgentChunkCount() > 2L * workers.getWorkerCount());
     long nowNanos = environment.getTimeNanos();
     // A chunk that must wait for bandwidth gains nothing by returning, unless others would take it.
     if (heap.getQueuedCount() > 0 || budget.getAllowedGrantCount(nowNanos) > 0) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wimbrel.protocol.config.ConfigFiles;
 import io.wimbrel.transfer.StagingRule.Stage;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,19 @@ class StagingRuleTest {
     setAbsentCount(100);
 
     assertThat(beginRepair(2)).isEqualTo(COMPLETE);
+  }
+
+  @Test
+  void keepsStoppingAtSafetyWhileLargeBacklogShrinks() {
+    rule.updateRiskCount(1_000_000);
+    assertThat(beginRepair(1)).isEqualTo(SAFE_ONLY);
+    IntStream.rangeClosed(81, 100).forEach(this::setAbsentCount);
+    rule.updateRiskCount(900_000);
+    assertThat(List.of(beginRepair(2), beginRepair(3))).containsOnly(SAFE_ONLY);
+
+    IntStream.rangeClosed(101, 120).forEach(this::setAbsentCount);
+
+    assertThat(beginRepair(4)).isEqualTo(COMPLETE);
   }
 
   @Test

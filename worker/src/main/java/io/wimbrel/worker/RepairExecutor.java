@@ -119,6 +119,7 @@ final class RepairExecutor {
       repairs.forEach(repair -> repair.progressNanos = requestedNanos);
     }
     lastPoll = response;
+    staging.updateRiskCount(response.getUrgentChunkCount());
     var batchesByShard = new TreeMap<Integer, List<ActiveRepair>>();
     for (Grant grant : response.getGrantsList()) {
       var repair =

@@ -180,6 +180,7 @@ public final class OutageSimulation {
   private DownloadPlan choosePlan(int chunkIndex) {
     long liveMask = cluster.getLiveMask(chunkIndex);
     int health = Long.bitCount(liveMask);
+    staging.updateRiskCount(scaleCount(cluster.countChunksAtRisk()));
     StagingRule.Stage stage =
         staging.beginRepair(health, true, (long) (nowS * options.getScale() * 1e9));
     List<Integer> ordinaryIndexes =
