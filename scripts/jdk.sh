@@ -18,8 +18,11 @@ find_jdk() {
 # Usage: run_wimbrel JVM_OPTIONS_FILE CLASS_PATH ARGUMENT... Replaces the shell with the JVM.
 run_wimbrel() {
   local options
-  case ${3:-} in
-    server | demo | scenario | bench | simulate) options=("@$1") ;;
+  case "${3:-} ${4:-}" in
+    # AES-GCM needs the optimizing compiler: without it, a backup takes ten times as long.
+    server\ * | demo\ * | scenario\ * | bench\ * | simulate\ * | "metadata backup" | "metadata restore")
+      options=("@$1")
+      ;;
     *)
       # Other commands code no pieces and end before the optimizing compiler could pay off.
       mapfile -t options < <(grep -v -e '^#' -e jdk.incubator.vector "$1")
