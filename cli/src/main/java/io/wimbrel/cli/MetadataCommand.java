@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -96,6 +97,12 @@ final class MetadataCommand {
   void addNodes(
       @Mixin ConfigOption cluster,
       @Mixin OutputOption output,
+      @Option(
+              names = "--replace",
+              split = ",",
+              paramLabel = "HOST:PORT",
+              description = "Members to retire in the same change, such as those of a lost site.")
+          @Nullable List<Endpoint> replacedNodes,
       @Parameters(
               paramLabel = MetadataNodes.LABEL,
               arity = "1..*",
@@ -104,7 +111,12 @@ final class MetadataCommand {
       throws InterruptedException {
     var nodes = MetadataNodes.parse(arguments);
     try (var context = cluster.openClient()) {
-      changeMembers(context, output, nodes.addresses(), List.of(), nodes.sites());
+      changeMembers(
+          context,
+          output,
+          nodes.addresses(),
+          Objects.requireNonNullElse(replacedNodes, List.of()),
+          nodes.sites());
     }
   }
 
@@ -119,11 +131,6 @@ final class MetadataCommand {
           List<Endpoint> nodes)
       throws InterruptedException {
     try (var context = cluster.openClient()) {
-      List<Endpoint> members = context.metadata().getPlacementCache().refreshPlacement().nodes();
-      if (!members.containsAll(nodes)) {
-        throw new IllegalArgumentException(
-            "the nodes to retire must be among %s, but were %s".formatted(members, nodes));
-      }
       changeMembers(context, output, List.of(), nodes, Sites.NONE);
     }
   }
@@ -135,11 +142,23 @@ final class MetadataCommand {
       List<Endpoint> retiredNodes,
       Sites sites)
       throws InterruptedException {
+    List<Endpoint> previousMembers =
+        context.metadata().getPlacementCache().refreshPlacement().nodes();
+    if (!previousMembers.containsAll(retiredNodes)
+        || !Collections.disjoint(addedNodes, retiredNodes)) {
+      throw new IllegalArgumentException(
+          "the nodes to retire must be among %s and not be added, but were %s"
+              .formatted(previousMembers, retiredNodes));
+    }
     var membership = new MembershipClient(context);
     membership.changeMembers(addedNodes, retiredNodes, sites);
     ActionLog.recordAction(
         new ClusterAccess(context),
-        addedNodes.isEmpty() ? "metadata retire " + retiredNodes : "metadata add " + addedNodes);
+        addedNodes.isEmpty()
+            ? "metadata retire " + retiredNodes
+            : "metadata add "
+                + addedNodes
+                + (retiredNodes.isEmpty() ? "" : " --replace " + retiredNodes));
     output.printProgress("The change is committed, and continues if this command is interrupted.");
     List<Endpoint> members = membership.awaitBalance(output::printProgress).nodes();
     if (!members.containsAll(addedNodes) || !Collections.disjoint(members, retiredNodes)) {

@@ -175,9 +175,21 @@ class MetadataMembershipIT {
       assertThat(status.get("site_dependent_groups")).isEmpty();
       startCommand(cluster, "retire", nodes.getLast()).join().assertFailure(2, "third site");
 
-      cluster.getProcesses().killNodes(nodes.subList(0, 2));
+      // The second node moves to a new site, which replaces the lost north.
+      startCommand(cluster, "retire", nodes.get(1)).join().assertSuccess();
+      cluster.getProcesses().killNodes(List.of(nodes.getLast()));
+      CommandResult.runOnCluster(
+              cluster,
+              "metadata",
+              "add",
+              nodes.get(1).toEndpoint() + "@south",
+              "--replace",
+              nodes.getLast().toEndpoint())
+          .assertSuccess();
+
+      cluster.getProcesses().killNodes(List.of(nodes.getFirst()));
       assertThat(CommandResult.runOnCluster(cluster, "metadata", "status").output())
-          .contains("north", "The loss of one site would stop");
+          .contains("south", "The loss of one site would stop");
       finished.set(true);
       uploads.join();
       assertSavedFilesIntact(cluster);
