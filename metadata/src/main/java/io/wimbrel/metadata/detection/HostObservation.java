@@ -26,6 +26,7 @@ final class HostObservation {
   private static final long MIN_REQUIRED_SILENCE_NANOS = MILLISECONDS.toNanos(1750);
   private static final long PEER_PROBE_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long LATE_ANSWER_MARGIN_NANOS = SECONDS.toNanos(1);
+  private static final long LATE_ANSWER_RETENTION_NANOS = SECONDS.toNanos(60);
   private static final long STALL_RETENTION_NANOS = SECONDS.toNanos(600);
   private static final long LONG_SILENCE_NANOS = SECONDS.toNanos(600);
   private static final long LONG_SILENCE_PROBE_INTERVAL_NANOS = SECONDS.toNanos(60);
@@ -56,6 +57,9 @@ final class HostObservation {
   private long unansweredSinceNanos;
   private @Nullable Long lateAnswerNanos;
   private long lateSilenceNanos;
+
+  /** The last late answer that came while the host was responsive. */
+  private @Nullable Long firstLateAnswerNanos;
 
   /** The longest stall, until no answer has been late for STALL_RETENTION_NANOS. */
   private long longestStallNanos;
@@ -115,6 +119,9 @@ final class HostObservation {
     if (lastResult != null
         && silenceNanos >= latency.getMinimumNanos() + LATE_ANSWER_MARGIN_NANOS
         && silenceNanos < EXTENDED_SILENCE_NANOS) {
+      if (isResponsive(nowNanos)) {
+        firstLateAnswerNanos = nowNanos;
+      }
       lateAnswerNanos = nowNanos;
       lateSilenceNanos = silenceNanos;
     } else if (hasAnsweredLateSince(sentNanos + CONFIRMATION_NANOS)) {
@@ -165,6 +172,16 @@ final class HostObservation {
     return isDelayed(Math.max(latency.getPeakNanos(), TOLERATED_STALL_NANOS), nowNanos)
         && getSilenceNanos(nowNanos)
             >= Math.clamp(requiredNanos, MIN_REQUIRED_SILENCE_NANOS, EXTENDED_SILENCE_NANOS);
+  }
+
+  /** Returns whether no recent answer came close to being late. */
+  boolean isResponsive(long nowNanos) {
+    return latency.getMaximumNanos() < LATE_ANSWER_MARGIN_NANOS / 2
+        && !hasAnsweredLateSince(nowNanos - LATE_ANSWER_RETENTION_NANOS);
+  }
+
+  boolean hasBecomeLateSince(long startNanos) {
+    return firstLateAnswerNanos != null && firstLateAnswerNanos - startNanos >= 0;
   }
 
   boolean hasAnsweredLateSince(long startNanos) {

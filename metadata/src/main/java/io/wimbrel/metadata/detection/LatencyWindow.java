@@ -47,6 +47,10 @@ final class LatencyWindow {
     return sortedNanos[0];
   }
 
+  long getMaximumNanos() {
+    return sortedNanos[sortedNanos.length - 1];
+  }
+
   long getMedianNanos() {
     return sortedNanos[(sortedNanos.length - 1) / 2];
   }

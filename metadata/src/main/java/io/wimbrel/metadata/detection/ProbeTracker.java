@@ -56,6 +56,9 @@ final class ProbeTracker {
   /** Packet loss alone makes a smaller fraction of the hosts answer late. */
   private static final double OVERLOAD_LATE_FRACTION = 0.05;
 
+  /** Far below OVERLOAD_LATE_FRACTION, because answers can be much later during an overload. */
+  private static final double SPREADING_LATE_FRACTION = 0.001;
+
   private static final int SILENT_HOSTS_PER_LATE_HOST = 4;
 
   /** The I/O that one tick requires. */
@@ -285,8 +288,10 @@ final class ProbeTracker {
                     && lastAnsweredProbeSentNanos - host.confirmationSentNanos >= 0)
             .toList();
     boolean overloaded = !silentHosts.isEmpty() && isOverloaded(nowNanos);
+    boolean spreading = overloaded && isOverloadSpreading(nowNanos);
     for (HostObservation host : silentHosts) {
-      if (!overloaded || host.getSilenceNanos(nowNanos) >= EXTENDED_SILENCE_NANOS) {
+      boolean probablyLate = host.isResponsive(nowNanos) ? spreading : overloaded;
+      if (!probablyLate || host.getSilenceNanos(nowNanos) >= EXTENDED_SILENCE_NANOS) {
         changes.add(HostChange.newBuilder().setHostId(host.hostId).setOnline(false).build());
       }
     }
@@ -307,6 +312,15 @@ final class ProbeTracker {
             .count();
     return lateCount > OVERLOAD_LATE_FRACTION * onlineHosts.size()
         && silentCount <= (long) SILENT_HOSTS_PER_LATE_HOST * lateCount;
+  }
+
+  /**
+   * Returns whether responsive hosts still become late. Otherwise the overload is confined to the
+   * others, and does not explain the silence of such a host.
+   */
+  private boolean isOverloadSpreading(long nowNanos) {
+    return countOnlineHosts(host -> host.hasBecomeLateSince(nowNanos - MAX_PROBE_INTERVAL_NANOS))
+        > SPREADING_LATE_FRACTION * onlineHosts.size();
   }
 
   private void addObservedChange(

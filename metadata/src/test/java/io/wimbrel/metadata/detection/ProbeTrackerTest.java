@@ -179,6 +179,28 @@ class ProbeTrackerTest {
   }
 
   @Test
+  void overloadOfOtherHostsDoesNotPostponeDetection() {
+    var random = new Random(1);
+    IntUnaryOperator overloaded = hostId -> hostId % 3 == 0 ? random.nextInt(4500) : 20;
+    latencyMs = overloaded;
+    advanceTime(15_000);
+    latencyMs = hostId -> hostId % 12 == 1 ? SILENT : overloaded.applyAsInt(hostId);
+    advanceTime(4000);
+    assertThat(markedOffline)
+        .hasSize(Math.ceilDiv(HOST_COUNT, 12))
+        .allMatch(hostId -> hostId % 12 == 1);
+  }
+
+  @Test
+  void keepsHostsOnlineWhileOverloadSpreads() {
+    var random = new Random(1);
+    long startMs = nowMs;
+    latencyMs = hostId -> hostId <= 300 + (nowMs - startMs) / 50 ? random.nextInt(4500) : 20;
+    advanceTime(45_000);
+    assertThat(markedOffline).isEmpty();
+  }
+
+  @Test
   void reportsLatencyWithoutSingleSlowProbes() {
     confirmerLatencyMs = _ -> 20;
     int[] probeCounts = new int[HOST_COUNT + 1];
