@@ -93,19 +93,24 @@ final class SchedulerFixture implements SchedulerRpcs {
   /** Starts just below overflow, which deadline arithmetic must tolerate. */
   private long timeNanos = Long.MAX_VALUE - 1_000_000_000L;
 
-  final Scheduler scheduler =
-      new Scheduler(
-          new SchedulerEnvironment(
-              ConfigFiles.createStandaloneConfig(Map.of("shard_count", 2, "piece_bytes", 128)),
-              () -> timeNanos,
-              this,
-              event -> eventListener.accept(event.get())),
-          1,
-          "scheduler:1");
+  final Scheduler scheduler;
 
   private final ArrayDeque<Runnable> pendingCalls = new ArrayDeque<>();
   private long workerSequence;
   private long acceptedSequence;
+
+  SchedulerFixture(int pieceBytes) {
+    scheduler =
+        new Scheduler(
+            new SchedulerEnvironment(
+                ConfigFiles.createStandaloneConfig(
+                    Map.of("shard_count", 2, "piece_bytes", pieceBytes)),
+                () -> timeNanos,
+                this,
+                event -> eventListener.accept(event.get())),
+            1,
+            "scheduler:1");
+  }
 
   @Override
   public void acquireLease(LeaseRequest request, ResultCallback<LeaseResponse> callback) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SchedulerTest {
-  private final SchedulerFixture fixture = new SchedulerFixture();
+  private final SchedulerFixture fixture = new SchedulerFixture(128);
   private final SchedulerFixture.FakeShard first = fixture.shards.get(0);
   private final SchedulerFixture.FakeShard second = fixture.shards.get(1);
 
@@ -39,6 +39,21 @@ class SchedulerTest {
       grants.addAll(fixture.pollGrants(150));
     }
     assertThat(grants).extracting(Grant::getHealth).hasSize(4200).isSorted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 10", "100000, 80"})
+  void workerGetsItsShareOfAllLargeChunksAtRisk(int urgentCount, int expectedGrantCount) {
+    var large = new SchedulerFixture(1 << 20);
+    large.shards.getFirst().addChunks(1000, 19);
+    large.shards.getFirst().urgentChunkCount = urgentCount;
+    large.advanceTime(1000);
+    for (int workerId = 101; workerId < 200; workerId++) {
+      large.scheduler.pollGrants(
+          PollGrantsRequest.newBuilder().setWorkerId(workerId).setSequence(1).build(), _ -> {});
+    }
+
+    assertThat(large.pollGrants(80)).hasSize(expectedGrantCount);
   }
 
   @Test
