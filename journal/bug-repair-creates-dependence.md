@@ -22,6 +22,8 @@ A drain released its pieces without a copy if 30 others were live. If more than 
 
 ## Tests
 
+Each fails without its part of the fix.
+
 - `RebalancerTest.endsADependenceAsSoonAsOneOtherHostHasSpace`
 - `PlacementMovesTest.repairUsesTheFewOtherHostsBeforeAChunkDependsOnOneProvider` and `dependentChunkMovesPiecesOnlyOutOfItsProvider`
 - `SpreadMovesTest.drainCopiesThePiecesWithoutWhichAChunkDependsOnOneProvider` and `collectionReleasesNoDrainingPieceThatTheSpreadNeeds`

@@ -32,6 +32,7 @@ The options were compared by calculation; only the chosen design was built.
 - **Scaling the hosts' sizes level by level gives the capacity.** With 6 providers and 3 regions of unequal overlap, it finds no room for one chunk. The plan takes the minimum over the levels, which is an upper bound.
 - **The shard can reject a move that makes a chunk depend on a subnet.** Whether a level is required depends on the configuration. The shard checks only that some level improves; placement checks the rest.
 - **The checker can use the enforced caps to attribute releases.** It drops them after 100 failed moves, and then reported 2,533 releases as uncommitted repairs. It now uses the lowest caps.
+- **Building the policy is cheap.** Three users built it on every shard leader at each host event. In a full-size profile, rebalancing's copy took more CPU than the outage's update of health. The table of host statuses now holds one; that was not profiled again.
 
 ## Results
 
@@ -39,6 +40,14 @@ One run each, on a shared machine:
 
 - `scenarios/region-outage.json` takes one of three regions offline under load, returns it, and loses a region for good. Every guarantee held over 8,934 repairs, with no client error and 1.02 reads per repair. No chunk was unavailable, and one was at risk, for 0.3 s.
 - The review's growth cases still pass: uploads stop with 25% of the capacity free, where 24% is attainable, and no file depends on the new provider.
+- `scenarios/rebalancing-faults.json` kept every guarantee over 2,173 repairs, with 1.02 reads per repair.
+
+Placing 11 pieces of a chunk among 4,998 hosts on 357 machines, in thread CPU time. Each value is the best of six rounds; three alternating runs each with 20 and 357 providers, on an overloaded machine:
+
+| Subnets | c54e3a56 | With levels | Load of the smaller subnet's hosts |
+| --- | --- | --- | --- |
+| One | 24 to 34 µs | 21 to 31 µs | |
+| 254 and 103 machines | 21 to 28 µs | 21 to 36 µs | 1.20 times the mean |
 
 ## Open
 

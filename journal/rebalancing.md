@@ -59,7 +59,7 @@ A drain always copied, so its host's link set the pace. The [costs of repair pla
 | 8 Mbit/s | 388 | 18.3 s | 25 s | 190 MB |
 | 1 Mbit/s | 361 | 11.7 s | 189 s | 262 MB |
 
-Copies alone would move about 50 MB, so even the unlimited host had some pieces rebuilt.
+Copies alone would move about 50 MB, so even the unlimited host had some pieces rebuilt. Since then, a repair without a survey weighs its bytes by their predicted duration. With that rule, 469 pieces left a host of 1 Mbit/s in 31 s with 118 MB, against 246 s for copies.
 
 ## Open
 
