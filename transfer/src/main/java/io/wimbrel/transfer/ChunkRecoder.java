@@ -17,9 +17,7 @@ import io.wimbrel.transfer.piece.StoredChunk;
 import io.wimbrel.transfer.piece.TransferContext;
 import io.wimbrel.transfer.piece.TransferPolicy;
 import io.wimbrel.transfer.piece.TransferStatistics;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +29,6 @@ final class ChunkRecoder {
 
   private final TransferContext context;
   private final ChunkFactory chunks;
-  private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
 
   ChunkRecoder(TransferContext context, ChunkFactory chunks) {
     this.context = context;
@@ -40,15 +37,9 @@ final class ChunkRecoder {
 
   CompletableFuture<RepairResult> recodeChunk(RepairRequest request, ChunkCodec codec) {
     var attempt = new Attempt(request);
-    attempts.add(attempt);
-    var _ = attempt.result.whenComplete((_, _) -> attempts.remove(attempt));
+
     attempt.startDownload(codec);
     return attempt.result;
-  }
-
-  /** Ends the running attempts, which frees their memory and links. */
-  void abortAttempts() {
-    attempts.forEach(attempt -> attempt.finishWithoutChunk(Outcome.UPLOAD_FAILED));
   }
 
   private final class Attempt {
@@ -113,16 +104,13 @@ final class ChunkRecoder {
           request.chunkIndex(),
           request.shardId(),
           failure.getMessage());
-      finishWithoutChunk(
+      finishAttempt(
           switch (transferFailure.getCode()) {
             case TOO_FEW_SOURCES -> Outcome.TOO_FEW_SOURCES;
             case TOO_FEW_TARGETS -> Outcome.UPLOAD_FAILED;
             case CHECKSUM_MISMATCH -> Outcome.CHECKSUM_MISMATCH;
-          });
-    }
-
-    void finishWithoutChunk(Outcome outcome) {
-      finishAttempt(outcome, request.createCommit());
+          },
+          request.createCommit());
     }
 
     /** An upload that has begun counts in full toward the bandwidth limit. */

@@ -58,9 +58,6 @@ final class DefaultChunkRepairer implements ChunkRepairer {
     if (request.isRecoding()) {
       return recoder.recodeChunk(request, codec);
     }
-    if (Long.bitCount(request.liveMask()) < request.safeHealth()) {
-      recoder.abortAttempts();
-    }
     return Futures.runCancellable(
         owner -> new RepairAttempt(context, request, codec, stageListener, owner).startRepair());
   }

@@ -56,20 +56,6 @@ class ChunkRecoderTest {
     assertThat(result.changesPieces()).isFalse();
   }
 
-  @Test
-  void endsWhenTheRepairOfAChunkAtRiskBegins() {
-    fixture.injectFault(record, 0, 30, InMemoryHosts.Fault.SILENT);
-    CompletableFuture<RepairResult> recoding =
-        startRecoding(record, ChunkCode.CHUNK_CODE_PRODUCT_MATRIX);
-
-    startAttempt(BegunRepair.newBuilder().setRecord(record).setLiveMask(ALL_PIECES >> 10))
-        .cancel(false);
-    assertThat(recoding).isNotDone();
-    startAttempt(BegunRepair.newBuilder().setRecord(record).setLiveMask(ALL_PIECES >> 11))
-        .cancel(false);
-    assertThat(recoding).isCompletedWithValueMatching(result -> !result.changesPieces());
-  }
-
   private ChunkRecord recodeChunk(ChunkRecord source, ChunkCode code) {
     var recoding = startRecoding(source, code).join().commit().getRecoding();
     assertThat(recoding.getOldRecord()).isEqualTo(source);
@@ -79,11 +65,8 @@ class ChunkRecoderTest {
   }
 
   private CompletableFuture<RepairResult> startRecoding(ChunkRecord source, ChunkCode code) {
-    return startAttempt(
-        BegunRepair.newBuilder().setRecord(source).setLiveMask(ALL_PIECES).setRecodingTarget(code));
-  }
-
-  private CompletableFuture<RepairResult> startAttempt(BegunRepair.Builder admission) {
+    BegunRepair.Builder admission =
+        BegunRepair.newBuilder().setRecord(source).setLiveMask(ALL_PIECES).setRecodingTarget(code);
     return repairer.repairChunk(
         new RepairRequest(TransferFixture.SHARD_ID, 0, admission.build(), 1, 20, 30, 0), _ -> {});
   }
