@@ -72,3 +72,25 @@ Four nearby hosts that stall every 30 s on average, for log-normal times with σ
 | A silence of 1.5 s for every host | In the model, 0.1 s faster for 2 of 100. But it marks nearby hosts that stall for 1.5 to 1.75 s, which stayed online before. |
 | Probing 5,000 hosts every 0.25 s | Not built. It would bring single failures to 2 s too, with eight times the probes. |
 | Reading TCP acknowledgements, which a busy host's kernel still sends | Not built. It could not shorten the wait for a host whose process hangs, and an emulated outage could not test it. |
+
+## An overload held back every host
+
+Among 4,998 hosts on 500 machines, with links that routine repair saturated, over three quarters of 400 failed hosts reached the first shard in one instant: after 4.18 s in one run and 3.25 s in another. Latency would have spread them. The leader's profile of the first run showed the overload rule being consulted from before the outage until then, so more than 5% of the hosts had answered late, and every silent host waited. The other shards took 0.3 and 0.9 s longer.
+
+Now a *responsive* host is exempt: one with no latency above 0.5 s in its last seven, and no late answer for a minute. The exemption is off while more than 0.1% of the hosts turned from responsive to late in the last 2 s.
+
+Virtual time. A third of 5,000 hosts have log-normal latencies (σ = 0.6) from 6 s before an outage of 400. Cells are the seconds until half of those are marked, and the running hosts that were marked in all six runs.
+
+| Median latency of the slow hosts | Before | Responsive means a steady latency | Chosen |
+| --- | --- | --- | --- |
+| 0.7 s, until 1 s before the outage | 4.1; 0 | 2.5; 0 | 2.5; 0 |
+| 0.7 s | 5.6; 0 | 3.3; 0 | 2.4; 0 |
+| 1.2 s | 5.6; 0 | 2.3; 1 | 2.4; 0 |
+| 2 s | 5.6; 2 | 2.4; 1 | 2.4; 3 |
+
+Among 100 hosts with 1.2 s, 40 runs marked one running host, against none before; we did not find its cause.
+
+- **Ending the overload after 2 s with few late answers** gained 0.5 to 0.9 s once it was over, nothing while it lasted, and marked a running host.
+- **A limit of 0.5% instead of 0.1%** marked one in three runs.
+
+Failed hosts that had been slow still wait up to 5 s, and so do all hosts if lateness strikes them at random. The change has not run at full size.
