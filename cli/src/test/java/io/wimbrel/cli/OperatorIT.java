@@ -161,7 +161,7 @@ class OperatorIT {
     queryJson("host cancel-drain --provider provider-1");
     assertThat(queryJson("host list --condition draining")).isEmpty();
     runCommand("host drain --provider none").assertFailure(2, "no host has provider 'none'");
-    runCommand("host drain").assertFailure(2, "at least one host or provider");
+    runCommand("host drain").assertFailure(2, "at least one host, provider, region or subnet");
   }
 
   @Test
