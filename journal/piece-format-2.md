@@ -65,9 +65,8 @@ The expected fingerprints come from the dense generator, not from the program th
 wrong repair matrix cannot confirm itself. The bound needs a secret key: hosts see only encrypted
 fingerprints. The kernels index tables by key bytes, which a process on the same core could observe.
 
-A host finds the sub-blocks from the piece's first five bytes, and `computeContribution` combines them, tags
-included. `verifyContribution` clears the tags and compares one fingerprint, which names a forger. No request
-uses these two yet.
+A host finds the sub-blocks from the piece's length, and combines them, tags included. The worker clears the
+tags and compares the fingerprints, which names a forger; see [contributions](contributions.md).
 
 ## Keys
 

@@ -62,4 +62,4 @@ In the 33.6 s of `skewed-links`, the medium and slow uplinks were 97 to 100% bus
 
 With `erasure_code` set to `reed_solomon`, the final engine took 15.1 s on `outage-400` and 48.2 s on `outage-1000`, in one run each on 16 cores. That is 1.18 and 1.04 times `limit_s`, against 1.26 and 1.11 for c54e3a56. So the code accounts for most of the gain.
 
-Plans were not compared on the hard-disk model.
+[Contributions](contributions.md#hard-disks) compares the plans on the hard-disk model.
