@@ -10,7 +10,9 @@ public interface ErasureCode {
   /** Returns the exclusive upper bound of piece indexes. */
   int getMaxPieces();
 
-  /** Returns the indexes of the pieces that can be built from parts of other pieces. */
+  /**
+   * Returns the indexes to which contributions are stored ranges; 0 if the code has none at all.
+   */
   long getSpareMask();
 
   PieceLayout createLayout(int chunkLength);
@@ -25,7 +27,4 @@ public interface ErasureCode {
   /** Returns the cheapest plan for goal, or null if the pieces of availableMask allow none. */
   @Nullable DownloadPlan planRepair(
       PieceLayout layout, RepairGoal goal, long availableMask, SourceCosts costs);
-
-  /** Returns the number of sources from which targetCount pieces take the fewest bytes. */
-  int countRepairSources(int targetCount);
 }

@@ -39,8 +39,8 @@ public final class ProductMatrixCode implements ErasureCode {
     return SubBlockPlans.planRepair((SubBlockLayout) layout, goal, availableMask, costs);
   }
 
-  @Override
-  public int countRepairSources(int targetCount) {
+  /** Returns the number of sources from which targetCount pieces take the fewest bytes. */
+  public static int countRepairSources(int targetCount) {
     return Math.max(ProductMatrix.DATA_PIECES, RepairSystem.getSourceCount(targetCount));
   }
 }

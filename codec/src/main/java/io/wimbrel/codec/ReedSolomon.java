@@ -36,11 +36,6 @@ public final class ReedSolomon implements ErasureCode {
   }
 
   @Override
-  public int countRepairSources(int targetCount) {
-    return scheme.dataPieces();
-  }
-
-  @Override
   public PieceLayout createLayout(int chunkLength) {
     return PieceFormat.forChunk(scheme, chunkLength);
   }

@@ -89,7 +89,7 @@ final class ReturnSimulation {
 
   /** Each contribution is one of a piece's data_pieces - 1 sub-blocks. */
   private double countDownloadedPieces(int builtCount) {
-    int sourceCount = ProductMatrixCode.INSTANCE.countRepairSources(builtCount);
+    int sourceCount = ProductMatrixCode.countRepairSources(builtCount);
     return options.code() == ErasureCodeName.PRODUCT_MATRIX && sourceCount > SCHEME.dataPieces()
         ? sourceCount * builtCount / (SCHEME.dataPieces() - 1.0)
         : SCHEME.dataPieces();

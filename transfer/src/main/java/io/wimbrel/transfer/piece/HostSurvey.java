@@ -202,14 +202,14 @@ final class HostSurvey {
   }
 
   /**
-   * Only hosts that answer in time are used. An urgent read needs most of its sources, and writes
+   * Only hosts that answer in time are used. A repair's read needs most of its sources, and writes
    * that are not urgent would all go to the nearest hosts (journal/piece-concentration.md), so
    * those wait for distant hosts too.
    */
   private long computeWaitNanos(Prediction lastNeeded) {
     long waitNanos = lastNeeded.nanos() / WAIT_DIVISOR;
     if (direction == Direction.READ) {
-      return isUrgentRead() ? Math.max(waitNanos, 2 * DISTANT_ANSWER_NANOS) : waitNanos;
+      return isRepairRead() ? Math.max(waitNanos, 2 * DISTANT_ANSWER_NANOS) : waitNanos;
     }
     return trafficClass == TrafficClass.URGENT_REPAIR
         ? waitNanos
@@ -217,8 +217,9 @@ final class HostSurvey {
   }
 
   /**
-   * A host that does not know its rate counts as fast, so that a transfer measures it. For urgent
-   * reads it counts as slow, because thousands that begin together would overload a slow host.
+   * A host that does not know its rate counts as fast, so that a transfer measures it. For a
+   * repair's reads it counts as slow, because thousands that begin together would overload a slow
+   * host.
    */
   private long getBytesPerSecond(LinkLoad load) {
     if (load.bytesPerSecond() > 0) {
@@ -227,11 +228,11 @@ final class HostSurvey {
     if (knownBytesPerSecond.size() < MIN_SAMPLE_COUNT) {
       return DEFAULT_BYTES_PER_SECOND;
     }
-    return knownBytesPerSecond.getLong(isUrgentRead() ? 1 : knownBytesPerSecond.size() - 2);
+    return knownBytesPerSecond.getLong(isRepairRead() ? 1 : knownBytesPerSecond.size() - 2);
   }
 
-  private boolean isUrgentRead() {
-    return direction == Direction.READ && trafficClass == TrafficClass.URGENT_REPAIR;
+  private boolean isRepairRead() {
+    return direction == Direction.READ && trafficClass != TrafficClass.CLIENT;
   }
 
   /** Keeps sums and multiples of an untrusted report from overflowing. */

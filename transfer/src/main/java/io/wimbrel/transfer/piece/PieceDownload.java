@@ -11,7 +11,6 @@ import io.wimbrel.codec.PieceOpener;
 import io.wimbrel.codec.ReceivedFrames;
 import io.wimbrel.codec.SourceCosts;
 import io.wimbrel.protocol.chunk.ChunkLocations;
-import io.wimbrel.protocol.link.TrafficClass;
 import io.wimbrel.protocol.piece.PieceKey;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.PieceReport;
@@ -123,19 +122,8 @@ public final class PieceDownload extends PieceOperation<PieceDownload.Result> {
           Arrays.stream(PieceMasks.toIndexes(getReliableMask()))
               .mapToObj(index -> hosts[index])
               .toList();
-      startSurvey(candidates, countAwaitedAnswers(), layout.getSealedBytes(), nowNanos);
+      startSurvey(candidates, dataPieces, layout.getSealedBytes(), nowNanos);
     }
-  }
-
-  /** A routine repair waits for enough answers to allow its plan with the fewest bytes. */
-  private int countAwaitedAnswers() {
-    return goal instanceof DownloadGoal.Repair repair
-            && priority.trafficClass() == TrafficClass.REPAIR
-        ? chunk
-            .codec()
-            .getCode()
-            .countRepairSources(Long.bitCount(repair.targets().apply(0).targetMask()))
-        : context.scheme().dataPieces();
   }
 
   @Override

@@ -22,10 +22,11 @@ class HostSurveyTest {
     "WRITE, REPAIR, 180",
     "WRITE, URGENT_REPAIR, 10",
     "WRITE, CLIENT, 180",
-    "READ, REPAIR, 10",
+    "READ, CLIENT, 10",
+    "READ, REPAIR, 380",
     "READ, URGENT_REPAIR, 380"
   })
-  void onlyUrgentReadsAndOtherWritesAwaitDistantHosts(
+  void onlyRepairReadsAndOtherWritesAwaitDistantHosts(
       Direction direction, TrafficClass trafficClass, long expectedRemainingMs) {
     HostTracker hosts = TransferFixture.createHostTracker();
     hosts.updateHosts(List.of(TransferFixture.createHostRecord(1, "near", 1000)));
