@@ -39,6 +39,8 @@ A host that forges only contributions passes its audits, which read stored bytes
 
 A contribution to an ordinary index is one further frame number after the stored ones. Frame sets, costs and the reuse of frames in a later plan therefore needed no second case. The computed frames of one piece travel in one request.
 
+About 0.4% of the source sets give a singular system. The planner used to drop that offer, which for routine repair means whole pieces; it now replaces the most expensive source.
+
 Hosts of version 4 lack the capability bit. The survey has already opened the connection, so they are left out before planning; without a survey, the request fails locally and the download plans again. Twelve hosts of c54e3a56 among 40 served a repair of 38 chunks, after which the file was identical.
 
 Without a survey, measured durations stood in for link times, to the power of 2.5. With 1 Gbit/s and 20 ms, that makes whole pieces look half as dear. Such a repair now minimizes bytes times predicted duration.

@@ -56,14 +56,22 @@ final class PlanSelector {
   /**
    * Offers to compute targetMask from the sources of decoded, and to read other frames too.
    *
-   * @param solvable tests the mask of those sources
+   * @param solvable tests the mask of those sources; if it fails, the most expensive one is
+   *     replaced
    */
   void offerDecoding(Demand decoded, List<Demand> others, long targetMask, LongPredicate solvable) {
     var selection = new Selection();
     long sourceMask = selection.addDemand(decoded);
+    long otherCandidateMask = decoded.candidateMask() & ~selection.lastSourceMask;
     others.forEach(selection::addDemand);
-    if (selection.getCost(true) < bestCost && solvable.test(sourceMask)) {
+    if (selection.getCost(true) >= bestCost) {
+      return;
+    }
+    if (solvable.test(sourceMask)) {
       selection.replaceBestPlan(sourceMask, targetMask);
+    } else {
+      var retried = new Demand(decoded.frames(), otherCandidateMask, decoded.sourceCount());
+      offerDecoding(retried, others, targetMask, solvable);
     }
   }
 
@@ -95,6 +103,7 @@ final class PlanSelector {
     private double costSum;
     private double maxCost;
     private long byteCount;
+    private long lastSourceMask;
 
     /** Chooses the cheapest sources of demand, and returns their mask. */
     long addDemand(Demand demand) {
@@ -116,7 +125,8 @@ final class PlanSelector {
             cheapest = position;
           }
         }
-        pieceMask |= 1L << candidates[cheapest];
+        lastSourceMask = 1L << candidates[cheapest];
+        pieceMask |= lastSourceMask;
         costSum += sourceCosts[cheapest];
         maxCost = Math.max(maxCost, sourceCosts[cheapest]);
       }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProductMatrixCodecTest {
@@ -178,6 +179,27 @@ class ProductMatrixCodecTest {
       chunk.assertRebuilds(plan);
     }
     assertThat(sourceCounts).contains(11, 12, 13, 14, 15, 16, 17, 18);
+  }
+
+  @Test
+  void replacesOneSourceOfASingularSystem() {
+    var random = new SplittableRandom(1);
+    long singularMask =
+        LongStream.generate(() -> choosePieces(random, ALL_MASK & ~0b111, 16))
+            .filter(sourceMask -> !new RepairSystem(sourceMask, 0b111).isSolvable())
+            .findFirst()
+            .orElseThrow();
+    SourceCosts costs =
+        (index, frames) ->
+            frames.cardinality() + (PieceMasks.containsIndex(singularMask, index) ? 0 : 1);
+
+    DownloadPlan plan =
+        Objects.requireNonNull(
+            CODE.planRepair(
+                CODE.createLayout(3000), new RepairGoal(0b111), ALL_MASK & ~0b111, costs));
+
+    assertThat(Long.bitCount(plan.sourceMask())).isEqualTo(16);
+    assertThat(Long.bitCount(plan.sourceMask() & singularMask)).isEqualTo(15);
   }
 
   @Test
