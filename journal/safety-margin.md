@@ -1,5 +1,7 @@
 # No margin above safety
 
+[The simulation of the whole outage](whole-outage.md) supersedes these times, which assume pieces of 768 KiB instead of the mean of 667 kB. It confirms the decision.
+
 ## Problem
 
 A product-matrix repair stops at 20 pieces, so one departure puts its chunk at risk again. An earlier fluid model of 1,000 vanished hosts under churn gave 79 to 93 minutes for stopping at 20, and 63 to 73 for stopping at 21. So we planned a margin that grows with the pieces that a chunk is expected to lose before the emergency ends.

@@ -204,9 +204,13 @@ final class Dispatcher {
   private RepairBottleneck findDispatchState(long nowNanos) {
     int health = heap.getQueuedCount() > 0 ? heap.getMinimumHealth() : Healths.NONE;
     int blockedHealth = Healths.NONE;
+    int silentHealth = Healths.NONE;
     for (TrackedShard shard : shards) {
       health = Math.min(health, shard.getWaitingMinimum());
       blockedHealth = Math.min(blockedHealth, shard.getReport().getBlockedMinimum());
+      if (shard.isSilent()) {
+        silentHealth = Math.min(silentHealth, shard.getWaitingMinimum());
+      }
     }
     if (settings.getRepairPaused()) {
       return RepairBottleneck.REPAIR_BOTTLENECK_PAUSED;
@@ -219,7 +223,8 @@ final class Dispatcher {
     } else if (budget.getAllowedGrantCount(nowNanos) == 0) {
       return RepairBottleneck.REPAIR_BOTTLENECK_LIMIT;
     }
-    return workers.hasFreeSlot(health) && !heap.hasChunkAtOrBelow(computeDispatchLimit(nowNanos))
+    // An empty queue is no evidence: shards withhold safe chunks until earlier repairs commit.
+    return health == silentHealth || health > computeDispatchLimit(nowNanos)
         ? RepairBottleneck.REPAIR_BOTTLENECK_METADATA
         : RepairBottleneck.REPAIR_BOTTLENECK_WORKERS;
   }

@@ -49,8 +49,8 @@ final class RepairMeter {
   }
 
   /**
-   * Records what keeps the next chunk from starting. WORKERS stands for a lack of free slots, whose
-   * cause the workers' loads then name.
+   * Records what keeps the next chunk from starting. WORKERS stands for the running repairs, whose
+   * bottleneck the workers' loads then name.
    */
   void recordState(RepairBottleneck newState, long nowNanos) {
     nanosByState

@@ -315,15 +315,6 @@ final class WorkerPool {
             .count();
   }
 
-  /** Returns whether a held request has a slot for a chunk with this health. */
-  boolean hasFreeSlot(int health) {
-    return responders.keySet().stream()
-        .map(worker -> worker.request)
-        .anyMatch(request ->
-            health < request.getSafeHealth()
-                || request.getFreeSlots() > request.getReservedSlots());
-  }
-
   List<WorkerLoad> listLoads() {
     return workers.values().stream().map(worker -> worker.request.getLoad()).toList();
   }
