@@ -71,7 +71,7 @@ The number of departures in 240 s is 167 on average, with a standard deviation o
 | That cap, and safe chunks are never held back | | | 14 | 12 | 13 | 14 | 12 |
 | No stop at safety, and a limit of about three times as many started repairs | 839 lost | 475 lost | | | | | |
 
-Seeds 3 to 12 are the hardest of the ten that the model survived. Nothing was changed for them.
+Seeds 3 to 12 are the hardest of the ten that the model survived. Nothing was changed for them. On real processes, `churn-070` with the seeds 101 and 102 lost no chunk and passed every check; their worst sampled health was 13 and 14.
 
 - **Wrong guess: that the concurrency limit left the fast hosts idle.** A deeper queue was worse, probably because its repairs wait until their sources have left.
 - Choosing the emptiest targets gained the model 1 to 4 pieces of health. The tighter cap on age groups approximates that, and helped only where chunks were lost anyway.
