@@ -70,3 +70,9 @@ The estimate of a download was about 2.5 times too long, for two reasons. It inc
 | Mean rate, 0.4 s | 9.7; 10.0; 10.7 | 9.1; 9.5; 9.5 | | |
 
 Each real run is one, on 8 cores of a machine whose load exceeded 60, and those with the product-matrix code used 90% of them. With Reed-Solomon, the mean rate filled the links 0.7 s after detection instead of 3 s; its run detected the outage 0.7 s later. But with the default code, repairs that begin together choose larger plans, and downloaded 14% more. So the estimate stays, and **the links are still not full within a second.**
+
+## Skewed links
+
+`skewed-links` takes 34 to 39 s against a target of 30. We read one run of 37.2 s, whose build had the mean rate and 0.75 s above, so its queue may be deeper than today's. Half of its 410 chunks were granted within 3 s of detection, and the median then needed 19 s to store a piece. The medium and slow uplinks were full for 20 s, while the fastest were 3 to 5% busy. The last chunks were granted at 17 to 21 s, and took another 15 to 20 s, during which the slower uplinks fell to 11 to 87%.
+
+So the tail is one repair's duration, and that is long because so many run together. The likely cause is a limit that follows the mean host, although a chunk needs mostly slow ones. A shallower limit was not tried.
