@@ -27,3 +27,23 @@ The scheduler already starts chunks worst first, and the hosts' queues hold a fe
 | **By age from 15 up** | 44.9; 44.2 | 65.0; 65.1 |
 
 Under simulated churn of 2,500% per hour, the worst health of four seeds was 13, 10, 12 and 12 before, and 12, 11, 11 and 12 afterwards. Neither lost a chunk.
+
+## The larger cost: honest hosts were penalized
+
+An overtaken request is late, and its host's backlog is shorter than its age, so the [replacement rule](request-replacement.md) blamed the host. A penalty of 2 makes a source 5.7 times dearer, and lasts about 30 s. With 20 to 60% of the hosts penalized, no plan of 17 sources could win, and the emergency ran on whole pieces. The link simulation had never shown this, because it detected all hosts at once. With 15% of them detected 0.8 s early, it did; 2% of slices delayed as by a TCP loss changed nothing.
+
+Time to safety in seconds, for [the emergency of 140 hosts](shared-host-links.md#decision), seed 1:
+
+| Variant | A link per host | A link per 14 hosts |
+| --- | --- | --- |
+| Detection in one batch | 32.6 | 30.0 |
+| In two batches | 42.8 | 44.3 |
+| No penalty at all, which lets hosts lie | 34.1 | 31.9 |
+| No blame if the host's backlog has doubled | 36.5 | 30.9 |
+| No blame if the median candidate's has doubled | 37.3 | 30.7 |
+| No blame while most of the repair's requests are pending | 34.2 | 29.8 |
+| Either of those two, if the host admits a backlog (b510a776) | 33.6 | 30.6 |
+| That, and one priority from 15 up | 31.6 | 29.1 |
+| **One priority from 15 up alone** | 31.8 | 29.0 |
+
+The last two rows come from a later build, and their second column includes the delayed slices. The exception in b510a776 took the run on 20 host machines from over 85 s to 55.6 s. It was removed once the shared priority had removed the cause.
