@@ -21,6 +21,9 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Keeping spare indexes free](spare-indexes.md)
 - [Making room on full hosts](rebalancing.md)
 - [Control-plane throughput](control-plane-throughput.md)
+- [Control messages of many workers](control-messages.md)
+- [A timed pause for planned maintenance](timed-pause.md)
+- [Recoding stored chunks](recoding.md)
 
 ## Transfers and coding
 
@@ -44,6 +47,9 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Repairing 300,000 tiny chunks in a minute](request-batching.md)
 - [Restore latency during an outage](restore-latency.md)
 - [Start-up and JVM options](start-up.md)
+- [Contributions that hosts compute](contributions.md)
+- [Started repairs that worse chunks overtake](overtaken-repairs.md)
+- [Hosts that share a link](shared-host-links.md)
 
 ## Hosts
 
@@ -58,6 +64,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [What a host controls](untrusted-hosts.md)
 - [Audits and garbage collection](maintenance.md)
 - [Trash that blocks repair](space-pressure.md)
+- [Regions and subnets as failure domains](failure-domains.md)
 
 ## Metadata
 
@@ -74,6 +81,11 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Revocations that survive a restore](key-revocation.md)
 - [Feature levels](feature-levels.md)
 - [Deleting a large file](large-file-deletion.md)
+- [Metadata across sites](metadata-sites.md)
+- [Shipping the logs between full backups](continuous-backup.md)
+- [A backup target that can be verified](backup-target-identity.md)
+- [Deleting frees space](earliest-restorable-time.md)
+- [Recovery from the backup target and saved credentials](recovery-from-backup.md)
 
 ## S3
 
@@ -90,6 +102,7 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [The loss report](loss-report.md)
 - [Following the deployment guide on six machines](deployment-trial.md)
 - [JVM settings of servers](jvm-settings.md)
+- [Measuring the repair load and its bottleneck](repair-load.md)
 
 ## Testing
 
@@ -107,6 +120,8 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [An independent check of piece format 2, leases and failover](check-format-2-and-leases.md)
 - [Library assumptions](library-assumptions.md)
 - [Independent review of changed fault tests and the transfer path](test-review.md)
+- [Faults with pieces large enough for both codes](generated-emergencies.md)
+- [Independent check of continuous backup, recoding and the upgrade](check-backups-and-recoding.md)
 
 ## Measurements
 
@@ -120,3 +135,5 @@ Each `bug-*.md` file records one bug: its finder, cause, fix, cost and test, or 
 - [Scaling repair from 10 to 200 machines](scaling-out.md)
 - [Verifying the control plane at full size](full-size-verification.md)
 - [Replacing every piece several times](sustained-operation.md)
+- [The main job at full size, with the product-matrix code](full-size-runs.md)
+- [The whole outage of 1,000 hosts at 2 PB](whole-outage.md)
