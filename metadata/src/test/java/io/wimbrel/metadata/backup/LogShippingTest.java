@@ -13,6 +13,7 @@ import io.wimbrel.protocol.v1.Subscriber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -146,9 +147,9 @@ class LogShippingTest {
   @Test
   void refusesMomentsBeforeTheAdvancedTime() throws IOException {
     fixture.createSubscriber("third");
-    fixture.nodes.callCluster(
-        BackupServiceGrpc.getLimitRestoreWindowMethod(),
-        RestoreWindow.newBuilder().setLengthMs(0).build());
+    limitRestoreWindow(Duration.ofDays(1));
+    assertThat(fixture.describeAlerts()).doesNotContain(EarliestRestorableTime.ALERT);
+    limitRestoreWindow(Duration.ZERO);
     assertThat(fixture.describeAlerts()).contains(EarliestRestorableTime.ALERT);
 
     assertThatThrownBy(() -> restoreNames(timeAfterFirst))
@@ -195,5 +196,11 @@ class LogShippingTest {
         .stream()
         .map(Subscriber::getName)
         .toList();
+  }
+
+  private void limitRestoreWindow(Duration length) {
+    fixture.nodes.callCluster(
+        BackupServiceGrpc.getLimitRestoreWindowMethod(),
+        RestoreWindow.newBuilder().setLengthMs(length.toMillis()).build());
   }
 }
