@@ -254,8 +254,9 @@ final class RateController {
   /** Takes the capacity from a burst that built a queue, if it is unconfirmed or has collapsed. */
   private void measureBurst(int byteCount, long elapsedNanos, long delayNanos) {
     burst.recordSlice(byteCount, elapsedNanos, delayNanos);
-    if (delayNanos < TARGET_DELAY_NANOS / 2
-        || !burst.hasMeasurement(confirmed ? 4 * TARGET_DELAY_NANOS : TARGET_DELAY_NANOS / 2)) {
+    // A collapse builds more delay than its burst lasts. Jitter on a lightly used link does not.
+    long minNanos = confirmed ? 4 * TARGET_DELAY_NANOS : TARGET_DELAY_NANOS / 2;
+    if (delayNanos < minNanos || !burst.hasMeasurement(minNanos)) {
       return;
     }
     double rate = Math.clamp(burst.getBytesPerNano(), MIN_CAPACITY, MAX_CAPACITY);

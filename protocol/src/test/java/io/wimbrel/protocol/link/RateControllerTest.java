@@ -33,6 +33,30 @@ class RateControllerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 20, 25000000", "200, 220, 6250000"})
+  void lowDeliveryRateReplacesTheCapacityOnlyBehindALongQueue(
+      long minDelayMs, long maxDelayMs, long expectedBytesPerSecond) {
+    var controller =
+        new RateController(new RateController.Settings(0, 1, 0, 1 << 18, 1 << 18, 2, 1, 0), 0);
+    var flow = new Flow(null, "peer", Priority.CLIENT, 0, Integer.MAX_VALUE, () -> {});
+    controller.recordDelivery(flow, SLICE_BYTES, 0, 0);
+    long nowNanos = 0;
+    for (int index = 0; index < 3000; index++) {
+      nowNanos += Duration.ofMillis(1).toNanos();
+      controller.recordDelivery(flow, SLICE_BYTES, RateController.TARGET_DELAY_NANOS, nowNanos);
+    }
+
+    for (int index = 0; index < 35; index++) {
+      nowNanos += Duration.ofMillis(4).toNanos();
+      long delayNanos = Duration.ofMillis(index % 2 == 0 ? minDelayMs : maxDelayMs).toNanos();
+      controller.recordDelivery(flow, SLICE_BYTES, delayNanos, nowNanos);
+    }
+
+    assertThat(controller.getBytesPerSecond(nowNanos))
+        .isCloseTo(expectedBytesPerSecond, withinPercentage(20));
+  }
+
+  @ParameterizedTest
   @CsvSource({"25000, 4096", "50000, 4096", "1000000, 16000"})
   void sliceLastsTheTargetDelayOrHasTheMinimumSize(long bytesPerSecond, int expectedSliceBytes) {
     var controller =
