@@ -21,6 +21,16 @@ One simulated link of 350 Mbit/s was saturated for 5 s, and then carried a quart
 
 A link that really falls to a third builds twice as much delay as the burst lasts, so it still meets the condition.
 
+Before and after alternated on an idle VM, with 10 or 11 cores per scenario, and all runs passed. The first pair was often preempted. `skewed-links` lasted 50 s and `outage-1000` 35 s.
+
+| Time to safety, s | Before | After |
+| --- | --- | --- |
+| `outage-400` | 9.1; 7.8; 7.9 | 8.2; 7.8; 7.7 |
+| `outage-1000` | 24.7; 22.1; 22.4 | 22.4; 21.2; 22.3 |
+| `skewed-links` | 33.0; 32.7; 31.5 | 30.2; 32.0; 29.9 |
+
+At 9796f246, `skewed-links` had taken 38.6, 39.2 and 33.9 s over its full duration. Which change since then gained the rest was not measured.
+
 ## Open
 
 Jitter of 80 ms still lowers the rate. The fix has not run on real machines, so its share of that emergency's 93 s is not known.

@@ -55,3 +55,7 @@ Placing 11 pieces of a chunk among 4,998 hosts on 357 machines, in thread CPU ti
 - With a cap of 20, a chunk that has lost a piece outside the largest domain depends on that domain until its repair. `dependent_chunks` counts offline pieces, and misses it.
 - After a region returns, moves that could be releases fail until its hosts are checked. The first run had 485 failed grants, and released the pieces 16 s after the return.
 - The history checker takes the caps of a cluster with regions or subnets from `SpreadPolicy`. Only its provider cap is independent.
+
+## A placement can reach a dead end
+
+A randomized test with overlapping regions and subnets failed once: a chunk had 8 pieces at one provider, against a cap of 7. Its caps left room for 31 pieces, and early choices had filled one region, so no remaining host was within all three caps. Placement never revises a choice. That layout is now an expected failure with 500,000 trials, and two tests check each pair of levels alone.

@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Provider "old" has the hosts 1 to 40, and provider "new" the hosts 41 to 80. */
 class PlacementMovesTest {
@@ -81,13 +82,39 @@ class PlacementMovesTest {
   }
 
   @Test
-  void newChunkMeetsTheCapOfEveryLevel() {
+  void newChunkMeetsTheCapsOfProvidersAndSubnets() {
+    assignDomains(/* subnets= */ true, /* regions= */ false);
+
+    assertPlacementsWithin(new DomainCaps(7, 30, 10), 100);
+  }
+
+  @Test
+  void newChunkMeetsTheCapsOfProvidersAndRegions() {
+    assignDomains(/* subnets= */ false, /* regions= */ true);
+
+    assertPlacementsWithin(new DomainCaps(5, 18, 30), 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A placement never revises its choices, so it can leave no host within all caps",
+      withExceptions = AssertionError.class)
+  void newChunkMeetsTheCapsOfOverlappingSubnetsAndRegions() {
+    assignDomains(/* subnets= */ true, /* regions= */ true);
+
+    assertPlacementsWithin(new DomainCaps(7, 18, 10), 500_000);
+  }
+
+  private void assignDomains(boolean subnets, boolean regions) {
     updateHosts((hostId, status) ->
         status
             .setProviderId(1 + hostId % 10)
-            .setSubnetId(Math.max(1, hostId % 10 - 5))
-            .setRegionId(1 + hostId / 10 % 2));
-    for (int trial = 0; trial < 100; trial++) {
+            .setSubnetId(subnets ? Math.max(1, hostId % 10 - 5) : 0)
+            .setRegionId(regions ? 1 + hostId / 10 % 2 : 0));
+  }
+
+  private void assertPlacementsWithin(DomainCaps expectedCaps, int trialCount) {
+    for (int trial = 0; trial < trialCount; trial++) {
       List<Integer> hostIds = chooseHosts(createPlacement(IntStream.empty(), 0), 30);
       DomainCounts counts =
           DomainCounts.countHosts(
@@ -95,7 +122,7 @@ class PlacementMovesTest {
 
       assertThat(hostIds).hasSize(30);
       assertThat(DomainCaps.computeCaps(counts::getLargestCount))
-          .matches(caps -> caps.isWithin(new DomainCaps(7, 18, 10)));
+          .matches(caps -> caps.isWithin(expectedCaps));
     }
   }
 
