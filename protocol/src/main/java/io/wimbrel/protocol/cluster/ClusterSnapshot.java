@@ -1,6 +1,7 @@
 package io.wimbrel.protocol.cluster;
 
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
@@ -10,11 +11,9 @@ import io.wimbrel.protocol.v1.Subscriber;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster group's state at one version. Immutable. */
@@ -23,7 +22,7 @@ public final class ClusterSnapshot {
       new ClusterSnapshot(
           ClusterUpdate.getDefaultInstance(),
           new Hosts(new Int2ObjectOpenHashMap<>(), List.of(), 0),
-          new Subscribers(Map.of(), Map.of(), Map.of()));
+          SubscriberIndex.EMPTY);
 
   private record Hosts(Int2ObjectMap<HostRecord> byId, List<HostRecord> sorted, int liveCount) {
     Hosts applyChanges(List<HostRecord> changes) {
@@ -44,39 +43,13 @@ public final class ClusterSnapshot {
     }
   }
 
-  private record Subscribers(
-      Map<Integer, Subscriber> byId,
-      Map<String, Subscriber> byName,
-      Map<String, Subscriber> byAccessKey) {
-    Subscribers applyChanges(List<Subscriber> changes) {
-      if (changes.isEmpty()) {
-        return this;
-      }
-      var merged =
-          new Subscribers(new HashMap<>(byId), new HashMap<>(byName), new HashMap<>(byAccessKey));
-      for (Subscriber subscriber : changes) {
-        Subscriber previous = merged.byId.remove(subscriber.getSubscriberId());
-        if (previous != null) {
-          merged.byName.remove(previous.getName(), previous);
-          merged.byAccessKey.remove(previous.getAccessKeyId(), previous);
-        }
-        if (!subscriber.getDeleted()) {
-          merged.byId.put(subscriber.getSubscriberId(), subscriber);
-          merged.byName.put(subscriber.getName(), subscriber);
-          merged.byAccessKey.put(subscriber.getAccessKeyId(), subscriber);
-        }
-      }
-      return merged;
-    }
-  }
-
   private final ClusterVersion version;
   private final Settings settings;
   private final SchedulerLease lease;
   private final Hosts hosts;
-  private final Subscribers subscribers;
+  private final SubscriberIndex subscribers;
 
-  private ClusterSnapshot(ClusterUpdate update, Hosts hosts, Subscribers subscribers) {
+  private ClusterSnapshot(ClusterUpdate update, Hosts hosts, SubscriberIndex subscribers) {
     this.version = update.getVersion();
     this.settings = update.getSettings();
     this.lease = update.getLease();
@@ -135,19 +108,41 @@ public final class ClusterSnapshot {
 
   /** Returns the subscribers that are not deleted. */
   public Collection<Subscriber> getSubscribers() {
-    return Collections.unmodifiableCollection(subscribers.byId().values());
+    return subscribers.listSubscribers();
   }
 
   public @Nullable Subscriber findSubscriber(String name) {
-    return subscribers.byName().get(name);
+    Subscriber owner = subscribers.findByName(name);
+    return owner != null && owner.getName().equals(name) ? owner : null;
   }
 
   public @Nullable Subscriber findSubscriberById(int subscriberId) {
-    return subscribers.byId().get(subscriberId);
+    Subscriber owner = subscribers.findById(subscriberId);
+    return owner != null && owner.getSubscriberId() == subscriberId ? owner : null;
   }
 
   public @Nullable Subscriber findSubscriberByAccessKey(String accessKeyId) {
-    return subscribers.byAccessKey().get(accessKeyId);
+    return subscribers.findByAccessKey(accessKeyId);
+  }
+
+  public @Nullable OwnedBucket findBucket(String name) {
+    return selectBucket(subscribers.findByName(name), bucket -> bucket.getName().equals(name));
+  }
+
+  /** bucketId is what a shard calls subscriber_id. */
+  public @Nullable OwnedBucket findBucketById(int bucketId) {
+    return selectBucket(subscribers.findById(bucketId), bucket -> bucket.getBucketId() == bucketId);
+  }
+
+  private static @Nullable OwnedBucket selectBucket(
+      @Nullable Subscriber owner, Predicate<BucketRecord> filter) {
+    return owner == null
+        ? null
+        : SubscriberRecords.listBuckets(owner).stream()
+            .filter(filter)
+            .map(bucket -> new OwnedBucket(owner, bucket))
+            .findFirst()
+            .orElse(null);
   }
 
   public Settings getSettings() {
