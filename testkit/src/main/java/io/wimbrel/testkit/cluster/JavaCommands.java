@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,6 +22,9 @@ public final class JavaCommands {
 
   private static final Pattern MAX_HEAP_OPTION =
       Pattern.compile("(?i)(?:-Xmx|-XX:MaxHeapSize=)(\\d{1,15})([kmgt]?)");
+
+  /** These keep the optimizing compiler, without which the Vector API is a hundred times slower. */
+  private static final Set<Role> CODING_ROLES = Set.of(Role.WORKER, Role.GATEWAY, Role.HOST);
 
   private JavaCommands() {}
 
@@ -83,8 +87,7 @@ public final class JavaCommands {
     }
     var options = new ArrayList<>(List.of("-Xmx" + maxHeapMib + "m", "-XX:-UsePerfData"));
     options.addAll(JvmSettings.listOptions(node.role(), maxHeapMib, extraOptions));
-    // Piece transfers keep the optimizing compiler: AES-GCM and the Vector API depend on it.
-    if (shortLived && node.role() != Role.WORKER && node.role() != Role.GATEWAY) {
+    if (shortLived && !CODING_ROLES.contains(node.role())) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.addAll(extraOptions);

@@ -131,11 +131,12 @@ public final class Demo {
         detectionTime = time;
         note = "  outage detected";
       }
-      if (detected && summary.unsafeChunks() == 0 && Double.isNaN(safetyTime)) {
+      boolean available = detected && summary.unavailableChunks() == 0;
+      if (available && summary.unsafeChunks() == 0 && Double.isNaN(safetyTime)) {
         safetyTime = time;
         note += "  safe";
       }
-      boolean drained = detected && summary.degradedChunks() == 0;
+      boolean drained = available && summary.degradedChunks() == 0;
       if (rowSummary == null
           || drained
           || !note.isEmpty()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JavaCommandsTest {
@@ -23,6 +24,19 @@ class JavaCommandsTest {
             false,
             userOptions);
     assertThat(printSettings(options)).isNotEmpty().allMatch(line -> line.startsWith("-X"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WORKER", "GATEWAY", "HOST"})
+  void keepsTheOptimizingCompilerForShortLivedNodesThatCodePieces(Role role) {
+    assertThat(
+            JavaCommands.getNodeOptions(
+                new NodeSpec(role, "node-0", 1, ""),
+                ConfigFiles.createStandaloneConfig(Map.of()),
+                true,
+                ""))
+        .isNotEmpty()
+        .noneMatch(option -> option.contains("TieredStopAtLevel"));
   }
 
   @Test
