@@ -6,8 +6,10 @@ import io.grpc.StatusOr;
 import io.grpc.stub.StreamObserver;
 import io.wimbrel.metadata.cluster.v1.BackupPosition;
 import io.wimbrel.metadata.cluster.v1.ClusterCommand;
+import io.wimbrel.metadata.cluster.v1.KeyCommand;
 import io.wimbrel.metadata.placement.PlacementBalancer;
 import io.wimbrel.protocol.rpc.Rpcs;
+import io.wimbrel.protocol.v1.Empty;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.raft.ReplicatedLog;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,10 @@ public record ClusterReplica(ClusterStateMachine stateMachine, ReplicatedLog<Sta
   public CompletableFuture<BackupPosition> replaceBackupPosition(BackupPosition candidate) {
     return proposeCommand(
         ClusterCommand.newBuilder().setReplaceBackupPosition(candidate), BackupPosition.class);
+  }
+
+  public CompletableFuture<Empty> changeKeys(KeyCommand.Builder command) {
+    return proposeCommand(ClusterCommand.newBuilder().setChangeKeys(command), Empty.class);
   }
 
   <T> CompletableFuture<T> proposeCommand(ClusterCommand.Builder command, Class<T> resultType) {

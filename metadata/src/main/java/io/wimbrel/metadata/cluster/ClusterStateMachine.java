@@ -18,6 +18,7 @@ import io.wimbrel.protocol.v1.HistoryEntry;
 import io.wimbrel.protocol.v1.HistoryRequest;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.Incident;
+import io.wimbrel.protocol.v1.MasterKeyState;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
@@ -132,6 +133,7 @@ public final class ClusterStateMachine
       }
       case REPLACE_BACKUP_POSITION ->
           replaceBackupPosition(command.getReplaceBackupPosition(), logIndex);
+      case CHANGE_KEYS -> KeyCommands.applyCommand(tables, command.getChangeKeys(), logIndex);
       case COMMAND_NOT_SET -> throw new InvalidProtocolBufferException("unknown command type");
     };
   }
@@ -222,6 +224,10 @@ public final class ClusterStateMachine
 
   synchronized HistoryEntries listHistory(HistoryRequest request) {
     return tables.getHistory().listEntries(request);
+  }
+
+  public synchronized MasterKeyState getMasterKeyState() {
+    return tables.getVersion().getMasterKeys();
   }
 
   synchronized Settings getSettings() {

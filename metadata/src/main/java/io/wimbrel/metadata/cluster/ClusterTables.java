@@ -19,6 +19,7 @@ import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HistoryEntry;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostStatus;
+import io.wimbrel.protocol.v1.MasterKeyState;
 import io.wimbrel.protocol.v1.PlacementRecord;
 import io.wimbrel.protocol.v1.PollClusterRequest;
 import io.wimbrel.protocol.v1.SchedulerLease;
@@ -171,6 +172,10 @@ final class ClusterTables {
     placement = newPlacement.toBuilder().setVersion(logIndex).build();
     writeRecord(PLACEMENT_TABLE, 0, placement);
     version.setVersion(logIndex);
+  }
+
+  void putMasterKeyState(MasterKeyState state, long logIndex) {
+    version.setVersion(logIndex).setMasterKeys(state);
   }
 
   BackupPosition getBackupPosition() {

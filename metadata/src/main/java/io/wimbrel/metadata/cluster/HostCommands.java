@@ -6,6 +6,7 @@ import io.grpc.StatusRuntimeException;
 import io.wimbrel.metadata.cluster.v1.ExpireHosts;
 import io.wimbrel.metadata.cluster.v1.HostExpiryPass;
 import io.wimbrel.protocol.config.FeatureLevels;
+import io.wimbrel.protocol.piece.HostIdentities;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostChange;
 import io.wimbrel.protocol.v1.HostList;
@@ -59,21 +60,23 @@ final class HostCommands {
     return registered.build();
   }
 
-  private static void validateRegistration(HostRecord host, @Nullable HostRecord known) {
+  static void validateRegistration(HostRecord host, @Nullable HostRecord known) {
     if (host.getIdentity().size() != IDENTITY_BYTES
         || host.getSecretKey().size() != SECRET_KEY_BYTES) {
       throw createRejection(
           host,
           "needs a %d-byte identity and a %d-byte key".formatted(IDENTITY_BYTES, SECRET_KEY_BYTES));
     }
-    if (known != null && !known.getSecretKey().equals(host.getSecretKey())) {
+    if (known != null
+        && !HostIdentities.hashImportedSecret(known)
+            .equals(HostIdentities.hashSecret(host.getSecretKey()))) {
       throw createRejection(
           host,
           "has the identity of host " + known.getStatus().getHostId() + " but a different key");
     }
   }
 
-  private static StatusRuntimeException createRejection(HostRecord host, String problem) {
+  static StatusRuntimeException createRejection(HostRecord host, String problem) {
     return Status.INVALID_ARGUMENT
         .withDescription("the host at " + host.getAddress() + " " + problem)
         .asRuntimeException();

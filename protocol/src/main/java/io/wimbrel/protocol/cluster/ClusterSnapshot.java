@@ -5,6 +5,7 @@ import io.wimbrel.protocol.v1.BucketRecord;
 import io.wimbrel.protocol.v1.ClusterUpdate;
 import io.wimbrel.protocol.v1.ClusterVersion;
 import io.wimbrel.protocol.v1.HostRecord;
+import io.wimbrel.protocol.v1.MasterKeyState;
 import io.wimbrel.protocol.v1.SchedulerLease;
 import io.wimbrel.protocol.v1.Settings;
 import io.wimbrel.protocol.v1.Subscriber;
@@ -82,6 +83,10 @@ public final class ClusterSnapshot {
   /** Returns the committed feature level. */
   public int getFeatureLevel() {
     return Math.max(FeatureLevels.LEVEL_1, version.getFeatureLevel());
+  }
+
+  public MasterKeyState getMasterKeyState() {
+    return version.getMasterKeys();
   }
 
   public long getVersion() {

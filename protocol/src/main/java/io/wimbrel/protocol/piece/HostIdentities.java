@@ -1,5 +1,6 @@
 package io.wimbrel.protocol.piece;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wimbrel.protocol.v1.HostRecord;
 import io.wimbrel.protocol.v1.HostsRegistered;
@@ -20,6 +21,17 @@ public final class HostIdentities {
         .setIdentity(ByteString.copyFrom(createRandomBytes(IDENTITY_BYTES)))
         .setSecretKey(ByteString.copyFrom(createRandomBytes(SECRET_KEY_BYTES)))
         .build();
+  }
+
+  public static ByteString hashSecret(ByteString secretKey) {
+    return ByteString.copyFrom(Hashing.sha256().hashBytes(secretKey.toByteArray()).asBytes());
+  }
+
+  /** Returns the hash of the secret key in the host's list, which a rotation does not change. */
+  public static ByteString hashImportedSecret(HostRecord host) {
+    return host.getSecretVersion() == 0
+        ? hashSecret(host.getSecretKey())
+        : host.getImportedSecretHash();
   }
 
   /** Returns the number that names the host in its log and in trace events. */
