@@ -24,6 +24,8 @@ final class ChunkDeletion {
 
   /** Takes the extents away from their file, which has this subscriber and key. */
   void deleteExtents(int subscriberId, String key, List<Extent> extents) {
+    new OwnerTable(context)
+        .addBytes(subscriberId, -extents.stream().mapToLong(Extents::countBytes).sum());
     int chunkCount = Extents.countChunks(extents);
     if (chunkCount <= context.maxRemovedChunks) {
       extents.forEach(chunks::removeExtent);

@@ -169,6 +169,8 @@ final class ChunkTable {
       }
     }
     if (!records.isEmpty()) {
+      new OwnerTable(context)
+          .addBytes(owner.subscriberId(), extents.stream().mapToLong(Extents::countBytes).sum());
       context.traceChange(() -> ShardChanges.describeAddedChunks(owner, extents, records));
     }
     return extents;

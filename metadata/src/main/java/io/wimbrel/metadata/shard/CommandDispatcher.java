@@ -3,7 +3,10 @@ package io.wimbrel.metadata.shard;
 import io.wimbrel.metadata.shard.v1.ShardCommand;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UpdateEpochs;
+import io.wimbrel.metadata.shard.v1.WriteResult;
 import io.wimbrel.metadata.store.ReadPurpose;
+import io.wimbrel.protocol.v1.AppendChunksRequest;
+import io.wimbrel.protocol.v1.PutFilesRequest;
 import io.wimbrel.protocol.v1.RepairCommit;
 
 /** Routes each committed command to its implementation. */
@@ -14,6 +17,7 @@ final class CommandDispatcher {
   private final FileCommands files;
   private final UploadCommands uploads;
   private final PieceCommands pieces;
+  private final OwnerTable owners;
 
   CommandDispatcher(ApplyContext context) {
     this.context = context;
@@ -25,6 +29,7 @@ final class CommandDispatcher {
     files = new FileCommands(context, directories, chunks, deletion, writeOrder);
     uploads = new UploadCommands(context, directories, chunks, deletion, files, writeOrder);
     pieces = new PieceCommands(context, chunks);
+    owners = new OwnerTable(context);
   }
 
   /** Applies command. repairPurpose selects a read counter and has no effect on the state. */
@@ -36,11 +41,11 @@ final class CommandDispatcher {
         command.getMaxRemovedChunks() == 0 ? Integer.MAX_VALUE : command.getMaxRemovedChunks();
     long timeMs = command.getProposedAtMs();
     context.proposedAtMs = timeMs;
+    owners.initializeRows();
     return switch (command.getOperationCase()) {
       case PUT_FILES ->
           requests.applyOnce(
-              command.getPutFiles().getHeader(),
-              result -> files.putFiles(command.getPutFiles(), result));
+              command.getPutFiles().getHeader(), result -> putFiles(command.getPutFiles(), result));
       case DELETE_FILES ->
           requests.applyOnce(
               command.getDeleteFiles().getHeader(),
@@ -56,7 +61,7 @@ final class CommandDispatcher {
       case APPEND_CHUNKS ->
           requests.applyOnce(
               command.getAppendChunks().getUpload().getHeader(),
-              _ -> uploads.appendChunks(command.getAppendChunks(), timeMs));
+              _ -> appendChunks(command.getAppendChunks(), timeMs));
       case COMPLETE_UPLOAD ->
           requests.applyOnce(
               command.getCompleteUpload().getUpload().getHeader(),
@@ -98,11 +103,28 @@ final class CommandDispatcher {
         new UsageTable(context).countFiles();
         yield new CommandResult.Completed();
       }
+      case REPORT_USAGE -> {
+        new BillingTable(context).applyReport(command.getReportUsage());
+        yield new CommandResult.Completed();
+      }
+      case ACCRUE_USAGE -> new CommandResult.Accrual(new BillingTable(context).accrueUsage());
       case UPDATE_EPOCHS -> updateEpochs(command.getUpdateEpochs(), logIndex);
       case OPERATION_NOT_SET ->
           throw new IllegalStateException(
               "log entry " + logIndex + " has a command that this version does not support");
     };
+  }
+
+  private void putFiles(PutFilesRequest request, WriteResult.Builder result) {
+    owners.admitChunks(
+        request.getHeader(),
+        request.getFilesList().stream().flatMap(file -> file.getChunksList().stream()));
+    files.putFiles(request, result);
+  }
+
+  private void appendChunks(AppendChunksRequest request, long timeMs) {
+    owners.admitChunks(request.getUpload().getHeader(), request.getChunksList().stream());
+    uploads.appendChunks(request, timeMs);
   }
 
   private CommandResult updateEpochs(UpdateEpochs command, long logIndex) {

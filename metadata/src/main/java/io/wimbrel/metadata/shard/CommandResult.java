@@ -11,5 +11,7 @@ sealed interface CommandResult {
 
   record Repairs(List<Shard.RepairResult> results) implements CommandResult {}
 
+  record Accrual(UsageInterval hostInterval) implements CommandResult {}
+
   record Epochs(long writeEpoch, long minimumEpoch) implements CommandResult {}
 }

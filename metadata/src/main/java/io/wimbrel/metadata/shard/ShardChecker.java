@@ -6,9 +6,11 @@ import io.wimbrel.health.HealthCopy;
 import io.wimbrel.health.IndexCheck;
 import io.wimbrel.health.ShardHealth;
 import io.wimbrel.metadata.shard.v1.DirectoryRow;
+import io.wimbrel.metadata.shard.v1.Extent;
 import io.wimbrel.metadata.shard.v1.FileRow;
 import io.wimbrel.metadata.shard.v1.IndexSpace;
 import io.wimbrel.metadata.shard.v1.NameRow;
+import io.wimbrel.metadata.shard.v1.OwnerRow;
 import io.wimbrel.metadata.shard.v1.ShardCounters;
 import io.wimbrel.metadata.shard.v1.UsageRow;
 import io.wimbrel.metadata.store.ReadPurpose;
@@ -105,6 +107,7 @@ final class ShardChecker {
       indexCheck.reportMismatches(checker::addMismatch);
       checker.recountDirectories();
       checker.compareUsage();
+      checker.compareOwnerBytes();
       checker.compareSpread(state, CapSteps.fromConfig(stateMachine.getConfig()));
       return checker.compareWithCache(state);
     }
@@ -261,6 +264,20 @@ final class ShardChecker {
           "file count of subscriber " + subscriberId, usage.getFileCount(), sizes.getCount());
       compareValue("bytes of subscriber " + subscriberId, usage.getByteCount(), sizes.getSum());
     });
+  }
+
+  private void compareOwnerBytes() {
+    if (!counters.getOwnersCounted() || !counters.getUsageComplete()) {
+      return;
+    }
+    var byteCount = new LongAdder();
+    rows.forEachRow(
+        ShardKeys.OWNERS, OwnerRow.parser(), (_, owner) -> byteCount.add(owner.getStoredBytes()));
+    rows.forEachRow(
+        ShardKeys.DELETED_EXTENTS,
+        Extent.parser(),
+        (_, extent) -> byteCount.add(Extents.countBytes(extent)));
+    compareValue("bytes of all subscribers and deleted chunks", byteCount.sum(), storedBytes.sum());
   }
 
   private ShardCheck compareWithCache(FrozenState state) {

@@ -30,6 +30,12 @@ import java.util.Arrays;
  * x        file index, extent number        Extent that is deleted and not yet purged
  *          minus the extent count
  * c        subscriber id                    empty; the subscriber is being deleted
+ * T        subscriber id                    UsageRow
+ * O        owner id                         OwnerRow
+ * o        subscriber id                    owner id, if that differs
+ * B        day, UsageKind, id               DailyUsage
+ * B        day, -1, reporter id (64)        sequence (64) of the last applied UsageReport
+ * b                                         BillingState
  * R        request id                       WriteResult
  * r        request count modulo 2^20        the R key to evict next from this slot
  * W        SHA-256 of an F key, or of a U   WriteOrderRow
@@ -58,6 +64,10 @@ final class ShardKeys {
   static final byte[] DELETED_EXTENTS = {'x'};
   static final byte[] CLOSED_SUBSCRIBERS = {'c'};
   static final byte[] USAGE = {'T'};
+  static final byte[] OWNERS = {'O'};
+  static final byte[] BUCKET_OWNERS = {'o'};
+  static final byte[] DAILY_USAGE = {'B'};
+  static final byte[] BILLING_STATE = {'b'};
   static final byte[] REQUESTS = {'R'};
   static final byte[] REQUEST_SLOTS = {'r'};
   static final byte[] WRITE_ORDER = {'W'};

@@ -412,6 +412,11 @@ public final class ShardReplica implements Shard {
     return true;
   }
 
+  /** Proposes a command of the cluster with this leader's time. */
+  CompletableFuture<CommandResult> proposeTimedCommand(ShardCommand.Builder command) {
+    return batcher.proposeCommand(command.setProposedAtMs(clock.millis()));
+  }
+
   /** Aborts uploads that have been idle for their timeout. */
   CompletableFuture<Void> expireUploads() {
     long timeMs = clock.millis();
@@ -441,7 +446,7 @@ public final class ShardReplica implements Shard {
                     .setRequestId(Rpcs.newRequestId()))
             .setKey(row.getUpload().getInfo().getKey())
             .setUploadId(row.getUpload().getUploadId());
-    return batcher.proposeCommand(
+    return proposeTimedCommand(
         ShardCommand.newBuilder()
             .setMaxRemovedChunks(ChunkDeletion.MAX_STEP_CHUNKS)
             .setExpireUpload(
@@ -458,7 +463,7 @@ public final class ShardReplica implements Shard {
     var start = new CompletableFuture<ShardCommand.Builder>();
     CompletableFuture<WriteResult> write =
         start
-            .thenCompose(started -> replicateWrite(started, chunks))
+            .thenCompose(started -> replicateWrite(header, started, chunks))
             .whenComplete((_, _) -> {
               var _ = pendingWrites.remove(requestId);
             });
@@ -471,14 +476,13 @@ public final class ShardReplica implements Shard {
   }
 
   private CompletableFuture<WriteResult> replicateWrite(
-      ShardCommand.Builder command, Stream<NewChunk> chunks) {
+      RequestHeader header, ShardCommand.Builder command, Stream<NewChunk> chunks) {
     List<NewChunk> newChunks = chunks.toList();
     return synchronizeWithWriter(
             newChunks.stream().flatMap(chunk -> chunk.getPiecesList().stream()),
             newChunks.stream()
                 .mapToInt(ChunkCodeRules::getRequiredLevel)
-                .max()
-                .orElse(FeatureLevels.LEVEL_1))
+                .reduce(OwnerTable.getRequiredLevel(header), Math::max))
         .thenCompose(_ ->
             batcher.proposeCommand(
                 command

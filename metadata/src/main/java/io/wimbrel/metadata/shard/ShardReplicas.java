@@ -134,6 +134,7 @@ public final class ShardReplicas implements AutoCloseable {
   public List<BindableService> createServices(Function<Shard, List<Alert>> alertSource) {
     return List.of(
         new NamespaceRpcService(this::getShard),
+        new BillingRpcService(this::getShard),
         new ShardHealthRpcService(this::getShard, context.name(), alertSource));
   }
 

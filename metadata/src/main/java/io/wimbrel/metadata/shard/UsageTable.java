@@ -9,7 +9,8 @@ import java.util.Arrays;
 
 /**
  * Keeps each subscriber's count of saved files and their bytes, from feature level 2. Older files
- * are counted in steps, in key order; meanwhile the rows cover the keys up to the cursor.
+ * are counted in steps, in key order; meanwhile the rows cover the keys up to the cursor, and the
+ * files after it are left out of {@link OwnerTable} too.
  */
 record UsageTable(ApplyContext context) {
   /** A step occupies the applying thread for a few milliseconds. */
@@ -23,12 +24,16 @@ record UsageTable(ApplyContext context) {
     }
     if (isCounted(subscriberId, key)) {
       addUsage(subscriberId, 1, byteCount);
+    } else {
+      new OwnerTable(context).addBytes(subscriberId, -byteCount);
     }
   }
 
   void removeFile(int subscriberId, String key, long byteCount) {
     if (isCounted(subscriberId, key)) {
       addUsage(subscriberId, -1, -byteCount);
+    } else {
+      new OwnerTable(context).addBytes(subscriberId, byteCount);
     }
   }
 
@@ -52,7 +57,9 @@ record UsageTable(ApplyContext context) {
                 : ShardKeys.getSuccessor(getCursor()),
             FileRow.parser(),
             (key, file) -> {
-              addUsage(ShardKeys.decodeNumber(key, 0), 1, file.getInfo().getSize());
+              int subscriberId = ShardKeys.decodeNumber(key, 0);
+              addUsage(subscriberId, 1, file.getInfo().getSize());
+              new OwnerTable(context).addBytes(subscriberId, file.getInfo().getSize());
               context.counters.setUsageCursor(ByteString.copyFrom(key));
               return ++fileCount[0] < STEP_FILES;
             });

@@ -16,6 +16,7 @@ public enum ReadPurpose {
   RECONCILIATION,
   GARBAGE_COLLECTION,
   RECODING,
+  BILLING,
   FSCK,
   /** Loading in-memory state at start or after a snapshot. */
   RECOVERY,
